@@ -1,0 +1,5 @@
+/** Load generator and benchmarks. */
+@NullMarked
+package dev.lockstep.bench;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** Command line. */
+@NullMarked
+package dev.lockstep.cli;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** Coordinator node. */
+@NullMarked
+package dev.lockstep.coordinator;
+
+import org.jspecify.annotations.NullMarked;

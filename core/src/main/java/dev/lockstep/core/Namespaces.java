@@ -1,0 +1,32 @@
+package dev.lockstep.core;
+
+/**
+ * Names of the PostgreSQL schemas that Lockstep owns on a shard. Table ids and schema versions are
+ * never reused, so neither are these names.
+ */
+public final class Namespaces {
+  /** Holds the agent's own state. Client SQL has no access to it. */
+  public static final String STATE = "lockstep";
+
+  private Namespaces() {}
+
+  /** Returns the namespace that holds the committed hierarchy of a table. */
+  public static String getLive(long tableId) {
+    return "lockstep_t" + tableId;
+  }
+
+  /** Returns the namespace in which a change builds the new hierarchy. */
+  public static String getShadow(long tableId, long targetVersion) {
+    return getLive(tableId) + "_v" + targetVersion;
+  }
+
+  /** Returns the namespace that holds the old hierarchy between the swap and the cleanup. */
+  public static String getRetired(long tableId, long targetVersion) {
+    return getLive(tableId) + "_r" + targetVersion;
+  }
+
+  /** Returns the namespace of a change's logs, checkpoints and trigger functions. */
+  public static String getWork(long tableId, long targetVersion) {
+    return getLive(tableId) + "_w" + targetVersion;
+  }
+}

@@ -1,0 +1,22 @@
+package dev.lockstep.core;
+
+/** Quotes names and values so that PostgreSQL reads them as data. */
+public final class Sql {
+  private Sql() {}
+
+  /** Returns {@code name} as a delimited identifier. */
+  public static String quoteIdentifier(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** Returns the schema-qualified, delimited form of {@code name}. */
+  public static String qualifyName(String namespace, String name) {
+    return quoteIdentifier(namespace) + '.' + quoteIdentifier(name);
+  }
+
+  /** Returns a string constant whose value does not depend on standard_conforming_strings. */
+  public static String quoteLiteral(String value) {
+    String quoted = "'" + value.replace("'", "''") + "'";
+    return value.indexOf('\\') < 0 ? quoted : "E" + quoted.replace("\\", "\\\\");
+  }
+}

@@ -1,0 +1,5 @@
+/** Web dashboard. */
+@NullMarked
+package dev.lockstep.dashboard;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** PostgreSQL protocol gateway. */
+@NullMarked
+package dev.lockstep.gateway;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** Replicated metadata node. */
+@NullMarked
+package dev.lockstep.metadata;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** Cluster configuration and authenticated calls between nodes. */
+@NullMarked
+package dev.lockstep.rpc;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** Shard agent. */
+@NullMarked
+package dev.lockstep.shard;
+
+import org.jspecify.annotations.NullMarked;
