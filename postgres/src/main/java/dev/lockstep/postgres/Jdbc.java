@@ -104,4 +104,11 @@ public final class Jdbc {
           return true;
         });
   }
+
+  private static void bindParameters(PreparedStatement statement, @Nullable Object[] parameters)
+      throws SQLException {
+    for (int index = 0; index < parameters.length; index++) {
+      statement.setObject(index + 1, parameters[index]);
+    }
+  }
 }
