@@ -1,0 +1,29 @@
+package dev.lockstep.core.metadata;
+
+import dev.lockstep.core.model.Change;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * An unfinished change with the state that only a coordinator requires.
+ *
+ * @param intentShardIds the shards that have an intent, ascending
+ * @param startEpoch the epoch that recorded the first intent, or 0
+ * @param submittedAtMillis the quorum clock at submission
+ * @param voteOpenedAtMillis the quorum clock when the vote opened, or 0
+ */
+public record ActiveChange(
+    Change change,
+    List<Integer> intentShardIds,
+    long startEpoch,
+    long submittedAtMillis,
+    long voteOpenedAtMillis) {
+  public boolean hasIntent(int shardId) {
+    return Collections.binarySearch(intentShardIds, shardId) >= 0;
+  }
+
+  ActiveChange withChange(Change newChange) {
+    return new ActiveChange(
+        newChange, intentShardIds, startEpoch, submittedAtMillis, voteOpenedAtMillis);
+  }
+}

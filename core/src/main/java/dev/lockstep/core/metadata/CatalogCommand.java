@@ -1,0 +1,30 @@
+package dev.lockstep.core.metadata;
+
+import dev.lockstep.core.model.TableDefinition;
+import dev.lockstep.core.model.TableSchema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Creates and drops tables and partitions. The result is Accepted or Rejected. */
+public sealed interface CatalogCommand extends Command {
+  /** Returns the client's unique id of this request; a retry returns the first accepted result. */
+  String requestId();
+
+  /** Creates a table with no partitions. */
+  record CreateTable(String requestId, TableDefinition definition, TableSchema schema)
+      implements CatalogCommand {}
+
+  /** Drops a table that has no running change. */
+  record DropTable(String requestId, long tableId) implements CatalogCommand {}
+
+  /** Creates all of {@code partitions} or none. Rejected with VOTE_OPEN during a vote. */
+  record CreatePartitions(String requestId, long tableId, List<NewPartition> partitions)
+      implements CatalogCommand {}
+
+  /** Drops a partition. Rejected with VOTE_OPEN during a vote. */
+  record DropPartition(String requestId, long tableId, long partitionId)
+      implements CatalogCommand {}
+
+  /** A partition to create; the state machine selects the shard if {@code shardId} is null. */
+  record NewPartition(String name, long lowerBound, long upperBound, @Nullable Integer shardId) {}
+}

@@ -1,0 +1,47 @@
+package dev.lockstep.core.metadata;
+
+import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.ChangePlan;
+
+/**
+ * Commands on a change that require no coordinator epoch. The result is ChangeResult or Rejected.
+ */
+public sealed interface ChangeCommand extends Command {
+  String changeId();
+
+  long timestampMillis();
+
+  /** Takes the table's change slot; {@code plan} was computed against {@code sourceVersion}. */
+  record Submit(
+      String changeId,
+      long tableId,
+      long sourceVersion,
+      ChangePlan plan,
+      ChangeOptions options,
+      long timestampMillis)
+      implements ChangeCommand {}
+
+  /** Returns the change, after writing an ABORTED tombstone if the id is unknown. */
+  record ResolveStatus(String changeId, long timestampMillis) implements ChangeCommand {}
+
+  /** Writes ABORT if the decision slot is empty. The result shows what the slot holds. */
+  record Cancel(String changeId, String reason, long timestampMillis) implements ChangeCommand {}
+
+  /** Pauses or resumes the copy. */
+  record SetPaused(String changeId, boolean paused, long timestampMillis)
+      implements ChangeCommand {}
+
+  /** Sets the copy rate limit per shard; 0 selects the adaptive throttle. */
+  record SetThrottle(String changeId, long maxRowsPerSecond, long timestampMillis)
+      implements ChangeCommand {}
+
+  /** Permits the vote of a postponed change. */
+  record Cutover(String changeId, long timestampMillis) implements ChangeCommand {}
+
+  /**
+   * Ends a decided change. The sender must have seen every shard apply the decision, or have waited
+   * {@code SERVING_LEASE_EXPIRY_MILLIS} since it read the decision. Neither fact depends on an
+   * epoch, so a client may send this when no coordinator is alive.
+   */
+  record Finish(String changeId, long timestampMillis) implements ChangeCommand {}
+}

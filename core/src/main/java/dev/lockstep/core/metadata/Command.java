@@ -1,0 +1,8 @@
+package dev.lockstep.core.metadata;
+
+/**
+ * An entry of the metadata log. Every command is safe to retry after a lost reply. Timestamps are
+ * the sender's wall clock and are used only for display.
+ */
+public sealed interface Command
+    permits CatalogCommand, ChangeCommand, CoordinatorCommand, LeaseCommand, PlacementCommand {}

@@ -1,0 +1,28 @@
+package dev.lockstep.core.metadata;
+
+import java.util.List;
+
+/** Commands on a change that require the current epoch. The result is ChangeResult or Rejected. */
+public sealed interface CoordinatorCommand extends Command {
+  long epoch();
+
+  String changeId();
+
+  long timestampMillis();
+
+  /** Records the intents of a batch of shards. The plan that they share is stored once. */
+  record RecordIntents(long epoch, String changeId, List<Integer> shardIds, long timestampMillis)
+      implements CoordinatorCommand {}
+
+  /** Opens the vote and freezes the partition set. */
+  record OpenVote(long epoch, String changeId, long timestampMillis)
+      implements CoordinatorCommand {}
+
+  /** Writes COMMIT if the slot is empty and {@code yesVotes} contains every shard id. */
+  record DecideCommit(long epoch, String changeId, List<Integer> yesVotes, long timestampMillis)
+      implements CoordinatorCommand {}
+
+  /** Writes ABORT if the slot is empty. */
+  record DecideAbort(long epoch, String changeId, String reason, long timestampMillis)
+      implements CoordinatorCommand {}
+}

@@ -1,0 +1,20 @@
+package dev.lockstep.core.metadata;
+
+import dev.lockstep.core.model.CoordinatorLease;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The metadata input of the coordinator's planner.
+ *
+ * @param quorumClockMillis accumulated time during which lease renewals committed
+ * @param unreachableSinceMillis for each unreachable shard id, the quorum clock when it was first
+ *     reported
+ */
+public record CoordinatorView(
+    long position,
+    CoordinatorLease lease,
+    int shardCount,
+    long quorumClockMillis,
+    Map<Integer, Long> unreachableSinceMillis,
+    List<ActiveChange> changes) {}

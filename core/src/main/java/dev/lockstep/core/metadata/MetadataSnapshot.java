@@ -1,0 +1,51 @@
+package dev.lockstep.core.metadata;
+
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.CoordinatorLease;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.TimelineEvent;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An immutable copy of the whole metadata state.
+ *
+ * @param lastId the highest table or partition id allocated
+ * @param lastSchemaVersion the highest target version allocated, over all tables
+ * @param changes every change and tombstone, oldest first
+ * @param recentRequests the accepted catalog requests retained for deduplication, oldest first
+ */
+public record MetadataSnapshot(
+    int formatVersion,
+    long position,
+    CoordinatorLease lease,
+    long quorumClockMillis,
+    Map<Integer, Long> unreachableSinceMillis,
+    List<ShardPlacement> placements,
+    Catalog catalog,
+    long lastId,
+    long lastSchemaVersion,
+    List<Change> changes,
+    List<ActiveChange> activeChanges,
+    List<String> recentRequests,
+    List<TimelineEvent> timeline) {
+  public static final int FORMAT_VERSION = 1;
+
+  public static final MetadataSnapshot EMPTY =
+      new MetadataSnapshot(
+          FORMAT_VERSION,
+          0,
+          CoordinatorLease.NONE,
+          0,
+          Map.of(),
+          List.of(),
+          Catalog.EMPTY,
+          0,
+          Table.INITIAL_VERSION,
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of());
+}

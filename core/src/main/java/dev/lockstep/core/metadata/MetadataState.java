@@ -1,0 +1,142 @@
+package dev.lockstep.core.metadata;
+
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangePhase;
+import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.CoordinatorLease;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.TimelineEvent;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.stream.Stream;
+
+/**
+ * The mutable state that the command handlers share. {@link MetadataSnapshot} documents the fields.
+ * Not thread-safe.
+ */
+final class MetadataState {
+  private static final int MAX_TIMELINE_EVENTS = 1_000;
+
+  long position;
+  CoordinatorLease lease = CoordinatorLease.NONE;
+  long quorumClockMillis;
+  Map<Integer, Long> unreachableSinceMillis = Map.of();
+  List<ShardPlacement> placements = new ArrayList<>();
+  Catalog catalog = Catalog.EMPTY;
+  long lastId;
+  long lastSchemaVersion = Table.INITIAL_VERSION;
+  final SequencedMap<String, Change> changes = new LinkedHashMap<>();
+  final Map<String, ActiveChange> activeChanges = new LinkedHashMap<>();
+  SequencedSet<String> recentRequests = new LinkedHashSet<>();
+  List<TimelineEvent> timeline = new ArrayList<>();
+
+  CommandResult acceptCommand() {
+    return new CommandResult.Accepted(catalog.version());
+  }
+
+  TimelineEvent createEvent(long timestampMillis, TimelineEvent.Kind kind, String detail) {
+    return new TimelineEvent(timestampMillis, kind, lease.epoch(), detail);
+  }
+
+  /** Appends an event to the timelines of the cluster and of every unfinished change. */
+  void recordClusterEvent(long timestampMillis, TimelineEvent.Kind kind, String detail) {
+    TimelineEvent event = createEvent(timestampMillis, kind, detail);
+    timeline.add(event);
+    if (timeline.size() > MAX_TIMELINE_EVENTS) {
+      timeline.removeFirst();
+    }
+    for (ActiveChange active : List.copyOf(activeChanges.values())) {
+      putChange(active.change().withEvent(event));
+    }
+  }
+
+  /** Stores {@code change} and returns it as a command result. */
+  CommandResult putChange(Change change) {
+    changes.put(change.changeId(), change);
+    if (change.phase() == ChangePhase.FINISHED) {
+      activeChanges.remove(change.changeId());
+    } else {
+      activeChanges.computeIfPresent(change.changeId(), (_, active) -> active.withChange(change));
+    }
+    return new CommandResult.ChangeResult(change);
+  }
+
+  CommandResult putActiveChange(ActiveChange active) {
+    activeChanges.put(active.change().changeId(), active);
+    return putChange(active.change());
+  }
+
+  /** Finds the change that holds the change slot of a table. */
+  Optional<Change> findRunningChange(long tableId) {
+    return activeChanges.values().stream()
+        .map(ActiveChange::change)
+        .filter(change -> change.tableId() == tableId && change.state() == ChangeState.RUNNING)
+        .findFirst();
+  }
+
+  /** Adds or replaces a table and raises the catalog version. */
+  void putTable(Table table) {
+    catalog =
+        new Catalog(
+            catalog.version() + 1,
+            Stream.concat(streamOtherTables(table.tableId()), Stream.of(table))
+                .sorted(Comparator.comparingLong(Table::tableId))
+                .toList());
+  }
+
+  void removeTable(long tableId) {
+    catalog = new Catalog(catalog.version() + 1, streamOtherTables(tableId).toList());
+  }
+
+  private Stream<Table> streamOtherTables(long tableId) {
+    return catalog.tables().stream().filter(table -> table.tableId() != tableId);
+  }
+
+  MetadataSnapshot takeSnapshot() {
+    return new MetadataSnapshot(
+        MetadataSnapshot.FORMAT_VERSION,
+        position,
+        lease,
+        quorumClockMillis,
+        unreachableSinceMillis,
+        List.copyOf(placements),
+        catalog,
+        lastId,
+        lastSchemaVersion,
+        List.copyOf(changes.values()),
+        List.copyOf(activeChanges.values()),
+        List.copyOf(recentRequests),
+        List.copyOf(timeline));
+  }
+
+  void restoreSnapshot(MetadataSnapshot snapshot) {
+    if (snapshot.formatVersion() != MetadataSnapshot.FORMAT_VERSION) {
+      throw new IllegalArgumentException(
+          "metadata snapshot has formatVersion %d; expected %d"
+              .formatted(snapshot.formatVersion(), MetadataSnapshot.FORMAT_VERSION));
+    }
+    position = snapshot.position();
+    lease = snapshot.lease();
+    quorumClockMillis = snapshot.quorumClockMillis();
+    unreachableSinceMillis = snapshot.unreachableSinceMillis();
+    placements = new ArrayList<>(snapshot.placements());
+    catalog = snapshot.catalog();
+    lastId = snapshot.lastId();
+    lastSchemaVersion = snapshot.lastSchemaVersion();
+    changes.clear();
+    activeChanges.clear();
+    snapshot.changes().forEach(this::putChange);
+    snapshot.activeChanges().forEach(this::putActiveChange);
+    recentRequests = new LinkedHashSet<>(snapshot.recentRequests());
+    timeline = new ArrayList<>(snapshot.timeline());
+  }
+}

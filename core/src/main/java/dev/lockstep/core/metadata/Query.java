@@ -1,0 +1,74 @@
+package dev.lockstep.core.metadata;
+
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Topology;
+import java.util.List;
+
+/** A linearizable read of the metadata, with a result of type {@code R}. */
+public sealed interface Query<R> {
+  Class<R> resultType();
+
+  /** Reads all tables and partitions. */
+  record GetCatalog() implements Query<Catalog> {
+    @Override
+    public Class<Catalog> resultType() {
+      return Catalog.class;
+    }
+  }
+
+  /** Reads the placement of every shard. */
+  record GetTopology() implements Query<Topology> {
+    @Override
+    public Class<Topology> resultType() {
+      return Topology.class;
+    }
+  }
+
+  /** Reads the lease and the catalog version. */
+  record GetSummary() implements Query<MetadataSummary> {
+    @Override
+    public Class<MetadataSummary> resultType() {
+      return MetadataSummary.class;
+    }
+  }
+
+  /** Reads a shard's view of all unfinished changes and of those in {@code changeIds}. */
+  record GetShardView(int shardId, List<String> changeIds) implements Query<ShardView> {
+    @Override
+    public Class<ShardView> resultType() {
+      return ShardView.class;
+    }
+  }
+
+  /** Reads the input of the coordinator's planner. */
+  record GetCoordinatorView() implements Query<CoordinatorView> {
+    @Override
+    public Class<CoordinatorView> resultType() {
+      return CoordinatorView.class;
+    }
+  }
+
+  /** Reads one change. An empty result is not final: see {@link ChangeCommand.ResolveStatus}. */
+  record GetChange(String changeId) implements Query<ChangeList> {
+    @Override
+    public Class<ChangeList> resultType() {
+      return ChangeList.class;
+    }
+  }
+
+  /** Reads the newest {@code limit} submitted changes, newest first, without tombstones. */
+  record ListChanges(int limit) implements Query<ChangeList> {
+    @Override
+    public Class<ChangeList> resultType() {
+      return ChangeList.class;
+    }
+  }
+
+  /** Reads the recent takeovers and failovers. */
+  record GetTimeline() implements Query<ClusterTimeline> {
+    @Override
+    public Class<ClusterTimeline> resultType() {
+      return ClusterTimeline.class;
+    }
+  }
+}

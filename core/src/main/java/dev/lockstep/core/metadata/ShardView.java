@@ -1,0 +1,25 @@
+package dev.lockstep.core.metadata;
+
+import dev.lockstep.core.model.ShardPlacement;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one shard reads to validate a step or renew its serving lease.
+ *
+ * @param position the log index of the last applied command, which agents store as a witness
+ * @param placement null until the topology is initialized
+ * @param changes the unfinished changes and the requested ones, in order of target version; a
+ *     requested id is absent if the metadata does not know it
+ */
+public record ShardView(
+    long position,
+    long epoch,
+    @Nullable ShardPlacement placement,
+    long catalogVersion,
+    List<ShardChange> changes) {
+  public Optional<ShardChange> findChange(String changeId) {
+    return changes.stream().filter(change -> change.changeId().equals(changeId)).findFirst();
+  }
+}

@@ -1,0 +1,110 @@
+package dev.lockstep.core.model;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The metadata record of a schema change. A tombstone has {@code tableId} 0 and an empty plan.
+ *
+ * @param epoch the latest coordinator epoch under which the change ran
+ * @param events the timeline, oldest first and never empty
+ */
+public record Change(
+    String changeId,
+    long tableId,
+    String tableName,
+    long sourceVersion,
+    long targetVersion,
+    ChangePlan plan,
+    ChangeOptions options,
+    ChangeControls controls,
+    ChangePhase phase,
+    @Nullable Decision decision,
+    long epoch,
+    List<TimelineEvent> events) {
+
+  /**
+   * Returns the state to report. A COMMIT is reported only when no shard can serve the old version.
+   */
+  public ChangeState state() {
+    if (hasOutcome(Outcome.ABORT)) {
+      return ChangeState.ABORTED;
+    }
+    return phase == ChangePhase.FINISHED ? ChangeState.COMMITTED : ChangeState.RUNNING;
+  }
+
+  /** Returns the cause of the abort, or null if the change has not aborted. */
+  public @Nullable String reason() {
+    return decision == null ? null : decision.reason();
+  }
+
+  public boolean hasOutcome(Outcome outcome) {
+    return decision != null && decision.outcome() == outcome;
+  }
+
+  public Change withControls(ChangeControls newControls) {
+    return new Change(
+        changeId,
+        tableId,
+        tableName,
+        sourceVersion,
+        targetVersion,
+        plan,
+        options,
+        newControls,
+        phase,
+        decision,
+        epoch,
+        events);
+  }
+
+  public Change withPhase(ChangePhase newPhase) {
+    return new Change(
+        changeId,
+        tableId,
+        tableName,
+        sourceVersion,
+        targetVersion,
+        plan,
+        options,
+        controls,
+        newPhase,
+        decision,
+        epoch,
+        events);
+  }
+
+  public Change withDecision(Decision newDecision) {
+    return new Change(
+        changeId,
+        tableId,
+        tableName,
+        sourceVersion,
+        targetVersion,
+        plan,
+        options,
+        controls,
+        ChangePhase.APPLYING,
+        newDecision,
+        epoch,
+        events);
+  }
+
+  /** Appends {@code event} to the timeline and adopts its epoch. */
+  public Change withEvent(TimelineEvent event) {
+    return new Change(
+        changeId,
+        tableId,
+        tableName,
+        sourceVersion,
+        targetVersion,
+        plan,
+        options,
+        controls,
+        phase,
+        decision,
+        event.epoch(),
+        Stream.concat(events.stream(), Stream.of(event)).toList());
+  }
+}

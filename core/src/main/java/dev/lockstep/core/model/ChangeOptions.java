@@ -1,0 +1,14 @@
+package dev.lockstep.core.model;
+
+/**
+ * The options of a submitted change.
+ *
+ * @param strategy the requested strategy; the plan holds the selected one
+ * @param shardTimeoutMillis how long a shard may have no reachable primary before the change aborts
+ * @param controls the initial operator controls
+ */
+public record ChangeOptions(
+    Strategy strategy, RecoveryPolicy recovery, long shardTimeoutMillis, ChangeControls controls) {
+  public static final ChangeOptions DEFAULT =
+      new ChangeOptions(Strategy.AUTO, RecoveryPolicy.RESUME, 45_000, ChangeControls.DEFAULT);
+}

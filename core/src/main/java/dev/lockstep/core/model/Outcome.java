@@ -1,0 +1,7 @@
+package dev.lockstep.core.model;
+
+/** The value of a decision. */
+public enum Outcome {
+  COMMIT,
+  ABORT
+}

@@ -1,0 +1,81 @@
+package dev.lockstep.core.model;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A managed table at its committed schema version.
+ *
+ * @param history committed changes, oldest first
+ * @param partitions disjoint and sorted by lower bound
+ */
+public record Table(
+    long tableId,
+    TableDefinition definition,
+    long schemaVersion,
+    TableSchema schema,
+    List<SchemaRevision> history,
+    List<Partition> partitions) {
+  /** The schema version of a new table. */
+  public static final long INITIAL_VERSION = 1;
+
+  public String name() {
+    return definition.name();
+  }
+
+  public String keyColumn() {
+    return definition.keyColumn();
+  }
+
+  public KeyType keyType() {
+    return definition.keyType();
+  }
+
+  /** Finds the partition that contains {@code key}, by binary search. */
+  public Optional<Partition> findPartition(long key) {
+    int low = 0;
+    int high = partitions.size() - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      Partition partition = partitions.get(middle);
+      if (partition.containsKey(key)) {
+        return Optional.of(partition);
+      }
+      if (key < partition.lowerBound()) {
+        high = middle - 1;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return Optional.empty();
+  }
+
+  public Optional<Partition> findPartitionByName(String name) {
+    return partitions.stream().filter(partition -> partition.name().equals(name)).findFirst();
+  }
+
+  public List<Partition> getPartitionsOnShard(int shardId) {
+    return partitions.stream().filter(partition -> partition.shardId() == shardId).toList();
+  }
+
+  public boolean hasIndex(String name) {
+    return schema.indexes().stream().anyMatch(index -> index.name().equals(name));
+  }
+
+  public Table withPartitions(List<Partition> newPartitions) {
+    return new Table(
+        tableId, definition, schemaVersion, schema, history, List.copyOf(newPartitions));
+  }
+
+  /** Returns this table after {@code revision} has committed. */
+  public Table withRevision(SchemaRevision revision) {
+    return new Table(
+        tableId,
+        definition,
+        revision.schemaVersion(),
+        revision.plan().resultingSchema(),
+        Stream.concat(history.stream(), Stream.of(revision)).toList(),
+        partitions);
+  }
+}

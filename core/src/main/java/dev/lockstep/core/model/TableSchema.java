@@ -1,0 +1,24 @@
+package dev.lockstep.core.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shape of a table at one schema version, as read from PostgreSQL's catalog.
+ *
+ * @param columns in attribute order, without dropped columns
+ */
+public record TableSchema(List<Column> columns, List<Index> indexes) {
+  public static final TableSchema EMPTY = new TableSchema(List.of(), List.of());
+
+  /** A column; {@code type} is the output of format_type. */
+  public record Column(
+      String name,
+      String type,
+      boolean notNull,
+      @Nullable String defaultExpression,
+      boolean generated) {}
+
+  /** An index of the parent table; {@code definition} is its CREATE INDEX statement. */
+  public record Index(String name, String definition) {}
+}
