@@ -1,0 +1,175 @@
+package dev.lockstep.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Analyzes table and index DDL. Every other statement is a {@link Statement.Utility}. */
+final class DdlAnalyzer {
+  private DdlAnalyzer() {}
+
+  static Statement analyzeDdl(String sql, TokenRange tokens) {
+    TokenCursor cursor = new TokenCursor(tokens);
+    if (cursor.acceptWords("create", "table")) {
+      return analyzeCreateTable(sql, tokens, cursor);
+    } else if (cursor.acceptWords("create", "index")) {
+      return analyzeCreateIndex(sql, cursor, false);
+    } else if (cursor.acceptWords("create", "unique", "index")) {
+      return analyzeCreateIndex(sql, cursor, true);
+    } else if (cursor.acceptWords("alter", "table")) {
+      return analyzeAlterTable(sql, cursor);
+    } else if (cursor.acceptWords("alter", "index")) {
+      boolean ifExists = cursor.acceptWords("if", "exists");
+      return new Statement.AlterIndex(sql, cursor.readName(), ifExists, cursor.getRemainder());
+    } else if (cursor.acceptWords("drop", "index")) {
+      boolean concurrently = cursor.acceptWords("concurrently");
+      boolean ifExists = cursor.acceptWords("if", "exists");
+      return new Statement.DropIndex(
+          sql, cursor.readNames(), concurrently, ifExists, readCascade(cursor));
+    } else if (cursor.acceptWords("drop", "table")) {
+      boolean ifExists = cursor.acceptWords("if", "exists");
+      return new Statement.DropTable(sql, cursor.readNames(), ifExists, readCascade(cursor));
+    } else if (cursor.acceptWords("truncate")) {
+      return analyzeTruncate(sql, cursor);
+    } else if (cursor.acceptWords("create")) {
+      checkCreateModifiers(sql, tokens, cursor);
+    }
+    return new Statement.Utility(sql, tokens);
+  }
+
+  private static void checkCreateModifiers(String sql, TokenRange tokens, TokenCursor cursor) {
+    cursor.acceptWords("or", "replace");
+    if (!cursor.acceptWords("global")) {
+      cursor.acceptWords("local");
+    }
+    if (cursor.acceptWords("temp") || cursor.acceptWords("temporary")) {
+      throw SqlException.createUnsupported(
+          "temporary objects are not supported",
+          "Shard connections are pooled; use an unpartitioned table or a WITH query.");
+    } else if (cursor.acceptWords("aggregate")) {
+      throw SqlException.createUnsupported(
+          "user-defined aggregates are not supported", "Use PostgreSQL's built-in aggregates.");
+    } else if (cursor.acceptWords("unlogged", "table")
+        && !(analyzeCreateTable(sql, tokens, cursor) instanceof Statement.Utility)) {
+      throw SqlException.createUnsupported(
+          "a partitioned table or partition cannot be UNLOGGED", "Omit UNLOGGED.");
+    }
+  }
+
+  private static Statement analyzeCreateTable(String sql, TokenRange tokens, TokenCursor cursor) {
+    boolean ifNotExists = cursor.acceptWords("if", "not", "exists");
+    QualifiedName table = cursor.readName();
+    if (cursor.acceptWords("partition", "of")) {
+      return analyzeCreatePartition(sql, table, ifNotExists, cursor);
+    }
+    int clauseIndex = tokens.findKeywords("partition", "by");
+    if (clauseIndex == tokens.size()) {
+      return new Statement.Utility(sql, tokens);
+    }
+    TokenCursor clause = new TokenCursor(tokens.sliceFrom(clauseIndex + 2));
+    String strategy = clause.readIdentifier();
+    TokenRange key = clause.readGroup();
+    if (!strategy.equals("range") || key.size() != 1 || !key.get(0).isIdentifier()) {
+      throw SqlException.createUnsupported(
+          "PARTITION BY %s (%s) is not supported".formatted(strategy, key.getText()),
+          "Use PARTITION BY RANGE on one date, timestamp or integer column.");
+    }
+    checkPublicSchema(table);
+    return new Statement.CreatePartitionedTable(sql, table, ifNotExists, key.get(0).value());
+  }
+
+  private static Statement analyzeCreatePartition(
+      String sql, QualifiedName partition, boolean ifNotExists, TokenCursor cursor) {
+    checkPublicSchema(partition);
+    QualifiedName parent = cursor.readName();
+    if (cursor.peekToken().isWord("default") || cursor.peekToken().isSymbol("(")) {
+      throw createPartitionClauseError(cursor);
+    }
+    cursor.expectWords("for", "values");
+    if (cursor.acceptWords("in") || cursor.acceptWords("with")) {
+      throw new SqlException("42P16", "invalid bound specification for a range partition", null);
+    }
+    cursor.expectWords("from");
+    String lowerBound = readBound(cursor, "minvalue");
+    cursor.expectWords("to");
+    String upperBound = readBound(cursor, "maxvalue");
+    if (!cursor.isAtEnd()) {
+      throw createPartitionClauseError(cursor);
+    }
+    return new Statement.CreatePartition(
+        sql, partition, ifNotExists, parent, lowerBound, upperBound);
+  }
+
+  private static SqlException createPartitionClauseError(TokenCursor cursor) {
+    return SqlException.createUnsupported(
+        "partition clause \"" + cursor.getRemainder().getText() + "\" is not supported",
+        "Use CREATE TABLE name PARTITION OF parent FOR VALUES FROM (lower) TO (upper).");
+  }
+
+  private static @Nullable String readBound(TokenCursor cursor, String unboundedKeyword) {
+    TokenRange bound = cursor.readGroup();
+    if (bound.isEmpty()) {
+      throw bound.createSyntaxError(0);
+    } else if (bound.splitAtCommas().size() > 1) {
+      throw new SqlException(
+          "42P16", "partition bound (" + bound.getText() + ") must have exactly one value", null);
+    } else if (bound.size() == 1 && bound.get(0).isWord(unboundedKeyword)) {
+      return null;
+    } else if (bound.get(0).isWord("minvalue") || bound.get(0).isWord("maxvalue")) {
+      throw new SqlException(
+          "42P17", "partition bound (" + bound.getText() + ") specifies an empty range", null);
+    }
+    return bound.getText();
+  }
+
+  private static void checkPublicSchema(QualifiedName table) {
+    if (!table.isInPublicSchema()) {
+      throw SqlException.createUnsupported(
+          "partitioned table or partition \"" + table + "\" is not in schema public",
+          "Create it in schema public.");
+    }
+  }
+
+  private static Statement analyzeCreateIndex(String sql, TokenCursor cursor, boolean unique) {
+    boolean concurrently = cursor.acceptWords("concurrently");
+    boolean ifNotExists = cursor.acceptWords("if", "not", "exists");
+    String indexName = cursor.peekToken().isWord("on") ? null : cursor.readIdentifier();
+    cursor.expectWords("on");
+    boolean only = cursor.acceptWords("only");
+    return new Statement.CreateIndex(
+        sql, indexName, cursor.readName(), unique, concurrently, ifNotExists, only);
+  }
+
+  private static Statement analyzeAlterTable(String sql, TokenCursor cursor) {
+    boolean ifExists = cursor.acceptWords("if", "exists");
+    boolean only = cursor.acceptWords("only");
+    QualifiedName table = cursor.readName();
+    cursor.acceptSymbol("*");
+    if (cursor.isAtEnd()) {
+      throw cursor.createSyntaxError();
+    }
+    return new Statement.AlterTable(
+        sql, table, ifExists, only, List.copyOf(cursor.getRemainder().splitAtCommas()));
+  }
+
+  private static Statement analyzeTruncate(String sql, TokenCursor cursor) {
+    cursor.acceptWords("table");
+    List<QualifiedName> tables = new ArrayList<>();
+    boolean only = false;
+    do {
+      only |= cursor.acceptWords("only");
+      tables.add(cursor.readName());
+      cursor.acceptSymbol("*");
+    } while (cursor.acceptSymbol(","));
+    boolean restartIdentity =
+        !cursor.acceptWords("continue", "identity") && cursor.acceptWords("restart", "identity");
+    return new Statement.Truncate(
+        sql, List.copyOf(tables), only, restartIdentity, readCascade(cursor));
+  }
+
+  private static boolean readCascade(TokenCursor cursor) {
+    boolean cascade = !cursor.acceptWords("restrict") && cursor.acceptWords("cascade");
+    cursor.expectEnd();
+    return cascade;
+  }
+}

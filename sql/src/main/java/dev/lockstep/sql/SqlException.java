@@ -1,0 +1,35 @@
+package dev.lockstep.sql;
+
+import org.jspecify.annotations.Nullable;
+
+/** A statement that is invalid or unsupported. The fields map to a PostgreSQL ErrorResponse. */
+public final class SqlException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final String sqlState;
+  private final @Nullable String hint;
+
+  public SqlException(String sqlState, String message, @Nullable String hint) {
+    super(message);
+    this.sqlState = sqlState;
+    this.hint = hint;
+  }
+
+  /** Returns a 42601 (syntax_error) exception. */
+  public static SqlException createSyntaxError(String message) {
+    return new SqlException("42601", message, null);
+  }
+
+  /** Returns a 0A000 (feature_not_supported) exception. */
+  public static SqlException createUnsupported(String message, String hint) {
+    return new SqlException("0A000", message, hint);
+  }
+
+  public String getSqlState() {
+    return sqlState;
+  }
+
+  public @Nullable String getHint() {
+    return hint;
+  }
+}
