@@ -1,0 +1,44 @@
+package dev.lockstep.postgres.change;
+
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.ShardEstimate;
+import dev.lockstep.core.model.Strategy;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+
+/** Plans schema changes and opens them on one shard. Stateless and thread-safe. */
+@SuppressWarnings("DoNotCallSuggester")
+public final class ChangeEngine {
+  private final ShardEnvironment environment;
+
+  public ChangeEngine(ShardEnvironment environment) {
+    this.environment = environment;
+  }
+
+  /**
+   * Runs {@code statements} on an empty copy of the table and rolls back. One shard plans for all:
+   * the plan holds constants that must be equal everywhere.
+   *
+   * @param layout only its live namespace and table name are used
+   * @param settings the client's session settings; those that affect no value are ignored
+   * @throws SQLException with PostgreSQL's state for invalid DDL, or 0A000 for unsafe DDL
+   */
+  public ChangePlan planChange(
+      TableLayout layout, List<String> statements, Map<String, String> settings, Strategy strategy)
+      throws SQLException {
+    throw new UnsupportedOperationException("not implemented: " + environment);
+  }
+
+  /** Returns the size of the work on this shard, and the sessions that would delay it. */
+  public ShardEstimate estimateChange(int shardId, TableLayout layout, ChangePlan plan)
+      throws SQLException {
+    throw new UnsupportedOperationException("not implemented");
+  }
+
+  /** Returns the change that {@code intent} describes, without accessing the database. */
+  public ShardChange openChange(Intent intent) {
+    throw new UnsupportedOperationException("not implemented");
+  }
+}

@@ -1,0 +1,72 @@
+package dev.lockstep.postgres.change;
+
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.postgres.TransactionHook;
+import java.sql.SQLException;
+
+/**
+ * One schema change on one shard, under any strategy.
+ *
+ * <p>All durable state is in the shard's database, so a new instance continues where an earlier one
+ * stopped. Implementations are thread-safe: steps run one at a time, and {@link #getProgress} and
+ * {@link #setControls} never block.
+ *
+ * <p>Each step runs its hook first inside the READ COMMITTED transaction that makes the step take
+ * effect. The caller records the step there, and does not repeat a recorded step. After an
+ * exception, the hook's record tells whether the step committed. An exception is retryable unless
+ * {@link BuildProgress#failure} is set.
+ *
+ * <p>Steps commit locally, so that no lock is held while a standby is slow. The caller must confirm
+ * replication before it reports a step.
+ */
+public interface ShardChange extends AutoCloseable {
+  /** Creates the change's objects for the partitions that the live table has now. */
+  void begin(TransactionHook hook) throws SQLException, InterruptedException;
+
+  /**
+   * Starts the background work, or resumes it from its checkpoints. Call it after {@link #begin}
+   * and after a restart. It returns at once and is idempotent.
+   */
+  void startBuild();
+
+  BuildProgress getProgress();
+
+  void setControls(ChangeControls controls);
+
+  /**
+   * Makes the yes vote true under every later write, and ends the background work. It may end write
+   * transactions that block it for longer than a grace period.
+   *
+   * @throws SQLException with state 55000 if the build is not ready, or 55P03 after lock timeouts
+   */
+  void prepare(TransactionHook hook) throws SQLException, InterruptedException;
+
+  /** Makes the new schema live. It closes {@code gate} only for the last part of an attempt. */
+  void swap(TransactionHook hook, SwapGate gate) throws SQLException, InterruptedException;
+
+  /** Ends the change's effect on client writes. Valid in any state before the swap. */
+  void abort(TransactionHook hook) throws SQLException, InterruptedException;
+
+  /**
+   * Adds a partition between begin and swap. The hook creates and attaches the empty live partition
+   * {@code partitionName}.
+   */
+  void addPartition(String partitionName, TransactionHook hook)
+      throws SQLException, InterruptedException;
+
+  /** Removes a partition between begin and swap. The hook drops the live partition. */
+  void dropPartition(String partitionName, TransactionHook hook)
+      throws SQLException, InterruptedException;
+
+  /**
+   * Drops every object of a swapped or aborted change. Idempotent. A later change of the same table
+   * may begin before it has succeeded.
+   *
+   * @throws SQLException with state 55P03 while a reader still uses an object; call it again later
+   */
+  void cleanUp() throws SQLException, InterruptedException;
+
+  /** Stops the background work and closes the connections. Durable state is unaffected. */
+  @Override
+  void close();
+}

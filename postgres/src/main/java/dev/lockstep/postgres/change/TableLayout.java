@@ -1,0 +1,51 @@
+package dev.lockstep.postgres.change;
+
+import static dev.lockstep.core.Sql.qualifyName;
+
+import dev.lockstep.core.Namespaces;
+
+/**
+ * The location of a partitioned table and of the objects that one change creates for it.
+ *
+ * @param shadowNamespace holds the new hierarchy until the swap
+ * @param retiredNamespace holds the old hierarchy from the swap to the cleanup
+ * @param workNamespace holds checkpoints, logs and trigger functions
+ */
+public record TableLayout(
+    String liveNamespace,
+    String tableName,
+    String shadowNamespace,
+    String retiredNamespace,
+    String workNamespace) {
+  /** Returns the layout of a table that is alone in its namespace. */
+  public static TableLayout ofManagedTable(long tableId, String tableName, long targetVersion) {
+    return new TableLayout(
+        Namespaces.getLive(tableId),
+        tableName,
+        Namespaces.getShadow(tableId, targetVersion),
+        Namespaces.getRetired(tableId, targetVersion),
+        Namespaces.getWork(tableId, targetVersion));
+  }
+
+  public String qualifyLive(String name) {
+    return qualifyName(liveNamespace, name);
+  }
+
+  public String qualifyShadow(String name) {
+    return qualifyName(shadowNamespace, name);
+  }
+
+  public String qualifyWork(String name) {
+    return qualifyName(workNamespace, name);
+  }
+
+  /** Returns the quoted, qualified name of the live parent table. */
+  public String getLiveTable() {
+    return qualifyLive(tableName);
+  }
+
+  /** Returns the quoted, qualified name of the shadow parent table. */
+  public String getShadowTable() {
+    return qualifyShadow(tableName);
+  }
+}
