@@ -12,4 +12,8 @@ import org.jspecify.annotations.Nullable;
 public record CoordinatorLease(
     long epoch, @Nullable String holder, long requestId, long renewalCount) {
   public static final CoordinatorLease NONE = new CoordinatorLease(0, null, 0, 0);
+
+  public boolean isHeldBy(String candidate, long candidateRequestId) {
+    return candidate.equals(holder) && requestId == candidateRequestId;
+  }
 }

@@ -1,0 +1,181 @@
+package dev.lockstep.core.coordinator;
+
+import dev.lockstep.core.metadata.ActiveChange;
+import dev.lockstep.core.metadata.ChangeCommand;
+import dev.lockstep.core.metadata.Command;
+import dev.lockstep.core.metadata.CoordinatorCommand;
+import dev.lockstep.core.metadata.CoordinatorView;
+import dev.lockstep.core.model.ChangeProgress;
+import dev.lockstep.core.model.ShardPhase;
+import dev.lockstep.core.model.ShardReport;
+import dev.lockstep.core.model.Step;
+import dev.lockstep.core.model.StepResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes the {@link ChangePlanner}'s plan for one change in one epoch: it calls all shards
+ * concurrently, retries, and collects their reports. Not thread-safe.
+ */
+final class ChangeDriver {
+  private static final long RETRY_MILLIS = 200;
+  private static final long MIN_POLL_MILLIS = 100;
+  private static final long MAX_POLL_MILLIS = 500;
+
+  private final long epoch;
+  private final String changeId;
+  private final CoordinatorEnvironment environment;
+  private final Set<Integer> unreachableShardIds;
+  private final Runnable refreshView;
+  private final IntentWriter intentWriter;
+  private final ProgressTracker progressTracker = new ProgressTracker();
+  private final List<ShardReport> reports = new ArrayList<>();
+  private final List<ShardCall> shardCalls = new ArrayList<>();
+  private final Map<Class<?>, CallSchedule> commandSchedules = new HashMap<>();
+  private final long startedAtMillis;
+
+  private @Nullable Long decisionReadAtMillis;
+  private Transition transition = new Transition.RecordIntents();
+
+  /** The request that is being repeated to a shard: a step, or a report request if null. */
+  private record ShardCall(@Nullable Step step, CallSchedule schedule) {}
+
+  ChangeDriver(
+      long epoch,
+      String changeId,
+      int shardCount,
+      CoordinatorEnvironment environment,
+      Set<Integer> unreachableShardIds,
+      Runnable refreshView) {
+    this.epoch = epoch;
+    this.changeId = changeId;
+    this.environment = environment;
+    this.unreachableShardIds = unreachableShardIds;
+    this.refreshView = refreshView;
+    this.intentWriter = new IntentWriter(epoch, changeId, shardCount, environment, refreshView);
+    this.startedAtMillis = environment.getMonotonicMillis();
+    for (int shardId = 0; shardId < shardCount; shardId++) {
+      reports.add(ShardReport.of(shardId, changeId, ShardPhase.IDLE));
+      shardCalls.add(new ShardCall(null, new CallSchedule()));
+    }
+  }
+
+  void sendDueRequests(CoordinatorView view, ActiveChange active) {
+    long nowMillis = environment.getMonotonicMillis();
+    if (decisionReadAtMillis == null && active.change().decision() != null) {
+      decisionReadAtMillis = nowMillis;
+    }
+    transition =
+        ChangePlanner.planTransition(
+            view,
+            active,
+            new ChangeObservations(
+                reports,
+                unreachableShardIds,
+                intentWriter.getFailure(),
+                decisionReadAtMillis == null ? 0 : nowMillis - decisionReadAtMillis));
+    executeTransition(active);
+    for (ShardReport report : reports) {
+      Step step = ChangePlanner.planStep(epoch, active, report);
+      if (step != null
+          || report.phase() == ShardPhase.COPYING
+          || report.phase() == ShardPhase.READY) {
+        callShard(report.shardId(), step, nowMillis);
+      }
+    }
+    progressTracker.recordSample(nowMillis, reports);
+  }
+
+  ChangeProgress summarizeProgress(boolean includeShards) {
+    return progressTracker.summarizeProgress(changeId, reports, transition, includeShards);
+  }
+
+  private void executeTransition(ActiveChange active) {
+    long timestamp = environment.getWallClockMillis();
+    switch (transition) {
+      case Transition.Wait _ -> {}
+      case Transition.RecordIntents _ -> intentWriter.writeMissingIntents(active);
+      case Transition.OpenVote _ ->
+          executeCommand(new CoordinatorCommand.OpenVote(epoch, changeId, timestamp));
+      case Transition.Commit _ ->
+          executeCommand(
+              new CoordinatorCommand.DecideCommit(epoch, changeId, collectYesVotes(), timestamp));
+      case Transition.Abort(String reason) ->
+          executeCommand(new CoordinatorCommand.DecideAbort(epoch, changeId, reason, timestamp));
+      case Transition.Finish _ -> executeCommand(new ChangeCommand.Finish(changeId, timestamp));
+    }
+  }
+
+  private List<Integer> collectYesVotes() {
+    return reports.stream()
+        .filter(report -> report.phase() == ShardPhase.PREPARED)
+        .map(ShardReport::shardId)
+        .toList();
+  }
+
+  private void executeCommand(Command command) {
+    CallSchedule schedule =
+        commandSchedules.computeIfAbsent(command.getClass(), _ -> new CallSchedule());
+    if (schedule.tryStartCall(environment.getMonotonicMillis())) {
+      environment.executeCommand(
+          command,
+          _ -> {
+            schedule.completeCall(environment.getMonotonicMillis() + RETRY_MILLIS);
+            refreshView.run();
+          });
+    }
+  }
+
+  private void callShard(int shardId, @Nullable Step step, long nowMillis) {
+    if (!Objects.equals(step, shardCalls.get(shardId).step())) {
+      // A new step does not wait for the previous call, which may be blocked until its timeout.
+      shardCalls.set(shardId, new ShardCall(step, new CallSchedule()));
+    }
+    ShardCall call = shardCalls.get(shardId);
+    if (!call.schedule().tryStartCall(nowMillis)) {
+      return;
+    }
+    if (step == null) {
+      environment.requestReport(
+          shardId, changeId, reply -> receiveReport(shardId, call, reply.orElse(null)));
+    } else {
+      environment.sendStep(
+          shardId,
+          step,
+          reply ->
+              receiveReport(
+                  shardId,
+                  call,
+                  reply.orElse(null) instanceof StepResult.Applied(ShardReport report)
+                      ? report
+                      : null));
+    }
+  }
+
+  /** A refusal counts as a failed call, so the shard timeout also bounds repeated refusals. */
+  private void receiveReport(int shardId, ShardCall call, @Nullable ShardReport report) {
+    if (!call.equals(shardCalls.get(shardId))) {
+      return;
+    }
+    long nowMillis = environment.getMonotonicMillis();
+    if (report == null) {
+      unreachableShardIds.add(shardId);
+      call.schedule().completeCall(nowMillis + RETRY_MILLIS);
+      return;
+    }
+    unreachableShardIds.remove(shardId);
+    reports.set(shardId, report);
+    // The interval grows with the age of the change: polling adds about 5% to a short change.
+    boolean waitingForOthers = call.step() == null && report.phase() == ShardPhase.READY;
+    long delayMillis =
+        waitingForOthers
+            ? MAX_POLL_MILLIS
+            : Math.clamp((nowMillis - startedAtMillis) / 20, MIN_POLL_MILLIS, MAX_POLL_MILLIS);
+    call.schedule().completeCall(nowMillis + delayMillis);
+  }
+}

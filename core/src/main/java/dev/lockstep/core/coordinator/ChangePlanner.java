@@ -1,0 +1,155 @@
+package dev.lockstep.core.coordinator;
+
+import dev.lockstep.core.metadata.ActiveChange;
+import dev.lockstep.core.metadata.CoordinatorView;
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.ChangePhase;
+import dev.lockstep.core.model.Outcome;
+import dev.lockstep.core.model.ProtocolTimeouts;
+import dev.lockstep.core.model.RecoveryPolicy;
+import dev.lockstep.core.model.ShardPhase;
+import dev.lockstep.core.model.ShardReport;
+import dev.lockstep.core.model.Step;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules of presumed-abort two-phase commit, as pure functions of the metadata and the shard
+ * reports.
+ */
+final class ChangePlanner {
+  private ChangePlanner() {}
+
+  /** Returns the step that the shard of {@code report} requires, or null if it requires none. */
+  static @Nullable Step planStep(long epoch, ActiveChange active, ShardReport report) {
+    Change change = active.change();
+    if (!active.hasIntent(report.shardId())) {
+      return null;
+    }
+    ShardPhase phase = report.phase();
+    if (change.hasOutcome(Outcome.COMMIT)) {
+      return phase == ShardPhase.COMMITTED ? null : new Step.Commit(epoch, change.changeId());
+    }
+    if (change.hasOutcome(Outcome.ABORT)) {
+      return phase == ShardPhase.ABORTED ? null : new Step.Abort(epoch, change.changeId());
+    }
+    if (change.phase() == ChangePhase.VOTING) {
+      return phase == ShardPhase.PREPARED ? null : new Step.Prepare(epoch, change.changeId());
+    }
+    return phase == ShardPhase.IDLE ? new Step.Begin(epoch, change.changeId()) : null;
+  }
+
+  static Transition planTransition(
+      CoordinatorView view, ActiveChange active, ChangeObservations observations) {
+    Change change = active.change();
+    if (change.decision() != null) {
+      return planFinish(active, observations);
+    }
+    String abortReason = findAbortReason(view, active, observations);
+    if (abortReason != null) {
+      return new Transition.Abort(abortReason);
+    }
+    return switch (change.phase()) {
+      case SUBMITTED -> new Transition.RecordIntents();
+      case COPYING -> planVote(active, observations);
+      default -> planDecision(view, active, observations);
+    };
+  }
+
+  private static Transition planVote(ActiveChange active, ChangeObservations observations) {
+    ChangeControls controls = active.change().controls();
+    if (!observations.unreachableShardIds().isEmpty()) {
+      return new Transition.Wait(
+          "a reachable primary", List.copyOf(observations.unreachableShardIds()));
+    }
+    if (controls.paused()) {
+      return new Transition.Wait("the resume command", List.of());
+    }
+    List<Integer> copying = findShardsNotIn(ShardPhase.READY, active, observations);
+    if (!copying.isEmpty()) {
+      return new Transition.Wait("the copy and index builds", copying);
+    }
+    return controls.postponed()
+        ? new Transition.Wait("the cutover command", List.of())
+        : new Transition.OpenVote();
+  }
+
+  private static Transition planDecision(
+      CoordinatorView view, ActiveChange active, ChangeObservations observations) {
+    List<Integer> missing = findShardsNotIn(ShardPhase.PREPARED, active, observations);
+    if (missing.isEmpty()) {
+      return new Transition.Commit();
+    }
+    if (view.quorumClockMillis() - active.voteOpenedAtMillis()
+        >= ProtocolTimeouts.VOTE_TIMEOUT_MILLIS) {
+      return new Transition.Abort(
+          "%s did not vote within %d ms"
+              .formatted(formatShardIds(missing), ProtocolTimeouts.VOTE_TIMEOUT_MILLIS));
+    }
+    return new Transition.Wait("the vote", missing);
+  }
+
+  private static Transition planFinish(ActiveChange active, ChangeObservations observations) {
+    boolean committed = active.change().hasOutcome(Outcome.COMMIT);
+    List<Integer> pending =
+        findShardsNotIn(
+            committed ? ShardPhase.COMMITTED : ShardPhase.ABORTED, active, observations);
+    if (pending.isEmpty()
+        || observations.millisSinceDecision() >= ProtocolTimeouts.SERVING_LEASE_EXPIRY_MILLIS) {
+      return new Transition.Finish();
+    }
+    return new Transition.Wait(committed ? "the swap" : "the rollback", pending);
+  }
+
+  private static @Nullable String findAbortReason(
+      CoordinatorView view, ActiveChange active, ChangeObservations observations) {
+    ChangeOptions options = active.change().options();
+    if (options.recovery() == RecoveryPolicy.ABORT
+        && active.startEpoch() != 0
+        && active.startEpoch() < view.lease().epoch()) {
+      return "coordinator epoch %d ended and the recovery policy is abort"
+          .formatted(active.startEpoch());
+    }
+    for (ShardReport report : observations.reports()) {
+      if (report.failure() != null) {
+        return "shard " + report.shardId() + ": " + report.failure();
+      }
+    }
+    for (int shardId : observations.unreachableShardIds()) {
+      long sinceMillis =
+          Math.max(
+              active.submittedAtMillis(),
+              view.unreachableSinceMillis().getOrDefault(shardId, view.quorumClockMillis()));
+      if (view.quorumClockMillis() - sinceMillis >= options.shardTimeoutMillis()) {
+        return "shard %d had no reachable primary for %d ms"
+            .formatted(shardId, options.shardTimeoutMillis());
+      }
+    }
+    return observations.intentFailure();
+  }
+
+  private static List<Integer> findShardsNotIn(
+      ShardPhase phase, ActiveChange active, ChangeObservations observations) {
+    return active.intentShardIds().stream()
+        .filter(shardId -> observations.reports().get(shardId).phase() != phase)
+        .toList();
+  }
+
+  /** Returns a bounded description such as "shards 1, 2, 3, 4, 5 and 7 more". */
+  static String formatShardIds(List<Integer> shardIds) {
+    int listedCount = Math.min(shardIds.size(), 5);
+    return shardIds.stream()
+        .limit(listedCount)
+        .map(String::valueOf)
+        .collect(
+            Collectors.joining(
+                ", ",
+                shardIds.size() == 1 ? "shard " : "shards ",
+                shardIds.size() > listedCount
+                    ? " and " + (shardIds.size() - listedCount) + " more"
+                    : ""));
+  }
+}

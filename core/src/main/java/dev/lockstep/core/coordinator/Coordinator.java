@@ -1,0 +1,114 @@
+package dev.lockstep.core.coordinator;
+
+import dev.lockstep.core.metadata.CoordinatorView;
+import dev.lockstep.core.metadata.LeaseCommand;
+import dev.lockstep.core.model.ChangeProgress;
+import dev.lockstep.core.model.CoordinatorLease;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One coordinator candidate: it polls the metadata, takes the lease over when the holder stops
+ * renewing it, and runs a {@link LeaseHolder} for each epoch that it is granted.
+ *
+ * <p>The lease timing affects only availability. Safety follows from the epoch that the metadata
+ * and the shards check.
+ *
+ * <p>Not thread-safe: all methods and all callbacks of the environment run on one thread.
+ */
+public final class Coordinator {
+  /** How long a candidate observes no renewal before it takes the lease over. */
+  static final long TAKEOVER_TIMEOUT_MILLIS = 1_500;
+
+  private static final long VIEW_INTERVAL_MILLIS = 100;
+
+  /** A longer gap between views is a metadata outage, during which the holder could not renew. */
+  private static final long MAX_OBSERVATION_GAP_MILLIS = 300;
+
+  private final String nodeName;
+  private final long incarnationId;
+  private final CoordinatorEnvironment environment;
+  private final CallSchedule viewSchedule = new CallSchedule();
+  private final CallSchedule acquireSchedule = new CallSchedule();
+
+  private @Nullable CoordinatorView view;
+  private @Nullable LeaseHolder holder;
+  private long lastHeldEpoch;
+  private long viewReceivedAtMillis;
+  private long leaseUnchangedMillis;
+
+  /** Creates a candidate; {@code incarnationId} must differ between starts of the same node. */
+  public Coordinator(String nodeName, long incarnationId, CoordinatorEnvironment environment) {
+    this.nodeName = nodeName;
+    this.incarnationId = incarnationId;
+    this.environment = environment;
+  }
+
+  /**
+   * Sends every request that is due. Call it after callbacks have run, and at least every 100 ms.
+   */
+  public void sendDueRequests() {
+    long nowMillis = environment.getMonotonicMillis();
+    if (viewSchedule.tryStartCall(nowMillis)) {
+      environment.readView(this::receiveView);
+    }
+    if (view == null) {
+      return;
+    }
+    if (holder != null && holder.hasLostLease()) {
+      holder = null;
+    }
+    if (holder != null) {
+      holder.sendDueRequests(view);
+    } else if (isAvailable(view.lease()) && acquireSchedule.tryStartCall(nowMillis)) {
+      environment.executeCommand(
+          new LeaseCommand.AcquireLease(
+              nodeName, incarnationId, view.lease(), environment.getWallClockMillis()),
+          _ -> {
+            acquireSchedule.completeCall(environment.getMonotonicMillis() + VIEW_INTERVAL_MILLIS);
+            viewSchedule.expediteNextCall();
+          });
+    }
+  }
+
+  /** Returns the epoch under which this candidate acts, or 0 if it does not hold the lease. */
+  public long getHeldEpoch() {
+    return holder == null ? 0 : lastHeldEpoch;
+  }
+
+  /** Returns the progress of an unfinished change, if this candidate holds the lease. */
+  public Optional<ChangeProgress> findProgress(String changeId, boolean includeShards) {
+    return holder == null
+        ? Optional.empty()
+        : holder.findDriver(changeId).map(driver -> driver.summarizeProgress(includeShards));
+  }
+
+  private boolean isAvailable(CoordinatorLease lease) {
+    return lease.holder() == null
+        || lease.isHeldBy(nodeName, incarnationId)
+        || leaseUnchangedMillis >= TAKEOVER_TIMEOUT_MILLIS;
+  }
+
+  private void receiveView(Optional<CoordinatorView> reply) {
+    long nowMillis = environment.getMonotonicMillis();
+    viewSchedule.completeCall(nowMillis + VIEW_INTERVAL_MILLIS);
+    if (reply.isEmpty()) {
+      return;
+    }
+    CoordinatorLease lease = reply.get().lease();
+    if (view != null && view.lease().equals(lease)) {
+      leaseUnchangedMillis +=
+          Math.min(nowMillis - viewReceivedAtMillis, MAX_OBSERVATION_GAP_MILLIS);
+    } else {
+      leaseUnchangedMillis = 0;
+    }
+    view = reply.get();
+    viewReceivedAtMillis = nowMillis;
+    if (!lease.isHeldBy(nodeName, incarnationId)) {
+      holder = null;
+    } else if (lease.epoch() > lastHeldEpoch) {
+      lastHeldEpoch = lease.epoch();
+      holder = new LeaseHolder(view, environment, viewSchedule::expediteNextCall);
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package dev.lockstep.core.coordinator;
+
+import dev.lockstep.core.metadata.Command;
+import dev.lockstep.core.metadata.CommandResult;
+import dev.lockstep.core.metadata.CoordinatorView;
+import dev.lockstep.core.model.ShardReport;
+import dev.lockstep.core.model.Step;
+import dev.lockstep.core.model.StepResult;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * The clocks and the network of a {@link Coordinator}, provided by a node or by the simulator.
+ *
+ * <p>No method blocks. Each callback runs exactly once, later, on the coordinator's thread. An
+ * empty reply means a failure or timeout, after which the request may still take effect.
+ */
+public interface CoordinatorEnvironment {
+  /** The time after which a metadata call yields an empty reply. */
+  long METADATA_TIMEOUT_MILLIS = 2_000;
+
+  /** The time after which a shard call yields an empty reply. */
+  long SHARD_TIMEOUT_MILLIS = 5_000;
+
+  long getMonotonicMillis();
+
+  /** Returns the time that commands carry for display. No protocol rule depends on it. */
+  long getWallClockMillis();
+
+  void readView(Consumer<Optional<CoordinatorView>> callback);
+
+  void executeCommand(Command command, Consumer<Optional<CommandResult>> callback);
+
+  void sendStep(int shardId, Step step, Consumer<Optional<StepResult>> callback);
+
+  void requestReport(int shardId, String changeId, Consumer<Optional<ShardReport>> callback);
+}

@@ -1,0 +1,136 @@
+package dev.lockstep.core.coordinator;
+
+import dev.lockstep.core.metadata.ActiveChange;
+import dev.lockstep.core.metadata.Command;
+import dev.lockstep.core.metadata.CommandResult;
+import dev.lockstep.core.metadata.CoordinatorView;
+import dev.lockstep.core.metadata.LeaseCommand;
+import dev.lockstep.core.model.Step;
+import dev.lockstep.core.model.StepResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The work of one epoch: renewing the lease, fencing the shards and driving each unfinished change.
+ * It starts from the metadata alone, so recovery is the normal path. Not thread-safe.
+ */
+final class LeaseHolder {
+  private static final long RENEWAL_INTERVAL_MILLIS = 300;
+  private static final long FENCE_RETRY_MILLIS = 1_000;
+
+  /** Without a renewal for this long, the holder gives the epoch up and competes for a new one. */
+  private static final long RESIGNATION_TIMEOUT_MILLIS = 5_000;
+
+  private final long epoch;
+  private final CoordinatorEnvironment environment;
+  private final Runnable refreshView;
+  private final CallSchedule renewalSchedule = new CallSchedule();
+  private final List<CallSchedule> fenceSchedules = new ArrayList<>();
+  private final Set<Integer> fencedShardIds = new HashSet<>();
+  private final Set<Integer> unreachableShardIds;
+  private final Map<String, ChangeDriver> drivers = new HashMap<>();
+
+  private long renewalCount;
+  private long renewalSentAtMillis;
+  private long renewedAtMillis;
+
+  LeaseHolder(CoordinatorView view, CoordinatorEnvironment environment, Runnable refreshView) {
+    this.epoch = view.lease().epoch();
+    this.environment = environment;
+    this.refreshView = refreshView;
+    // Inherited, so that a takeover does not restart the shard timeout.
+    this.unreachableShardIds = new TreeSet<>(view.unreachableSinceMillis().keySet());
+    this.renewedAtMillis = environment.getMonotonicMillis();
+    this.renewalSentAtMillis = renewedAtMillis;
+  }
+
+  boolean hasLostLease() {
+    return environment.getMonotonicMillis() - renewedAtMillis > RESIGNATION_TIMEOUT_MILLIS;
+  }
+
+  Optional<ChangeDriver> findDriver(String changeId) {
+    return Optional.ofNullable(drivers.get(changeId));
+  }
+
+  void sendDueRequests(CoordinatorView view) {
+    renewLease();
+    fenceShards(view);
+    Set<String> activeIds = new HashSet<>();
+    for (ActiveChange active : view.changes()) {
+      String changeId = active.change().changeId();
+      activeIds.add(changeId);
+      drivers
+          .computeIfAbsent(
+              changeId,
+              _ ->
+                  new ChangeDriver(
+                      epoch,
+                      changeId,
+                      view.shardCount(),
+                      environment,
+                      unreachableShardIds,
+                      refreshView))
+          .sendDueRequests(view, active);
+    }
+    drivers.keySet().retainAll(activeIds);
+  }
+
+  private void renewLease() {
+    long nowMillis = environment.getMonotonicMillis();
+    if (!renewalSchedule.tryStartCall(nowMillis)) {
+      return;
+    }
+    Command renewal =
+        new LeaseCommand.RenewLease(
+            epoch,
+            ++renewalCount,
+            nowMillis - renewalSentAtMillis,
+            List.copyOf(unreachableShardIds));
+    renewalSentAtMillis = nowMillis;
+    environment.executeCommand(
+        renewal,
+        reply -> {
+          renewalSchedule.completeCall(nowMillis + RENEWAL_INTERVAL_MILLIS);
+          if (reply.orElse(null) instanceof CommandResult.LeaseGranted) {
+            renewedAtMillis = nowMillis;
+          }
+        });
+  }
+
+  /** Sends the epoch to each shard once. Between changes, Fence also probes unreachable shards. */
+  private void fenceShards(CoordinatorView view) {
+    long nowMillis = environment.getMonotonicMillis();
+    while (fenceSchedules.size() < view.shardCount()) {
+      fenceSchedules.add(new CallSchedule());
+    }
+    for (int shardId = 0; shardId < view.shardCount(); shardId++) {
+      boolean required =
+          !fencedShardIds.contains(shardId)
+              || (view.changes().isEmpty() && unreachableShardIds.contains(shardId));
+      if (required && fenceSchedules.get(shardId).tryStartCall(nowMillis)) {
+        fenceShard(shardId);
+      }
+    }
+  }
+
+  private void fenceShard(int shardId) {
+    environment.sendStep(
+        shardId,
+        new Step.Fence(epoch),
+        reply -> {
+          fenceSchedules
+              .get(shardId)
+              .completeCall(environment.getMonotonicMillis() + FENCE_RETRY_MILLIS);
+          if (reply.orElse(null) instanceof StepResult.Fenced) {
+            fencedShardIds.add(shardId);
+            unreachableShardIds.remove(shardId);
+          }
+        });
+  }
+}

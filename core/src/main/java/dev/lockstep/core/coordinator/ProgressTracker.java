@@ -1,0 +1,148 @@
+package dev.lockstep.core.coordinator;
+
+import dev.lockstep.core.model.ChangeProgress;
+import dev.lockstep.core.model.ChangeProgress.SlowShard;
+import dev.lockstep.core.model.PartitionProgress;
+import dev.lockstep.core.model.ShardPhase;
+import dev.lockstep.core.model.ShardReport;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+
+/** Derives percentage, copy rate and remaining time from shard reports. Not thread-safe. */
+final class ProgressTracker {
+  private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
+  private static final int MAX_SAMPLES = 15;
+  private static final int MAX_SLOW_SHARDS = 5;
+
+  /** The share of a partition's work that is done when its rows are copied. */
+  private static final double COPY_FRACTION = 0.8;
+
+  private final Deque<Sample> samples = new ArrayDeque<>();
+
+  /** Work is measured in rows; an empty partition counts as one row. */
+  private record Work(long copiedRows, long totalRows, double completed, double total) {
+    static final Work NONE = new Work(0, 0, 0, 0);
+
+    Work add(Work other) {
+      return new Work(
+          copiedRows + other.copiedRows,
+          totalRows + other.totalRows,
+          completed + other.completed,
+          total + other.total);
+    }
+
+    double getPercent() {
+      return total == 0 ? 0 : 100 * completed / total;
+    }
+  }
+
+  private record Sample(long timeMillis, List<Work> shards) {}
+
+  void recordSample(long nowMillis, List<ShardReport> reports) {
+    if (samples.isEmpty() || nowMillis - samples.getLast().timeMillis() >= SAMPLE_INTERVAL_MILLIS) {
+      samples.add(
+          new Sample(nowMillis, reports.stream().map(ProgressTracker::measureShard).toList()));
+      if (samples.size() > MAX_SAMPLES) {
+        samples.removeFirst();
+      }
+    }
+  }
+
+  ChangeProgress summarizeProgress(
+      String changeId, List<ShardReport> reports, Transition transition, boolean includeShards) {
+    Work sum = Work.NONE;
+    double rowsPerSecond = 0;
+    double etaSeconds = 0;
+    Map<ShardPhase, Integer> shardCounts = new EnumMap<>(ShardPhase.class);
+    List<SlowShard> unfinished = new ArrayList<>();
+    for (ShardReport report : reports) {
+      Work work = measureShard(report);
+      sum = sum.add(work);
+      shardCounts.merge(report.phase(), 1, Integer::sum);
+      if (report.phase() == ShardPhase.IDLE || report.phase() == ShardPhase.COPYING) {
+        unfinished.add(
+            new SlowShard(
+                report.shardId(),
+                work.getPercent(),
+                work.totalRows() - work.copiedRows(),
+                report.waitingFor()));
+        rowsPerSecond += computeRate(report.shardId(), Work::copiedRows);
+        double workPerSecond = computeRate(report.shardId(), Work::completed);
+        if (workPerSecond > 0) {
+          // Shards copy in parallel, so the slowest one determines the remaining time.
+          etaSeconds = Math.max(etaSeconds, (work.total() - work.completed()) / workPerSecond);
+        }
+      }
+    }
+    return new ChangeProgress(
+        changeId,
+        unfinished.isEmpty() ? 100 : sum.getPercent(),
+        sum.copiedRows(),
+        sum.totalRows(),
+        rowsPerSecond,
+        etaSeconds > 0 ? Long.valueOf((long) Math.ceil(etaSeconds)) : null,
+        describeWait(transition, reports),
+        shardCounts,
+        unfinished.stream()
+            .sorted(Comparator.comparingLong(SlowShard::remainingRows).reversed())
+            .limit(MAX_SLOW_SHARDS)
+            .toList(),
+        includeShards ? List.copyOf(reports) : List.of());
+  }
+
+  /** Returns a rate per second, ignoring samples from before the shard's first report. */
+  private double computeRate(int shardId, ToDoubleFunction<Work> measure) {
+    for (Sample first : samples) {
+      Sample last = samples.getLast();
+      if (first.shards().get(shardId).total() > 0 && first.timeMillis() < last.timeMillis()) {
+        double increase =
+            measure.applyAsDouble(last.shards().get(shardId))
+                - measure.applyAsDouble(first.shards().get(shardId));
+        return Math.max(0, increase) * 1_000 / (last.timeMillis() - first.timeMillis());
+      }
+    }
+    return 0;
+  }
+
+  private static String describeWait(Transition transition, List<ShardReport> reports) {
+    if (!(transition instanceof Transition.Wait(String condition, List<Integer> shardIds))) {
+      return "a metadata write";
+    }
+    if (shardIds.isEmpty()) {
+      return condition;
+    }
+    String detail =
+        shardIds.stream()
+            .map(reports::get)
+            .filter(report -> report.waitingFor() != null)
+            .findFirst()
+            .map(report -> " (shard " + report.shardId() + ": " + report.waitingFor() + ")")
+            .orElse("");
+    return condition + " on " + ChangePlanner.formatShardIds(shardIds) + detail;
+  }
+
+  private static Work measureShard(ShardReport report) {
+    return report.partitions().stream()
+        .map(ProgressTracker::measurePartition)
+        .reduce(Work.NONE, Work::add);
+  }
+
+  private static Work measurePartition(PartitionProgress progress) {
+    long totalRows = Math.max(progress.totalRows(), progress.copiedRows());
+    double weight = (double) Math.max(totalRows, 1);
+    double fraction =
+        switch (progress.phase()) {
+          case PENDING, COPYING -> COPY_FRACTION * progress.copiedRows() / weight;
+          case INDEXING -> COPY_FRACTION;
+          case CATCHING_UP, VERIFYING -> 0.95;
+          case READY -> 1;
+        };
+    return new Work(progress.copiedRows(), totalRows, fraction * weight, weight);
+  }
+}

@@ -1,0 +1,153 @@
+package dev.lockstep.core.metadata;
+
+import dev.lockstep.core.metadata.CatalogCommand.NewPartition;
+import dev.lockstep.core.metadata.CommandResult.Rejected;
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangePhase;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Creates and drops tables and partitions. Runs on the state machine's thread. */
+final class CatalogHandler {
+  private static final int MAX_RECENT_REQUESTS = 4_096;
+
+  private final MetadataState state;
+
+  CatalogHandler(MetadataState state) {
+    this.state = state;
+  }
+
+  CommandResult apply(CatalogCommand command) {
+    if (state.recentRequests.contains(command.requestId())) {
+      return state.acceptCommand();
+    }
+    CommandResult result =
+        switch (command) {
+          case CatalogCommand.CreateTable create -> createTable(create);
+          case CatalogCommand.DropTable drop -> applyToTable(drop.tableId(), this::dropTable);
+          case CatalogCommand.CreatePartitions create ->
+              modifyPartitions(
+                  create.tableId(), table -> createPartitions(table, create.partitions()));
+          case CatalogCommand.DropPartition drop ->
+              modifyPartitions(drop.tableId(), table -> dropPartition(table, drop.partitionId()));
+        };
+    if (result instanceof CommandResult.Accepted) {
+      state.recentRequests.add(command.requestId());
+      if (state.recentRequests.size() > MAX_RECENT_REQUESTS) {
+        state.recentRequests.removeFirst();
+      }
+    }
+    return result;
+  }
+
+  static Rejected rejectUnknownTable(long tableId) {
+    return new Rejected(
+        RejectionCode.UNKNOWN_RELATION, "table with id " + tableId + " does not exist");
+  }
+
+  static Rejected rejectRunningChange(Change change) {
+    return new Rejected(
+        RejectionCode.CHANGE_IN_PROGRESS,
+        "change %s is running on table \"%s\"".formatted(change.changeId(), change.tableName()));
+  }
+
+  private static Rejected rejectDuplicateName(String name) {
+    return new Rejected(
+        RejectionCode.DUPLICATE_RELATION, "relation \"" + name + "\" already exists");
+  }
+
+  private CommandResult applyToTable(long tableId, Function<Table, CommandResult> operation) {
+    return state
+        .catalog
+        .findTable(tableId)
+        .map(operation)
+        .orElseGet(() -> rejectUnknownTable(tableId));
+  }
+
+  private CommandResult modifyPartitions(long tableId, Function<Table, CommandResult> operation) {
+    Change running = state.findRunningChange(tableId).orElse(null);
+    if (running != null && running.phase() == ChangePhase.VOTING) {
+      return new Rejected(
+          RejectionCode.VOTE_OPEN,
+          "the partitions of table \"%s\" are frozen while change %s is voting"
+              .formatted(running.tableName(), running.changeId()));
+    }
+    return applyToTable(tableId, operation);
+  }
+
+  private CommandResult createTable(CatalogCommand.CreateTable command) {
+    if (collectRelationNames().contains(command.definition().name())) {
+      return rejectDuplicateName(command.definition().name());
+    }
+    state.putTable(
+        new Table(
+            ++state.lastId,
+            command.definition(),
+            Table.INITIAL_VERSION,
+            command.schema(),
+            List.of(),
+            List.of()));
+    return state.acceptCommand();
+  }
+
+  private CommandResult dropTable(Table table) {
+    Optional<Change> running = state.findRunningChange(table.tableId());
+    if (running.isPresent()) {
+      return rejectRunningChange(running.get());
+    }
+    state.removeTable(table.tableId());
+    return state.acceptCommand();
+  }
+
+  private CommandResult createPartitions(Table table, List<NewPartition> requests) {
+    if (state.placements.isEmpty()) {
+      return new Rejected(RejectionCode.INVALID_STATE, "the topology is not initialized");
+    }
+    Set<String> names = collectRelationNames();
+    PartitionLayout layout = new PartitionLayout(table.partitions(), state.placements.size());
+    long lastId = state.lastId;
+    for (NewPartition request : requests) {
+      Rejected rejection =
+          names.add(request.name())
+              ? layout.validatePartition(request)
+              : rejectDuplicateName(request.name());
+      if (rejection != null) {
+        return rejection;
+      }
+      layout.addPartition(++lastId, request);
+    }
+    state.lastId = lastId;
+    state.putTable(table.withPartitions(layout.getPartitions()));
+    return state.acceptCommand();
+  }
+
+  private CommandResult dropPartition(Table table, long partitionId) {
+    List<Partition> remaining =
+        table.partitions().stream()
+            .filter(partition -> partition.partitionId() != partitionId)
+            .toList();
+    if (remaining.size() == table.partitions().size()) {
+      return new Rejected(
+          RejectionCode.UNKNOWN_RELATION,
+          "table \"%s\" has no partition with id %d".formatted(table.name(), partitionId));
+    }
+    state.putTable(table.withPartitions(remaining));
+    return state.acceptCommand();
+  }
+
+  /** Clients see all managed relations in one namespace, so their names must not collide. */
+  private Set<String> collectRelationNames() {
+    Set<String> names = new HashSet<>();
+    for (Table table : state.catalog.tables()) {
+      names.add(table.name());
+      table.partitions().forEach(partition -> names.add(partition.name()));
+      table.schema().indexes().forEach(index -> names.add(index.name()));
+    }
+    return names;
+  }
+}

@@ -1,0 +1,198 @@
+package dev.lockstep.core.metadata;
+
+import dev.lockstep.core.metadata.CommandResult.ChangeResult;
+import dev.lockstep.core.metadata.CommandResult.Rejected;
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.ChangePhase;
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.Decision;
+import dev.lockstep.core.model.Outcome;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.TimelineEvent;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** Applies submissions, operator controls and completion. Runs on the state machine's thread. */
+final class ChangeHandler {
+  private static final Pattern CHANGE_ID = Pattern.compile("\\P{Cc}{1,128}");
+
+  private final MetadataState state;
+
+  ChangeHandler(MetadataState state) {
+    this.state = state;
+  }
+
+  CommandResult apply(ChangeCommand command) {
+    Change change = state.changes.get(command.changeId());
+    return change == null ? applyToUnknownId(command) : applyToChange(change, command);
+  }
+
+  static Rejected rejectUnknownChange(String changeId) {
+    return new Rejected(RejectionCode.UNKNOWN_CHANGE, "change " + changeId + " does not exist");
+  }
+
+  private CommandResult applyToUnknownId(ChangeCommand command) {
+    if (!CHANGE_ID.matcher(command.changeId()).matches()) {
+      return new Rejected(
+          RejectionCode.INVALID_ARGUMENT,
+          "a change id must have 1 to 128 characters and no control characters");
+    }
+    return switch (command) {
+      case ChangeCommand.Submit submit -> submitChange(submit);
+      case ChangeCommand.ResolveStatus _ -> writeTombstone(command);
+      default -> rejectUnknownChange(command.changeId());
+    };
+  }
+
+  private CommandResult applyToChange(Change change, ChangeCommand command) {
+    ChangeControls controls = change.controls();
+    long timestamp = command.timestampMillis();
+    return switch (command) {
+      case ChangeCommand.Submit submit -> repeatSubmission(change, submit);
+      case ChangeCommand.ResolveStatus _ -> new ChangeResult(change);
+      case ChangeCommand.Cancel cancel ->
+          DecisionSlot.writeOnce(state, change, Outcome.ABORT, cancel.reason(), timestamp);
+      case ChangeCommand.SetPaused(_, boolean paused, _) ->
+          setControls(
+              change,
+              new ChangeControls(paused, controls.maxRowsPerSecond(), controls.postponed()),
+              paused ? "paused" : "resumed",
+              timestamp);
+      case ChangeCommand.SetThrottle(_, long rate, _) ->
+          setControls(
+              change,
+              new ChangeControls(controls.paused(), rate, controls.postponed()),
+              rate == 0 ? "throttle: adaptive" : "throttle: " + rate + " rows/s per shard",
+              timestamp);
+      case ChangeCommand.Cutover _ ->
+          setControls(
+              change,
+              new ChangeControls(controls.paused(), controls.maxRowsPerSecond(), false),
+              "cutover requested",
+              timestamp);
+      case ChangeCommand.Finish _ -> finishChange(change, timestamp);
+    };
+  }
+
+  private CommandResult submitChange(ChangeCommand.Submit command) {
+    Table table = state.catalog.findTable(command.tableId()).orElse(null);
+    if (table == null) {
+      return CatalogHandler.rejectUnknownTable(command.tableId());
+    }
+    Optional<Change> running = state.findRunningChange(table.tableId());
+    if (running.isPresent()) {
+      return CatalogHandler.rejectRunningChange(running.get());
+    }
+    if (table.schemaVersion() != command.sourceVersion()) {
+      return new Rejected(
+          RejectionCode.STALE_SCHEMA_VERSION,
+          "the change was planned for schema version %d, but table \"%s\" is at version %d"
+              .formatted(command.sourceVersion(), table.name(), table.schemaVersion()));
+    }
+    ChangeOptions options = command.options();
+    if (options.shardTimeoutMillis() <= 0) {
+      return new Rejected(
+          RejectionCode.INVALID_ARGUMENT,
+          "shardTimeoutMillis must be positive, but is " + options.shardTimeoutMillis());
+    }
+    if (options.controls().maxRowsPerSecond() < 0) {
+      return rejectRate(options.controls());
+    }
+    TimelineEvent event =
+        state.createEvent(command.timestampMillis(), TimelineEvent.Kind.SUBMITTED, "");
+    Change change =
+        new Change(
+            command.changeId(),
+            table.tableId(),
+            table.name(),
+            table.schemaVersion(),
+            ++state.lastSchemaVersion,
+            command.plan(),
+            options,
+            options.controls(),
+            ChangePhase.SUBMITTED,
+            null,
+            event.epoch(),
+            List.of(event));
+    return state.putActiveChange(
+        new ActiveChange(change, List.of(), 0, state.quorumClockMillis, 0));
+  }
+
+  private static CommandResult repeatSubmission(Change change, ChangeCommand.Submit command) {
+    boolean sameRequest =
+        change.tableId() == command.tableId()
+            && change.plan().statements().equals(command.plan().statements());
+    if (sameRequest || change.tableId() == 0) {
+      return new ChangeResult(change);
+    }
+    return new Rejected(
+        RejectionCode.DUPLICATE_CHANGE_ID,
+        "change id %s was already used for different statements on table \"%s\""
+            .formatted(change.changeId(), change.tableName()));
+  }
+
+  private CommandResult writeTombstone(ChangeCommand command) {
+    String reason = "never submitted";
+    TimelineEvent event =
+        state.createEvent(
+            command.timestampMillis(), TimelineEvent.Kind.DECIDED, "ABORT: " + reason);
+    Decision decision = new Decision(Outcome.ABORT, reason, event.epoch(), event.timestampMillis());
+    return state.putChange(
+        new Change(
+            command.changeId(),
+            0,
+            "",
+            0,
+            0,
+            ChangePlan.EMPTY,
+            ChangeOptions.DEFAULT,
+            ChangeControls.DEFAULT,
+            ChangePhase.FINISHED,
+            decision,
+            event.epoch(),
+            List.of(event)));
+  }
+
+  private CommandResult setControls(
+      Change change, ChangeControls controls, String detail, long timestampMillis) {
+    if (controls.equals(change.controls())) {
+      return new ChangeResult(change);
+    }
+    if (controls.maxRowsPerSecond() < 0) {
+      return rejectRate(controls);
+    }
+    if (change.phase() != ChangePhase.SUBMITTED && change.phase() != ChangePhase.COPYING) {
+      return new Rejected(
+          RejectionCode.INVALID_STATE,
+          "change %s is no longer copying: its state is %s and its phase is %s"
+              .formatted(change.changeId(), change.state(), change.phase()));
+    }
+    return state.putChange(
+        change
+            .withControls(controls)
+            .withEvent(state.createEvent(timestampMillis, TimelineEvent.Kind.CONTROL, detail)));
+  }
+
+  private CommandResult finishChange(Change change, long timestampMillis) {
+    if (change.decision() == null) {
+      return new Rejected(
+          RejectionCode.INVALID_STATE, "change " + change.changeId() + " has no decision");
+    }
+    if (change.phase() == ChangePhase.FINISHED) {
+      return new ChangeResult(change);
+    }
+    return state.putChange(
+        change
+            .withPhase(ChangePhase.FINISHED)
+            .withEvent(state.createEvent(timestampMillis, TimelineEvent.Kind.FINISHED, "")));
+  }
+
+  private static Rejected rejectRate(ChangeControls controls) {
+    return new Rejected(
+        RejectionCode.INVALID_ARGUMENT,
+        "maxRowsPerSecond must not be negative, but is " + controls.maxRowsPerSecond());
+  }
+}

@@ -1,0 +1,117 @@
+package dev.lockstep.core.metadata;
+
+import dev.lockstep.core.metadata.CommandResult.ChangeResult;
+import dev.lockstep.core.metadata.CommandResult.Rejected;
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangePhase;
+import dev.lockstep.core.model.Outcome;
+import dev.lockstep.core.model.TimelineEvent;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Applies a coordinator's intents, vote and decision. Runs on the state machine's thread. */
+final class CommitProtocolHandler {
+  private final MetadataState state;
+
+  CommitProtocolHandler(MetadataState state) {
+    this.state = state;
+  }
+
+  CommandResult apply(CoordinatorCommand command) {
+    if (command.epoch() != state.lease.epoch()) {
+      return LeaseHandler.rejectEpoch(command.epoch(), state.lease);
+    }
+    ActiveChange active = state.activeChanges.get(command.changeId());
+    if (active == null) {
+      Change finished = state.changes.get(command.changeId());
+      return finished == null
+          ? ChangeHandler.rejectUnknownChange(command.changeId())
+          : new ChangeResult(finished);
+    }
+    return switch (command) {
+      case CoordinatorCommand.RecordIntents intents -> recordIntents(active, intents);
+      case CoordinatorCommand.OpenVote _ -> openVote(active, command.timestampMillis());
+      case CoordinatorCommand.DecideCommit commit -> decideCommit(active, commit);
+      case CoordinatorCommand.DecideAbort abort ->
+          DecisionSlot.writeOnce(
+              state, active.change(), Outcome.ABORT, abort.reason(), abort.timestampMillis());
+    };
+  }
+
+  private CommandResult recordIntents(
+      ActiveChange active, CoordinatorCommand.RecordIntents command) {
+    Change change = active.change();
+    if (change.phase() != ChangePhase.SUBMITTED) {
+      return new ChangeResult(change);
+    }
+    int shardCount = state.placements.size();
+    if (command.shardIds().stream().anyMatch(shardId -> shardId < 0 || shardId >= shardCount)) {
+      return new Rejected(
+          RejectionCode.INVALID_ARGUMENT,
+          "shardIds %s are not all in [0, %d)".formatted(command.shardIds(), shardCount));
+    }
+    List<Integer> shardIds =
+        Stream.concat(active.intentShardIds().stream(), command.shardIds().stream())
+            .sorted()
+            .distinct()
+            .toList();
+    if (shardIds.size() == shardCount) {
+      change =
+          change
+              .withPhase(ChangePhase.COPYING)
+              .withEvent(
+                  state.createEvent(
+                      command.timestampMillis(),
+                      TimelineEvent.Kind.INTENTS_RECORDED,
+                      shardCount + " shards"));
+    }
+    long startEpoch = active.startEpoch() == 0 ? command.epoch() : active.startEpoch();
+    return state.putActiveChange(
+        new ActiveChange(change, shardIds, startEpoch, active.submittedAtMillis(), 0));
+  }
+
+  private CommandResult openVote(ActiveChange active, long timestampMillis) {
+    Change change = active.change();
+    if (change.phase() == ChangePhase.VOTING || change.decision() != null) {
+      return new ChangeResult(change);
+    }
+    if (change.phase() != ChangePhase.COPYING
+        || change.controls().paused()
+        || change.controls().postponed()) {
+      return new Rejected(
+          RejectionCode.INVALID_STATE,
+          "cannot open the vote of change %s in phase %s with %s"
+              .formatted(change.changeId(), change.phase(), change.controls()));
+    }
+    Change voting =
+        change
+            .withPhase(ChangePhase.VOTING)
+            .withEvent(state.createEvent(timestampMillis, TimelineEvent.Kind.VOTE_OPENED, ""));
+    return state.putActiveChange(
+        new ActiveChange(
+            voting,
+            active.intentShardIds(),
+            active.startEpoch(),
+            active.submittedAtMillis(),
+            state.quorumClockMillis));
+  }
+
+  private CommandResult decideCommit(ActiveChange active, CoordinatorCommand.DecideCommit command) {
+    Change change = active.change();
+    boolean unanimous =
+        change.phase() == ChangePhase.VOTING
+            && new HashSet<>(command.yesVotes()).containsAll(active.intentShardIds());
+    if (!unanimous && change.decision() == null) {
+      return new Rejected(
+          RejectionCode.INVALID_STATE,
+          "cannot commit change %s in phase %s with %d of %d yes votes"
+              .formatted(
+                  change.changeId(),
+                  change.phase(),
+                  command.yesVotes().size(),
+                  state.placements.size()));
+    }
+    return DecisionSlot.writeOnce(state, change, Outcome.COMMIT, null, command.timestampMillis());
+  }
+}

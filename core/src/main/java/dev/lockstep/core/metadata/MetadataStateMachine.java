@@ -1,0 +1,43 @@
+package dev.lockstep.core.metadata;
+
+/**
+ * The replicated state machine of the metadata group. It checks every precondition of every
+ * command, and its state is a function of the log alone.
+ *
+ * <p>Not thread-safe: the caller serializes all calls. Results and snapshots are immutable.
+ */
+public final class MetadataStateMachine {
+  private final MetadataState state = new MetadataState();
+  private final CatalogHandler catalogHandler = new CatalogHandler(state);
+  private final ChangeHandler changeHandler = new ChangeHandler(state);
+  private final CommitProtocolHandler commitProtocolHandler = new CommitProtocolHandler(state);
+  private final LeaseHandler leaseHandler = new LeaseHandler(state);
+  private final PlacementHandler placementHandler = new PlacementHandler(state);
+  private final QueryHandler queryHandler = new QueryHandler(state);
+
+  /** Applies the command that is committed at {@code logIndex}. */
+  public CommandResult apply(long logIndex, Command command) {
+    state.position = logIndex;
+    return switch (command) {
+      case CatalogCommand catalog -> catalogHandler.apply(catalog);
+      case ChangeCommand change -> changeHandler.apply(change);
+      case CoordinatorCommand coordinator -> commitProtocolHandler.apply(coordinator);
+      case LeaseCommand lease -> leaseHandler.apply(lease);
+      case PlacementCommand placement -> placementHandler.apply(placement);
+    };
+  }
+
+  /** Answers {@code query} from the applied state. */
+  public <R> R query(Query<R> query) {
+    return query.resultType().cast(queryHandler.answerQuery(query));
+  }
+
+  public MetadataSnapshot takeSnapshot() {
+    return state.takeSnapshot();
+  }
+
+  /** Replaces the whole state with {@code snapshot}. */
+  public void restoreSnapshot(MetadataSnapshot snapshot) {
+    state.restoreSnapshot(snapshot);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.lockstep.core.metadata;
+
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.Topology;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the immutable results of queries. Runs on the state machine's thread. */
+final class QueryHandler {
+  private final MetadataState state;
+
+  QueryHandler(MetadataState state) {
+    this.state = state;
+  }
+
+  Object answerQuery(Query<?> query) {
+    return switch (query) {
+      case Query.GetCatalog _ -> state.catalog;
+      case Query.GetTopology _ -> new Topology(List.copyOf(state.placements));
+      case Query.GetSummary _ ->
+          new MetadataSummary(
+              state.position, state.lease, state.catalog.version(), state.placements.size());
+      case Query.GetShardView(int shardId, List<String> changeIds) ->
+          buildShardView(shardId, changeIds);
+      case Query.GetCoordinatorView _ ->
+          new CoordinatorView(
+              state.position,
+              state.lease,
+              state.placements.size(),
+              state.quorumClockMillis,
+              state.unreachableSinceMillis,
+              List.copyOf(state.activeChanges.values()));
+      case Query.GetChange(String changeId) ->
+          new ChangeList(Stream.ofNullable(state.changes.get(changeId)).toList());
+      case Query.ListChanges(int limit) ->
+          new ChangeList(
+              state.changes.sequencedValues().reversed().stream()
+                  .filter(change -> change.tableId() != 0)
+                  .limit(Math.max(limit, 0))
+                  .toList());
+      case Query.GetTimeline _ -> new ClusterTimeline(List.copyOf(state.timeline));
+    };
+  }
+
+  private ShardView buildShardView(int shardId, List<String> requestedIds) {
+    List<ShardChange> changes =
+        Stream.concat(state.activeChanges.keySet().stream(), requestedIds.stream())
+            .distinct()
+            .map(state.changes::get)
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparingLong(Change::targetVersion))
+            .map(
+                change ->
+                    new ShardChange(
+                        change.changeId(),
+                        findIntent(change, shardId),
+                        change.controls(),
+                        change.phase(),
+                        change.decision()))
+            .toList();
+    ShardPlacement placement =
+        shardId >= 0 && shardId < state.placements.size() ? state.placements.get(shardId) : null;
+    return new ShardView(
+        state.position, state.lease.epoch(), placement, state.catalog.version(), changes);
+  }
+
+  /** A finished change yields an intent for every shard, so that a late shard can settle it. */
+  private @Nullable Intent findIntent(Change change, int shardId) {
+    ActiveChange active = state.activeChanges.get(change.changeId());
+    if (change.tableId() == 0 || (active != null && !active.hasIntent(shardId))) {
+      return null;
+    }
+    List<Partition> partitions =
+        state
+            .catalog
+            .findTable(change.tableId())
+            .map(table -> table.getPartitionsOnShard(shardId))
+            .orElse(List.of());
+    return new Intent(
+        change.changeId(),
+        shardId,
+        change.tableId(),
+        change.tableName(),
+        change.sourceVersion(),
+        change.targetVersion(),
+        change.plan(),
+        partitions);
+  }
+}

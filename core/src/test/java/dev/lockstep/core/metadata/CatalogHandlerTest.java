@@ -1,0 +1,77 @@
+package dev.lockstep.core.metadata;
+
+import static dev.lockstep.core.metadata.MetadataFixture.TABLE_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.core.metadata.CatalogCommand.NewPartition;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CatalogHandlerTest {
+  private final MetadataFixture metadata = new MetadataFixture();
+
+  private static Command createPartitions(String requestId, NewPartition... partitions) {
+    return new CatalogCommand.CreatePartitions(requestId, TABLE_ID, List.of(partitions));
+  }
+
+  private static NewPartition createRange(long lowerBound, long upperBound) {
+    return new NewPartition("p" + lowerBound, lowerBound, upperBound, null);
+  }
+
+  @Test
+  void neighboursAreOnDifferentShardsInAnyCreationOrder() {
+    metadata.apply(
+        createPartitions(
+            "r",
+            createRange(0, 10),
+            createRange(20, 30),
+            createRange(40, 50),
+            createRange(10, 20)));
+    Table table = metadata.getTable();
+    assertThat(table.partitions()).extracting(Partition::shardId).containsExactly(0, 2, 1, 2);
+    assertThat(table.findPartition(10)).map(Partition::name).hasValue("p10");
+    assertThat(table.findPartition(30)).isEmpty();
+  }
+
+  @Test
+  void invalidBatchCreatesNothing() {
+    metadata.assertRejected(
+        createPartitions("r", createRange(0, 10), createRange(-5, 20)),
+        RejectionCode.INVALID_PARTITION_BOUNDS);
+    metadata.assertRejected(
+        createPartitions("r", createRange(5, 5)), RejectionCode.INVALID_PARTITION_BOUNDS);
+    metadata.assertRejected(
+        createPartitions("r", new NewPartition("events", 0, 1, null)),
+        RejectionCode.DUPLICATE_RELATION);
+    metadata.assertRejected(
+        createPartitions("r", new NewPartition("p", 0, 1, 3)), RejectionCode.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void delayedRetryDoesNotRecreateADroppedPartition() {
+    Command create = createPartitions("create-p0", createRange(0, 10));
+    metadata.apply(create);
+    long firstId = metadata.getTable().partitions().getFirst().partitionId();
+    metadata.apply(new CatalogCommand.DropPartition("drop-p0", TABLE_ID, firstId));
+    assertThat(metadata.apply(create)).isInstanceOf(CommandResult.Accepted.class);
+    assertThat(metadata.getTable().partitions()).isEmpty();
+    metadata.apply(createPartitions("recreate-p0", createRange(0, 10)));
+    assertThat(metadata.getTable().partitions().getFirst().partitionId()).isGreaterThan(firstId);
+  }
+
+  @Test
+  void partitionSetIsFrozenOnlyDuringTheVote() {
+    metadata.startCopy("a");
+    metadata.apply(createPartitions("r1", createRange(0, 10)));
+    metadata.assertRejected(
+        new CatalogCommand.DropTable("drop", TABLE_ID), RejectionCode.CHANGE_IN_PROGRESS);
+    metadata.apply(new CoordinatorCommand.OpenVote(1, "a", 0));
+    Command create = createPartitions("r2", createRange(10, 20));
+    metadata.assertRejected(create, RejectionCode.VOTE_OPEN);
+    metadata.apply(new CoordinatorCommand.DecideAbort(1, "a", "test", 0));
+    metadata.apply(create);
+    assertThat(metadata.getTable().partitions()).hasSize(2);
+  }
+}
