@@ -32,8 +32,17 @@ public sealed interface Query<R> {
     }
   }
 
-  /** Reads a shard's view of all unfinished changes and of those in {@code changeIds}. */
-  record GetShardView(int shardId, List<String> changeIds) implements Query<ShardView> {
+  /**
+   * Reads a shard's view of all unfinished changes and of those in {@code changeIds}, with the
+   * shard's catalog if it is newer than {@code knownCatalogVersion}.
+   */
+  record GetShardView(int shardId, List<String> changeIds, long knownCatalogVersion)
+      implements Query<ShardView> {
+    /** Creates a query that never returns the catalog. */
+    public GetShardView(int shardId, List<String> changeIds) {
+      this(shardId, changeIds, Long.MAX_VALUE);
+    }
+
     @Override
     public Class<ShardView> resultType() {
       return ShardView.class;

@@ -1,5 +1,6 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.Partition;
@@ -26,8 +27,7 @@ final class QueryHandler {
       case Query.GetSummary _ ->
           new MetadataSummary(
               state.position, state.lease, state.catalog.version(), state.placements.size());
-      case Query.GetShardView(int shardId, List<String> changeIds) ->
-          buildShardView(shardId, changeIds);
+      case Query.GetShardView shardQuery -> buildShardView(shardQuery);
       case Query.GetCoordinatorView _ ->
           new CoordinatorView(
               state.position,
@@ -48,9 +48,10 @@ final class QueryHandler {
     };
   }
 
-  private ShardView buildShardView(int shardId, List<String> requestedIds) {
+  private ShardView buildShardView(Query.GetShardView query) {
+    int shardId = query.shardId();
     List<ShardChange> changes =
-        Stream.concat(state.activeChanges.keySet().stream(), requestedIds.stream())
+        Stream.concat(state.activeChanges.keySet().stream(), query.changeIds().stream())
             .distinct()
             .map(state.changes::get)
             .filter(Objects::nonNull)
@@ -66,8 +67,18 @@ final class QueryHandler {
             .toList();
     ShardPlacement placement =
         shardId >= 0 && shardId < state.placements.size() ? state.placements.get(shardId) : null;
+    Catalog catalog =
+        query.knownCatalogVersion() < state.catalog.version() ? buildShardCatalog(shardId) : null;
     return new ShardView(
-        state.position, state.lease.epoch(), placement, state.catalog.version(), changes);
+        state.position, state.lease.epoch(), placement, state.catalog.version(), catalog, changes);
+  }
+
+  private Catalog buildShardCatalog(int shardId) {
+    return new Catalog(
+        state.catalog.version(),
+        state.catalog.tables().stream()
+            .map(table -> table.withPartitions(table.getPartitionsOnShard(shardId)))
+            .toList());
   }
 
   /** A finished change yields an intent for every shard, so that a late shard can settle it. */

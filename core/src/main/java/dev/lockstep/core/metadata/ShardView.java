@@ -1,5 +1,6 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.ShardPlacement;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position the log index of the last applied command, which agents store as a witness
  * @param placement null until the topology is initialized
+ * @param catalog all tables with only this shard's partitions, or null if the shard has this
+ *     version
  * @param changes the unfinished changes and the requested ones, in order of target version; a
  *     requested id is absent if the metadata does not know it
  */
@@ -18,6 +21,7 @@ public record ShardView(
     long epoch,
     @Nullable ShardPlacement placement,
     long catalogVersion,
+    @Nullable Catalog catalog,
     List<ShardChange> changes) {
   public Optional<ShardChange> findChange(String changeId) {
     return changes.stream().filter(change -> change.changeId().equals(changeId)).findFirst();
