@@ -114,6 +114,16 @@ public final class TokenRange {
     return slice(start, size());
   }
 
+  /** Returns the tokens of this view that precede {@code part}, a view of the same statement. */
+  public TokenRange sliceBefore(TokenRange part) {
+    return slice(0, part.from - from);
+  }
+
+  /** Returns the tokens of this view that follow {@code part}, a view of the same statement. */
+  public TokenRange sliceAfter(TokenRange part) {
+    return sliceFrom(part.to - from);
+  }
+
   /** Returns the index after the group that opens at {@code index}, or else {@code index + 1}. */
   public int skipGroup(int index) {
     return index + 1 + (index >= 0 && index < size() ? groupLengths[from + index] : 0);
@@ -182,6 +192,11 @@ public final class TokenRange {
       }
     }
     return false;
+  }
+
+  /** Returns whether {@code token}, a token of the same statement, is inside this view. */
+  public boolean containsToken(Token token) {
+    return token.start() >= getStartOffset() && token.start() < getEndOffset();
   }
 
   /** Splits at top-level commas. An empty view has no items. */

@@ -1,0 +1,54 @@
+package dev.lockstep.sql.key;
+
+import dev.lockstep.core.model.Partition;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The keys from {@code minimum} to {@code maximum}, both inclusive. */
+record KeyRange(long minimum, long maximum) {
+  static final KeyRange ALL = new KeyRange(Long.MIN_VALUE, Long.MAX_VALUE);
+
+  static KeyRange createAround(long key, long margin) {
+    return new KeyRange(
+        key < Long.MIN_VALUE + margin ? Long.MIN_VALUE : key - margin,
+        key > Long.MAX_VALUE - margin ? Long.MAX_VALUE : key + margin);
+  }
+
+  /** Returns the keys for which {@code key operator value} can hold for a value in this range. */
+  KeyRange applyComparison(String operator) {
+    return switch (operator) {
+      case "<" -> new KeyRange(Long.MIN_VALUE, createAround(maximum, 1).minimum());
+      case "<=" -> new KeyRange(Long.MIN_VALUE, maximum);
+      case ">" -> new KeyRange(createAround(minimum, 1).maximum(), Long.MAX_VALUE);
+      case ">=" -> new KeyRange(minimum, Long.MAX_VALUE);
+      default -> this;
+    };
+  }
+
+  /** Returns the indexes of the sorted, disjoint {@code partitions} that overlap this range. */
+  BitSet findPartitions(List<Partition> partitions) {
+    int first =
+        findFirstIndex(
+            partitions,
+            partition -> partition.upperBound() > minimum || partition.containsKey(minimum));
+    int end = findFirstIndex(partitions, partition -> partition.lowerBound() > maximum);
+    BitSet indexes = new BitSet();
+    indexes.set(first, Math.max(first, end));
+    return indexes;
+  }
+
+  private static int findFirstIndex(List<Partition> partitions, Predicate<Partition> monotonic) {
+    int low = 0;
+    int high = partitions.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (monotonic.test(partitions.get(middle))) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,87 @@
+package dev.lockstep.sql.query;
+
+import dev.lockstep.core.Namespaces;
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.sql.QualifiedName;
+import dev.lockstep.sql.SqlEditor;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Token;
+import dev.lockstep.sql.TokenRange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Maps the names that clients use to the managed relations of one catalog version. Immutable. */
+public final class NameResolver {
+  private static final Pattern INTERNAL_NAMESPACE = Pattern.compile("lockstep_t[0-9].*");
+
+  private final Map<String, ManagedRelation> relations = new HashMap<>();
+
+  public NameResolver(Catalog catalog) {
+    for (Table table : catalog.tables()) {
+      relations.put(table.name(), new ManagedRelation(table, null));
+      for (Partition partition : table.partitions()) {
+        relations.put(partition.name(), new ManagedRelation(table, partition));
+      }
+    }
+  }
+
+  /** Returns whether {@code schema} is a live, shadow, retired or work namespace. */
+  public static boolean isInternalNamespace(String schema) {
+    return INTERNAL_NAMESPACE.matcher(schema).matches();
+  }
+
+  public @Nullable ManagedRelation findRelation(String name) {
+    return relations.get(name);
+  }
+
+  public @Nullable ManagedRelation findRelation(QualifiedName name) {
+    ManagedRelation relation = relations.get(name.name());
+    return relation != null
+            && (name.isInPublicSchema()
+                || Namespaces.getLive(relation.table().tableId()).equals(name.schema()))
+        ? relation
+        : null;
+  }
+
+  /** Parses a query, after replacing {@code public} by the live namespace in managed names. */
+  public ResolvedQuery resolveQuery(TokenRange tokens) {
+    ParsedQuery query = ParsedQuery.parseQuery(rewriteNames(tokens));
+    List<ResolvedQuery.Source> sources = new ArrayList<>();
+    for (RelationReference reference : query.relations()) {
+      ManagedRelation relation = findRelation(reference.name());
+      String schema = reference.name().schema();
+      if (relation != null) {
+        sources.add(new ResolvedQuery.Source(reference, relation));
+      } else if (schema != null && isInternalNamespace(schema)) {
+        throw new SqlException(
+            "42P01", "relation \"" + reference.name() + "\" does not exist", null);
+      }
+    }
+    return new ResolvedQuery(query, List.copyOf(sources));
+  }
+
+  /** Replaces {@code public} by the live namespace wherever it qualifies a managed relation. */
+  public TokenRange rewriteNames(TokenRange tokens) {
+    SqlEditor editor = new SqlEditor(tokens);
+    for (int index = 0; index + 2 < tokens.size(); index++) {
+      Token schema = tokens.get(index);
+      if (schema.isIdentifier()
+          && schema.value().equals("public")
+          && tokens.get(index + 1).isSymbol(".")) {
+        ManagedRelation relation = relations.get(tokens.get(index + 2).value());
+        if (relation != null) {
+          editor.replaceToken(
+              schema, Sql.quoteIdentifier(Namespaces.getLive(relation.table().tableId())));
+        }
+      }
+    }
+    return editor.renderTokens();
+  }
+}

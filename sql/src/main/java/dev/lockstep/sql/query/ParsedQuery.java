@@ -1,0 +1,53 @@
+package dev.lockstep.sql.query;
+
+import dev.lockstep.sql.TokenCursor;
+import dev.lockstep.sql.TokenRange;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The structure of a query, independent of the catalog.
+ *
+ * @param tokens the whole statement
+ * @param body the main statement, after the EXPLAIN and WITH prefixes
+ * @param relations every table or view reference at any depth; WITH query names are excluded
+ */
+public record ParsedQuery(TokenRange tokens, TokenRange body, List<RelationReference> relations) {
+  private static final Set<String> EXPLAIN_OPTIONS = Set.of("analyze", "analyse", "verbose");
+
+  /** Parses the tokens of a {@code Statement.Query}. */
+  public static ParsedQuery parseQuery(TokenRange tokens) {
+    TokenCursor cursor = new TokenCursor(tokens);
+    if (cursor.acceptWords("explain")) {
+      if (cursor.peekToken().isSymbol("(")
+          && !Expressions.isQuery(tokens.getGroupContent(1).stripParentheses())) {
+        cursor.readGroup();
+      }
+      while (cursor.peekToken().isAnyWord(EXPLAIN_OPTIONS)) {
+        cursor.readToken();
+      }
+    }
+    RelationScanner scanner = new RelationScanner();
+    TokenRange body = scanner.scanStatement(cursor.getRemainder(), Set.of());
+    return new ParsedQuery(tokens, body, scanner.getReferences());
+  }
+
+  public Command getCommand() {
+    return Command.fromToken(body.get(0));
+  }
+
+  public boolean isExplain() {
+    return tokens.get(0).isWord("explain");
+  }
+
+  /** Returns whether the statement or one of its WITH queries modifies a table. */
+  public boolean isWrite() {
+    return relations.stream().anyMatch(RelationReference::writeTarget);
+  }
+
+  /** Returns whether {@code reference} belongs to a block that is the whole main statement. */
+  public boolean isInMainBlock(RelationReference reference) {
+    TokenRange block = reference.block().tokens();
+    return block.getStartOffset() == body.getStartOffset() && block.size() == body.size();
+  }
+}

@@ -1,0 +1,38 @@
+package dev.lockstep.sql.query;
+
+import dev.lockstep.core.model.Table;
+import dev.lockstep.sql.SqlEditor;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A query whose references to managed relations, the {@code sources}, are identified. */
+public record ResolvedQuery(ParsedQuery syntax, List<Source> sources) {
+  /** One reference to a managed table or partition. */
+  public record Source(RelationReference reference, ManagedRelation relation) {}
+
+  /** Returns whether the query references a relation that only shard 0 can serve. */
+  public boolean hasUnmanagedRelations() {
+    return syntax.relations().size() > sources.size();
+  }
+
+  /** Returns the distinct managed tables. */
+  public List<Table> getTables() {
+    Map<Long, Table> tables = new LinkedHashMap<>();
+    for (Source source : sources) {
+      tables.put(source.relation().table().tableId(), source.relation().table());
+    }
+    return List.copyOf(tables.values());
+  }
+
+  /** Returns the text with each partition replaced by its parent, which every shard can parse. */
+  public String renderWithParents() {
+    SqlEditor editor = new SqlEditor(syntax.tokens());
+    for (Source source : sources) {
+      if (source.relation().partition() != null) {
+        source.reference().replaceSource(editor, source.relation().getParentName());
+      }
+    }
+    return editor.renderText();
+  }
+}

@@ -1,0 +1,120 @@
+package dev.lockstep.sql.route;
+
+import dev.lockstep.core.model.KeyType;
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.ParameterMapper;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.key.KeyCodec;
+import dev.lockstep.sql.key.KeyEvaluator;
+import dev.lockstep.sql.key.KeyExpression;
+import dev.lockstep.sql.query.Expressions;
+import dev.lockstep.sql.query.InsertStatement;
+import dev.lockstep.sql.query.ResolvedQuery;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.StringJoiner;
+
+/**
+ * Routes {@code INSERT ... VALUES} by the key of each row. A key that is not a constant, such as
+ * {@code nextval(...)}, is evaluated once and replaced by its value.
+ */
+final class InsertResolver implements RouteResolver {
+  private record Row(int index, OptionalLong key, int shardId) {}
+
+  private final ResolvedQuery query;
+  private final InsertTarget target;
+  private final InsertStatement insert;
+  private final SourceFilters filters;
+  private final String sql;
+  private final KeyType keyType;
+  private final int keyIndex;
+  private final List<KeyExpression> keys;
+  private final boolean keysConstant;
+
+  InsertResolver(ResolvedQuery query, InsertTarget target) {
+    this.query = query;
+    this.target = target;
+    this.insert = target.insert();
+    this.filters = SourceFilters.createForInsert(query, insert);
+    this.sql = query.syntax().tokens().getSource();
+    this.keyType = target.getTable().keyType();
+    List<String> columns = target.getColumnNames(insert.rows().getFirst().size());
+    this.keyIndex = columns.indexOf(target.getTable().keyColumn());
+    this.keys = insert.rows().stream().map(row -> parseKey(row.get(keyIndex))).toList();
+    this.keysConstant = keys.stream().allMatch(KeyExpression::isConstant);
+  }
+
+  private static KeyExpression parseKey(TokenRange value) {
+    if (value.isEmpty()) {
+      throw value.createSyntaxError(0);
+    } else if (Expressions.containsSubquery(value)) {
+      throw SqlException.createUnsupported(
+          "a subquery is not supported as the partition key in VALUES", "Use INSERT ... SELECT.");
+    }
+    return new KeyExpression(value);
+  }
+
+  @Override
+  public Route resolveRoute(List<Parameter> parameters, RoutingContext context) {
+    KeyEvaluator evaluator = new KeyEvaluator(parameters, context);
+    BitSet shardIds = filters.combineShards(filters.findShards(evaluator));
+    List<Row> rows = new ArrayList<>(keys.size());
+    for (OptionalLong key : evaluator.evaluateKeys(keys, keyType)) {
+      rows.add(new Row(rows.size(), key, target.findShard(key)));
+      shardIds.set(rows.getLast().shardId());
+    }
+    if (shardIds.cardinality() == 1) {
+      return new Route.SingleShard(
+          keysConstant
+              ? new ShardStatement(rows.getFirst().shardId(), sql, parameters)
+              : renderStatement(rows, parameters));
+    }
+    filters.checkMultiShardWrite(shardIds);
+    return new Route.MultiShardWrite(splitRows(rows, parameters));
+  }
+
+  /** With RETURNING, only consecutive rows share a statement, which preserves the row order. */
+  private List<ShardStatement> splitRows(List<Row> rows, List<Parameter> parameters) {
+    if (!insert.hasReturning()) {
+      rows.sort(Comparator.comparingInt(Row::shardId));
+    }
+    List<ShardStatement> statements = new ArrayList<>();
+    int start = 0;
+    for (int end = 1; end <= rows.size(); end++) {
+      if (end == rows.size() || rows.get(end).shardId() != rows.get(start).shardId()) {
+        statements.add(renderStatement(rows.subList(start, end), parameters));
+        start = end;
+      }
+    }
+    return statements;
+  }
+
+  private ShardStatement renderStatement(List<Row> rows, List<Parameter> parameters) {
+    ParameterMapper mapper = new ParameterMapper(parameters);
+    TokenRange tokens = query.syntax().tokens();
+    String prefix = mapper.renderText(tokens.sliceBefore(insert.source()));
+    StringJoiner text = new StringJoiner(", ", prefix + " VALUES ", " ");
+    rows.forEach(row -> text.add(renderRow(row, mapper)));
+    String suffix = mapper.renderText(tokens.sliceAfter(insert.source()));
+    return new ShardStatement(
+        rows.getFirst().shardId(), (text + suffix).stripTrailing(), mapper.getParameters());
+  }
+
+  private String renderRow(Row row, ParameterMapper mapper) {
+    List<TokenRange> values = insert.rows().get(row.index());
+    StringJoiner text = new StringJoiner(", ", "(", ")");
+    for (int index = 0; index < values.size(); index++) {
+      if (index != keyIndex || keys.get(row.index()).isConstant()) {
+        text.add(mapper.renderText(values.get(index)));
+      } else {
+        text.add(
+            row.key().isEmpty() ? "NULL" : KeyCodec.formatConstant(keyType, row.key().getAsLong()));
+      }
+    }
+    return text.toString();
+  }
+}

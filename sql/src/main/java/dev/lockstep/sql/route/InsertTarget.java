@@ -1,0 +1,88 @@
+package dev.lockstep.sql.route;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.TableSchema;
+import dev.lockstep.sql.key.KeyTypes;
+import dev.lockstep.sql.query.InsertStatement;
+import dev.lockstep.sql.query.ManagedRelation;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** An INSERT into a managed table, with the table's column order and defaults. */
+public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
+  public Table getTable() {
+    return relation.table();
+  }
+
+  /** Returns the columns that a source row with {@code valueCount} values is assigned to. */
+  public List<String> getColumnNames(int valueCount) {
+    if (insert.columns().isEmpty()) {
+      List<String> names = relation.getColumnNames();
+      return names.subList(0, Math.min(valueCount, names.size()));
+    }
+    return insert.columns().splitAtCommas().stream().map(column -> column.get(0).value()).toList();
+  }
+
+  /**
+   * Returns the shard that stores {@code key}. If no partition contains it, returns shard 0, whose
+   * PostgreSQL then reports the error.
+   */
+  public int findShard(OptionalLong key) {
+    return key.isEmpty()
+        ? 0
+        : getTable().findPartition(key.getAsLong()).map(Partition::shardId).orElse(0);
+  }
+
+  /** Returns the expression that DEFAULT stands for in {@code columnName}. */
+  public String getDefaultExpression(String columnName) {
+    String expression = findDeclaredDefault(columnName);
+    boolean mayOwnSequence =
+        columnName.equals(getTable().keyColumn())
+            && KeyTypes.isInteger(getTable().keyType())
+            && (expression == null || expression.matches("nextval\\('[^']*'::regclass\\)"));
+    if (mayOwnSequence) {
+      return "pg_catalog.nextval(pg_catalog.pg_get_serial_sequence(%s, %s))"
+          .formatted(Sql.quoteLiteral(relation.getParentName()), Sql.quoteLiteral(columnName));
+    }
+    return expression == null ? "NULL" : expression;
+  }
+
+  @Nullable String findDeclaredDefault(String columnName) {
+    for (TableSchema.Column column : getTable().schema().columns()) {
+      if (column.name().equals(columnName) && !column.generated()) {
+        return column.defaultExpression();
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the statement text before VALUES.
+   *
+   * @param valueCount the number of values in a source row
+   * @param addedColumns omitted columns whose defaults are appended to each row
+   */
+  public String renderHeader(int valueCount, List<String> addedColumns) {
+    String columns =
+        insert.columns().isEmpty()
+            ? joinIdentifiers(getColumnNames(valueCount))
+            : insert.columns().getText();
+    String separator = columns.isEmpty() || addedColumns.isEmpty() ? "" : ", ";
+    String keyColumn = getTable().keyColumn();
+    boolean addsIdentityKey =
+        addedColumns.contains(keyColumn) && findDeclaredDefault(keyColumn) == null;
+    return "INSERT INTO %s (%s) %s"
+        .formatted(
+            insert.target().getText(),
+            columns + separator + joinIdentifiers(addedColumns),
+            addsIdentityKey ? "OVERRIDING SYSTEM VALUE" : insert.overriding().getText());
+  }
+
+  private static String joinIdentifiers(List<String> names) {
+    return names.stream().map(Sql::quoteIdentifier).collect(Collectors.joining(", "));
+  }
+}

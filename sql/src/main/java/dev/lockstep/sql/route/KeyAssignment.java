@@ -1,0 +1,74 @@
+package dev.lockstep.sql.route;
+
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.key.KeyEvaluator;
+import dev.lockstep.sql.key.KeyExpression;
+import dev.lockstep.sql.query.Expressions;
+import dev.lockstep.sql.query.RelationReference;
+import dev.lockstep.sql.query.ResolvedQuery.Source;
+import java.util.BitSet;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** An UPDATE's assignment to the partition key. A row can move only within its shard. */
+record KeyAssignment(Table table, KeyExpression value) {
+  /** Returns the assignment that can change the key of {@code source}, or null. */
+  static @Nullable KeyAssignment findAssignment(Source source) {
+    RelationReference reference = source.reference();
+    Table table = source.relation().table();
+    if (!reference.writeTarget()) {
+      return null;
+    }
+    for (TokenRange assignment : reference.block().getClause("set").splitAtCommas()) {
+      TokenRange value = findAssignedValue(assignment, table.keyColumn());
+      if (value != null
+          && !table
+              .keyColumn()
+              .equals(Expressions.findColumnName(value, reference.getExposedName()))) {
+        return new KeyAssignment(table, new KeyExpression(value));
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable TokenRange findAssignedValue(TokenRange assignment, String column) {
+    TokenRange value = assignment.sliceFrom(assignment.skipGroup(0) + 1);
+    if (!assignment.get(0).isSymbol("(")) {
+      return assignment.get(0).value().equals(column) ? value : null;
+    }
+    List<String> columns =
+        assignment.getGroupContent(0).splitAtCommas().stream()
+            .map(name -> name.get(0).value())
+            .toList();
+    if (!columns.contains(column)) {
+      return null;
+    }
+    TokenRange row = value.sliceFrom(value.get(0).isWord("row") ? 1 : 0);
+    List<TokenRange> fields = row.stripParentheses().splitAtCommas();
+    return fields.size() == columns.size() && !Expressions.containsSubquery(row)
+        ? fields.get(columns.indexOf(column))
+        : value;
+  }
+
+  /** Refuses the UPDATE if a row on one of {@code shardIds} could move to another shard. */
+  void checkDestination(BitSet shardIds, KeyEvaluator evaluator) {
+    List<Partition> destinations = table.partitions();
+    if (value.isConstant()) {
+      OptionalLong key = evaluator.evaluateKey(value, table.keyType());
+      destinations =
+          key.isEmpty() ? List.of() : table.findPartition(key.getAsLong()).stream().toList();
+    }
+    for (Partition destination : destinations) {
+      if (shardIds.stream().anyMatch(shardId -> shardId != destination.shardId())) {
+        throw SqlException.createUnsupported(
+            "UPDATE of partition key \"%s\" could move a row of \"%s\" to another shard"
+                .formatted(table.keyColumn(), table.name()),
+            "Delete the row and insert it with the new key in one transaction.");
+      }
+    }
+  }
+}

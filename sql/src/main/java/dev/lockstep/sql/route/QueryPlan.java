@@ -1,0 +1,68 @@
+package dev.lockstep.sql.route;
+
+import dev.lockstep.core.model.Table;
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.ParameterMapper;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.query.Command;
+import dev.lockstep.sql.query.ResolvedQuery;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * A query resolved against one catalog version. Thread-safe and independent of the session, so it
+ * can be cached by statement text until the catalog version changes.
+ */
+public final class QueryPlan {
+  private final Command command;
+  private final boolean write;
+  private final int parameterCount;
+  private final List<Table> tables;
+  private final RouteResolver resolver;
+  private final Function<RoutingContext, ShardStatement> describeStatement;
+
+  QueryPlan(
+      ResolvedQuery query,
+      List<Table> tables,
+      RouteResolver resolver,
+      Function<RoutingContext, ShardStatement> describeStatement) {
+    this.command = query.syntax().isExplain() ? Command.SELECT : query.syntax().getCommand();
+    this.write = query.syntax().isWrite();
+    this.parameterCount = ParameterMapper.countParameters(query.syntax().tokens());
+    this.tables = tables;
+    this.resolver = resolver;
+    this.describeStatement = describeStatement;
+  }
+
+  /** Returns the main command; SELECT for EXPLAIN. */
+  public Command getCommand() {
+    return command;
+  }
+
+  /** Returns whether the statement or one of its WITH queries modifies a table. */
+  public boolean isWrite() {
+    return write;
+  }
+
+  /** Returns the managed tables whose schema versions each shard request must carry. */
+  public List<Table> getTables() {
+    return tables;
+  }
+
+  /** Returns a statement with the client's placeholders and result columns, for Describe. */
+  public ShardStatement getDescribeStatement(RoutingContext context) {
+    return describeStatement.apply(context);
+  }
+
+  /**
+   * Returns the route of one execution.
+   *
+   * @throws SqlException 0A000 if the shards cannot produce the result of one PostgreSQL
+   */
+  public Route resolveRoute(List<Parameter> parameters, RoutingContext context) {
+    if (parameters.size() < parameterCount) {
+      throw new SqlException("42P02", "there is no parameter $" + parameterCount, null);
+    }
+    return resolver.resolveRoute(parameters, context);
+  }
+}

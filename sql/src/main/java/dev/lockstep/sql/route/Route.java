@@ -1,0 +1,42 @@
+package dev.lockstep.sql.route;
+
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.key.KeyEvaluator;
+import dev.lockstep.sql.merge.ReadPlanner;
+import java.util.List;
+
+/** Where and how one execution of a query runs. */
+public sealed interface Route {
+  /** One shard produces the complete result. */
+  record SingleShard(ShardStatement statement) implements Route {}
+
+  /**
+   * Statements that must commit atomically. The row count is their sum, and RETURNING rows are
+   * concatenated in list order. A shard can occur more than once.
+   */
+  record MultiShardWrite(List<ShardStatement> statements) implements Route {}
+
+  /**
+   * A read that combines rows of several shards.
+   *
+   * @param shardIdsBySource for each source of the planner, the shards to read; none is empty
+   */
+  record CrossShard(
+      ReadPlanner planner,
+      List<List<Integer>> shardIdsBySource,
+      List<Parameter> parameters,
+      KeyEvaluator evaluator)
+      implements Route {
+    /** Returns the distinct ids of all shards to read, in ascending order. */
+    public List<Integer> getShardIds() {
+      return shardIdsBySource.stream().flatMap(List::stream).distinct().sorted().toList();
+    }
+  }
+
+  /**
+   * {@code INSERT ... SELECT}: the rows are computed first and then routed by their keys.
+   *
+   * @param source the managed relations that the query reads
+   */
+  record InsertSelect(InsertTarget target, CrossShard source) implements Route {}
+}

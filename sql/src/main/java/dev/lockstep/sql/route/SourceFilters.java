@@ -1,0 +1,112 @@
+package dev.lockstep.sql.route;
+
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.sql.ParameterMapper;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Token;
+import dev.lockstep.sql.key.KeyEvaluator;
+import dev.lockstep.sql.key.PartitionFilter;
+import dev.lockstep.sql.query.InsertStatement;
+import dev.lockstep.sql.query.ParsedQuery;
+import dev.lockstep.sql.query.ResolvedQuery;
+import dev.lockstep.sql.query.ResolvedQuery.Source;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Determines the shards that each managed relation of a query has to be read on. Immutable. */
+final class SourceFilters {
+  private final ResolvedQuery query;
+  private final List<Function<KeyEvaluator, BitSet>> filters = new ArrayList<>();
+
+  SourceFilters(ResolvedQuery query, List<Source> sources) {
+    this.query = query;
+    Set<Integer> repeatedParameters = sources.isEmpty() ? Set.of() : findRepeatedParameters(query);
+    sources.forEach(source -> filters.add(createFilter(source, repeatedParameters)));
+  }
+
+  /** Returns filters for all sources except the target of {@code insert}. */
+  static SourceFilters createForInsert(ResolvedQuery query, InsertStatement insert) {
+    return new SourceFilters(
+        query,
+        query.sources().stream()
+            .filter(source -> !insert.target().containsToken(source.reference().tokens().get(0)))
+            .toList());
+  }
+
+  private static Set<Integer> findRepeatedParameters(ResolvedQuery query) {
+    Set<Integer> numbers = new HashSet<>();
+    Set<Integer> repeated = new HashSet<>();
+    for (Token token : query.syntax().tokens().asList()) {
+      if (token.kind() == Token.Kind.PARAMETER
+          && !numbers.add(ParameterMapper.parseNumber(token))) {
+        repeated.add(ParameterMapper.parseNumber(token));
+      }
+    }
+    return repeated;
+  }
+
+  private static Function<KeyEvaluator, BitSet> createFilter(
+      Source source, Set<Integer> repeatedParameters) {
+    Partition partition = source.relation().partition();
+    if (partition != null) {
+      BitSet shardIds = new BitSet();
+      shardIds.set(partition.shardId());
+      return _ -> shardIds;
+    }
+    PartitionFilter filter =
+        new PartitionFilter(
+            source.relation().table(),
+            source.reference().getExposedName(),
+            source.reference().getFilter(),
+            repeatedParameters);
+    KeyAssignment assignment = KeyAssignment.findAssignment(source);
+    return evaluator -> {
+      BitSet shardIds = filter.findShards(evaluator);
+      if (assignment != null) {
+        assignment.checkDestination(shardIds, evaluator);
+      }
+      return shardIds;
+    };
+  }
+
+  /** Returns the shard ids of each source. The caller must not modify them. */
+  List<BitSet> findShards(KeyEvaluator evaluator) {
+    List<BitSet> shardIdsBySource = new ArrayList<>(filters.size());
+    filters.forEach(filter -> shardIdsBySource.add(filter.apply(evaluator)));
+    return shardIdsBySource;
+  }
+
+  /** Returns the union, with shard 0 if the query references an unmanaged relation. */
+  BitSet combineShards(List<BitSet> shardIdsBySource) {
+    BitSet shardIds = new BitSet();
+    shardIds.set(0, query.hasUnmanagedRelations());
+    shardIdsBySource.forEach(shardIds::or);
+    return shardIds;
+  }
+
+  /** Converts shard sets to lists. A source without matching partitions is read on one shard. */
+  List<List<Integer>> toShardLists(List<BitSet> shardIdsBySource) {
+    List<Integer> fallback = List.of(Math.max(0, combineShards(shardIdsBySource).nextSetBit(0)));
+    return shardIdsBySource.stream()
+        .map(shardIds -> shardIds.isEmpty() ? fallback : shardIds.stream().boxed().toList())
+        .toList();
+  }
+
+  /** Refuses a write unless each shard can execute its part without the rows of another. */
+  void checkMultiShardWrite(BitSet shardIds) {
+    ParsedQuery syntax = query.syntax();
+    if (syntax.tokens().size() > syntax.body().size()
+        || syntax.relations().size() > 1
+        || syntax.body().get(0).isWord("merge")) {
+      throw SqlException.createUnsupported(
+          "a write on %d shards cannot read another table or use WITH, MERGE or EXPLAIN"
+              .formatted(shardIds.cardinality()),
+          "Restrict each partitioned table to one partition key value, or read the rows first and"
+              + " write them in a second statement. Unpartitioned tables are on shard 0.");
+    }
+  }
+}

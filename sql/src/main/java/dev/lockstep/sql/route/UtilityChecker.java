@@ -1,0 +1,72 @@
+package dev.lockstep.sql.route;
+
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Token;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.query.NameResolver;
+import dev.lockstep.sql.query.Words;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Refuses statements for shard 0 that reference a managed relation. A view, function or foreign key
+ * on shard 0 would see only the partitions of that shard.
+ */
+record UtilityChecker(NameResolver names) {
+  private static final Set<String> TABLE_DDL_RELATION_PREFIXES =
+      Words.parseSet("table exists references like inherit of partition only on");
+  private static final Pattern IDENTIFIER =
+      Pattern.compile("\"([^\"]++)\"|[\\w$\\x{80}-\\x{10FFFF}]++");
+
+  void checkStatement(TokenRange tokens) {
+    boolean hasCode =
+        tokens.get(0).isWord("do")
+            || (tokens.get(0).isWord("create")
+                && (tokens.containsKeywords("function") || tokens.containsKeywords("procedure")));
+    // In table and index DDL most identifiers are columns, which may be named like a managed table.
+    boolean isTableDdl =
+        (tokens.get(0).isWord("create") || tokens.get(0).isWord("alter"))
+            && (tokens.get(1).isWord("table") || tokens.slice(1, 3).containsKeywords("index"))
+            && !tokens.containsKeywords("as")
+            && !tokens.containsKeywords("inherits");
+    for (int index = 1; index < tokens.size(); index++) {
+      Token token = tokens.get(index);
+      if (token.isIdentifier() && isRelationPosition(tokens, index, isTableDdl)) {
+        checkName(token.value(), tokens);
+      } else if (hasCode && token.kind() == Token.Kind.STRING) {
+        checkCode(token.value(), tokens);
+      }
+    }
+  }
+
+  private static boolean isRelationPosition(TokenRange tokens, int index, boolean isTableDdl) {
+    boolean isQualified = tokens.get(index - 1).isSymbol(".");
+    if (isQualified && !tokens.get(index - 2).value().equals("public")) {
+      return false;
+    }
+    return !isTableDdl
+        || tokens.get(index - (isQualified ? 3 : 1)).isAnyWord(TABLE_DDL_RELATION_PREFIXES)
+        || tokens.matchesWords(index - 2, "rename", "to");
+  }
+
+  /** Searches strings and comments too, because procedural code can execute them. */
+  private void checkCode(String code, TokenRange statement) {
+    Matcher identifier = IDENTIFIER.matcher(code);
+    while (identifier.find()) {
+      String quoted = identifier.group(1);
+      checkName(quoted == null ? identifier.group().toLowerCase(Locale.ROOT) : quoted, statement);
+    }
+  }
+
+  private void checkName(String name, TokenRange statement) {
+    if (names.findRelation(name) != null || NameResolver.isInternalNamespace(name)) {
+      throw SqlException.createUnsupported(
+          "this %s statement cannot reference sharded relation \"%s\""
+              .formatted(statement.get(0).value().toUpperCase(Locale.ROOT), name),
+          "Sharded tables support SELECT, INSERT, UPDATE, DELETE, COPY, TRUNCATE and table and"
+              + " index DDL, sent as separate statements.");
+    }
+  }
+}
