@@ -26,16 +26,21 @@ record KeyRange(long minimum, long maximum) {
     };
   }
 
-  /** Returns the indexes of the sorted, disjoint {@code partitions} that overlap this range. */
-  BitSet findPartitions(List<Partition> partitions) {
+  /**
+   * Returns the segments of the key space that overlap this range. Segment {@code 2i + 1} is
+   * partition {@code i}, and segment {@code 2i} is the gap before it, which may be empty.
+   */
+  BitSet findSegments(List<Partition> partitions) {
     int first =
         findFirstIndex(
             partitions,
             partition -> partition.upperBound() > minimum || partition.containsKey(minimum));
     int end = findFirstIndex(partitions, partition -> partition.lowerBound() > maximum);
-    BitSet indexes = new BitSet();
-    indexes.set(first, Math.max(first, end));
-    return indexes;
+    boolean startsInPartition = first < end && partitions.get(first).containsKey(minimum);
+    boolean endsInPartition = first < end && partitions.get(end - 1).containsKey(maximum);
+    BitSet segments = new BitSet();
+    segments.set(2 * first + (startsInPartition ? 1 : 0), 2 * end + (endsInPartition ? 0 : 1));
+    return segments;
   }
 
   private static int findFirstIndex(List<Partition> partitions, Predicate<Partition> monotonic) {

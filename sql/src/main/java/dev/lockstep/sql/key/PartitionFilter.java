@@ -1,5 +1,6 @@
 package dev.lockstep.sql.key;
 
+import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
@@ -15,6 +16,13 @@ import java.util.Set;
  * recognized condition rejects a NULL key, so the result also holds below an outer join. Immutable.
  */
 public final class PartitionFilter {
+  /**
+   * The result of pruning.
+   *
+   * @param includesGap whether the condition can match keys that no known partition contains
+   */
+  public record Selection(BitSet shardIds, boolean includesGap) {}
+
   private sealed interface Condition {}
 
   private record Comparison(String operator, KeyExpression comparand) implements Condition {}
@@ -46,30 +54,44 @@ public final class PartitionFilter {
     this.root = parseCondition(condition);
   }
 
-  /** Returns the ids of the shards that can have matching rows. */
-  public BitSet findShards(KeyEvaluator evaluator) {
+  /** Returns the shards that can have matching rows. */
+  public Selection selectShards(KeyEvaluator evaluator) {
+    BitSet segments = findSegments(root, evaluator);
     BitSet shardIds = new BitSet();
-    findPartitions(root, evaluator).stream()
-        .forEach(index -> shardIds.set(table.partitions().get(index).shardId()));
-    return shardIds;
+    boolean includesGap = false;
+    for (int index = segments.nextSetBit(0); index >= 0; index = segments.nextSetBit(index + 1)) {
+      if (index % 2 == 1) {
+        shardIds.set(table.partitions().get(index / 2).shardId());
+      } else {
+        includesGap |= hasGapBefore(index / 2);
+      }
+    }
+    return new Selection(shardIds, includesGap);
   }
 
-  private BitSet findPartitions(Condition condition, KeyEvaluator evaluator) {
+  private boolean hasGapBefore(int index) {
+    List<Partition> partitions = table.partitions();
+    long start = index == 0 ? Long.MIN_VALUE : partitions.get(index - 1).upperBound();
+    long end = index == partitions.size() ? Long.MAX_VALUE : partitions.get(index).lowerBound();
+    return start < end;
+  }
+
+  private BitSet findSegments(Condition condition, KeyEvaluator evaluator) {
     BitSet indexes = new BitSet();
     switch (condition) {
       case Comparison(String operator, KeyExpression comparand) -> {
         KeyRange value =
             evaluator.evaluateComparand(comparand, table.keyType(), repeatedParameters);
         if (value != null) {
-          return value.applyComparison(operator).findPartitions(table.partitions());
+          return value.applyComparison(operator).findSegments(table.partitions());
         }
       }
       case Conjunction(List<Condition> operands) -> {
-        indexes.set(0, table.partitions().size());
-        operands.forEach(operand -> indexes.and(findPartitions(operand, evaluator)));
+        indexes.set(0, 2 * table.partitions().size() + 1);
+        operands.forEach(operand -> indexes.and(findSegments(operand, evaluator)));
       }
       case Disjunction(List<Condition> operands) ->
-          operands.forEach(operand -> indexes.or(findPartitions(operand, evaluator)));
+          operands.forEach(operand -> indexes.or(findSegments(operand, evaluator)));
     }
     return indexes;
   }

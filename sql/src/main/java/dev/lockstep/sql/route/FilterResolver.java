@@ -24,7 +24,7 @@ final class FilterResolver implements RouteResolver {
   @Override
   public Route resolveRoute(List<Parameter> parameters, RoutingContext context) {
     KeyEvaluator evaluator = new KeyEvaluator(parameters, context);
-    List<BitSet> shardIdsBySource = filters.findShards(evaluator);
+    List<BitSet> shardIdsBySource = filters.findShards(evaluator, context);
     BitSet shardIds = filters.combineShards(shardIdsBySource);
     if (shardIds.cardinality() <= 1) {
       int shardId = Math.max(0, shardIds.nextSetBit(0));

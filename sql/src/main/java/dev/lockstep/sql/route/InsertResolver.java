@@ -61,10 +61,10 @@ final class InsertResolver implements RouteResolver {
   @Override
   public Route resolveRoute(List<Parameter> parameters, RoutingContext context) {
     KeyEvaluator evaluator = new KeyEvaluator(parameters, context);
-    BitSet shardIds = filters.combineShards(filters.findShards(evaluator));
+    BitSet shardIds = filters.combineShards(filters.findShards(evaluator, context));
     List<Row> rows = new ArrayList<>(keys.size());
     for (OptionalLong key : evaluator.evaluateKeys(keys, keyType)) {
-      rows.add(new Row(rows.size(), key, target.findShard(key)));
+      rows.add(new Row(rows.size(), key, target.findShard(key, context)));
       shardIds.set(rows.getLast().shardId());
     }
     if (shardIds.cardinality() == 1) {

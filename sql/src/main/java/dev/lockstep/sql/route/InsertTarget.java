@@ -4,10 +4,13 @@ import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.key.KeyCodec;
 import dev.lockstep.sql.key.KeyTypes;
 import dev.lockstep.sql.query.InsertStatement;
 import dev.lockstep.sql.query.ManagedRelation;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -28,13 +31,33 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
   }
 
   /**
-   * Returns the shard that stores {@code key}. If no partition contains it, returns shard 0, whose
-   * PostgreSQL then reports the error.
+   * Returns the shard that stores {@code key}.
+   *
+   * @throws SqlException 23514, as PostgreSQL does, if no partition contains it
    */
-  public int findShard(OptionalLong key) {
-    return key.isEmpty()
-        ? 0
-        : getTable().findPartition(key.getAsLong()).map(Partition::shardId).orElse(0);
+  public int findShard(OptionalLong key, RoutingContext context) {
+    Optional<Partition> partition =
+        key.isEmpty() ? Optional.empty() : getTable().findPartition(key.getAsLong());
+    if (partition.isPresent()) {
+      return partition.get().shardId();
+    }
+    if (key.isPresent() && !context.confirmCatalog()) {
+      throw new SqlException(
+          "57P03",
+          "the partitions of \""
+              + getTable().name()
+              + "\" cannot be read without a metadata quorum",
+          null);
+    }
+    throw new SqlException(
+        "23514",
+        "no partition of relation \"" + getTable().name() + "\" found for row",
+        "No partition contains %s = %s."
+            .formatted(
+                getTable().keyColumn(),
+                key.isEmpty()
+                    ? "NULL"
+                    : KeyCodec.formatText(getTable().keyType(), key.getAsLong())));
   }
 
   /** Returns the expression that DEFAULT stands for in {@code columnName}. */

@@ -158,7 +158,7 @@ public final class Router {
     SourceFilters filters = SourceFilters.createForInsert(query, target.insert());
     return (parameters, context) -> {
       KeyEvaluator evaluator = new KeyEvaluator(parameters, context);
-      List<List<Integer>> shardIds = filters.toShardLists(filters.findShards(evaluator));
+      List<List<Integer>> shardIds = filters.toShardLists(filters.findShards(evaluator, context));
       return new Route.InsertSelect(
           target, new Route.CrossShard(planner, shardIds, parameters, evaluator));
     };

@@ -6,6 +6,7 @@ import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.key.KeyEvaluator;
 import dev.lockstep.sql.key.PartitionFilter;
+import dev.lockstep.sql.key.PartitionFilter.Selection;
 import dev.lockstep.sql.query.InsertStatement;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.query.ResolvedQuery;
@@ -20,7 +21,7 @@ import java.util.function.Function;
 /** Determines the shards that each managed relation of a query has to be read on. Immutable. */
 final class SourceFilters {
   private final ResolvedQuery query;
-  private final List<Function<KeyEvaluator, BitSet>> filters = new ArrayList<>();
+  private final List<Function<KeyEvaluator, Selection>> filters = new ArrayList<>();
 
   SourceFilters(ResolvedQuery query, List<Source> sources) {
     this.query = query;
@@ -49,13 +50,13 @@ final class SourceFilters {
     return repeated;
   }
 
-  private static Function<KeyEvaluator, BitSet> createFilter(
+  private static Function<KeyEvaluator, Selection> createFilter(
       Source source, Set<Integer> repeatedParameters) {
     Partition partition = source.relation().partition();
     if (partition != null) {
       BitSet shardIds = new BitSet();
       shardIds.set(partition.shardId());
-      return _ -> shardIds;
+      return _ -> new Selection(shardIds, false);
     }
     PartitionFilter filter =
         new PartitionFilter(
@@ -65,18 +66,24 @@ final class SourceFilters {
             repeatedParameters);
     KeyAssignment assignment = KeyAssignment.findAssignment(source);
     return evaluator -> {
-      BitSet shardIds = filter.findShards(evaluator);
+      Selection selection = filter.selectShards(evaluator);
       if (assignment != null) {
-        assignment.checkDestination(shardIds, evaluator);
+        assignment.checkDestination(selection.shardIds(), evaluator);
       }
-      return shardIds;
+      return selection;
     };
   }
 
   /** Returns the shard ids of each source. The caller must not modify them. */
-  List<BitSet> findShards(KeyEvaluator evaluator) {
+  List<BitSet> findShards(KeyEvaluator evaluator, RoutingContext context) {
     List<BitSet> shardIdsBySource = new ArrayList<>(filters.size());
-    filters.forEach(filter -> shardIdsBySource.add(filter.apply(evaluator)));
+    for (Function<KeyEvaluator, Selection> filter : filters) {
+      Selection selection = filter.apply(evaluator);
+      if (selection.includesGap() && !context.confirmCatalog()) {
+        selection.shardIds().set(0, context.getShardCount());
+      }
+      shardIdsBySource.add(selection.shardIds());
+    }
     return shardIdsBySource;
   }
 
