@@ -1,0 +1,151 @@
+package dev.lockstep.postgres.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts, signals and stops the processes of one server. One thread at a time changes state. */
+final class Postmaster {
+  private static final Logger LOG = LoggerFactory.getLogger(Postmaster.class);
+  private static final String LOG_FILE = "postgres.log";
+  private static final String PID_FILE = PostgresServer.DATA + "/postmaster.pid";
+  private static final int PID_FILE_STATUS_INDEX = 7;
+  private static final int LOG_TAIL_BYTES = 1500;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  private final ServerDirectory directory;
+  private volatile @Nullable Process process;
+
+  Postmaster(ServerDirectory directory) {
+    this.directory = directory;
+  }
+
+  boolean isRunning() {
+    Process current = process;
+    return current != null && current.isAlive();
+  }
+
+  /** Waits without a timeout, because the duration of crash recovery depends on the WAL size. */
+  void start() throws IOException {
+    List<String> arguments =
+        List.of(
+            "-D",
+            directory.resolveProgramPath(PostgresServer.DATA),
+            "--config-file=" + directory.resolveProgramPath(PostgresServer.SETTINGS_FILE));
+    Process started =
+        directory
+            .buildProcess("postgres", arguments)
+            .redirectOutput(Redirect.appendTo(directory.resolvePath(LOG_FILE).toFile()))
+            .start();
+    process = started;
+    while (!acceptsConnections(started.pid())) {
+      if (!started.isAlive()) {
+        throw new IOException(
+            "postgres exited with code %d during startup; %s ends with: %s"
+                .formatted(started.exitValue(), directory.resolvePath(LOG_FILE), readLogTail()));
+      }
+      sleepPollInterval();
+    }
+  }
+
+  void stopCleanly() throws IOException {
+    requestStop("fast");
+    stopImmediately();
+  }
+
+  /** On return no process uses the data directory, so none can write or acknowledge WAL. */
+  void stopImmediately() throws IOException {
+    if (process == null && readPidFile().isEmpty()) {
+      Files.deleteIfExists(directory.resolvePath(PID_FILE));
+      return;
+    }
+    requestStop("immediate");
+    Process current = process;
+    if (current != null) {
+      current.descendants().forEach(ProcessHandle::destroyForcibly);
+      current.destroyForcibly().onExit().join();
+    }
+    // Backends outlive a killed postmaster, and their shared memory blocks the next start.
+    List<ProcessHandle> survivors;
+    while (!(survivors = findServerProcesses()).isEmpty()) {
+      survivors.forEach(ProcessHandle::destroyForcibly);
+      sleepPollInterval();
+    }
+    // The recorded pid may now be a zombie or another process, which would also block the start.
+    Files.deleteIfExists(directory.resolvePath(PID_FILE));
+    process = null;
+  }
+
+  private void requestStop(String mode) throws IOException {
+    List<String> lines = readPidFile();
+    if (lines.isEmpty() || !isServerProcess(lines.getFirst())) {
+      return;
+    }
+    String data = directory.resolveProgramPath(PostgresServer.DATA);
+    try {
+      directory.runProgram("pg_ctl", List.of("stop", "-D", data, "-m", mode, "-t", "5"), "");
+    } catch (IOException failure) {
+      LOG.warn("PostgreSQL did not stop in mode {}: {}", mode, failure.getMessage());
+    }
+  }
+
+  private List<ProcessHandle> findServerProcesses() {
+    return ProcessHandle.allProcesses()
+        .filter(handle -> isServerProcess(Long.toString(handle.pid())))
+        .toList();
+  }
+
+  /** Every process of a server has the data directory as its working directory. */
+  private boolean isServerProcess(String pid) {
+    try {
+      return Files.readSymbolicLink(Path.of("/proc", pid, "cwd"))
+              .equals(directory.resolvePath(PostgresServer.DATA))
+          && Files.readString(Path.of("/proc", pid, "comm")).strip().equals("postgres");
+    } catch (IOException exitedOrInaccessible) {
+      return false;
+    }
+  }
+
+  private boolean acceptsConnections(long pid) throws IOException {
+    List<String> lines = readPidFile();
+    return lines.size() > PID_FILE_STATUS_INDEX
+        && lines.getFirst().equals(Long.toString(pid))
+        && lines.get(PID_FILE_STATUS_INDEX).strip().equals("ready");
+  }
+
+  private List<String> readPidFile() throws IOException {
+    try {
+      return Files.readAllLines(directory.resolvePath(PID_FILE));
+    } catch (NoSuchFileException missing) {
+      return List.of();
+    }
+  }
+
+  private String readLogTail() throws IOException {
+    Path logFile = directory.resolvePath(LOG_FILE);
+    try (InputStream log = Files.newInputStream(logFile)) {
+      log.skipNBytes(Math.max(0, Files.size(logFile) - LOG_TAIL_BYTES));
+      return new String(log.readAllBytes(), UTF_8).strip();
+    }
+  }
+
+  private static void sleepPollInterval() throws InterruptedIOException {
+    try {
+      Thread.sleep(POLL_INTERVAL);
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for PostgreSQL");
+    }
+  }
+}

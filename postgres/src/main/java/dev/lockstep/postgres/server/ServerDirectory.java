@@ -1,0 +1,174 @@
+package dev.lockstep.postgres.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipal;
+import java.nio.file.attribute.UserPrincipalLookupService;
+import java.nio.file.attribute.UserPrincipalNotFoundException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The private directory of one server, and the execution of PostgreSQL programs as its owner.
+ *
+ * <p>PostgreSQL refuses to run as root, so under root the owner is {@code postgres} or {@code
+ * nobody}. If that user cannot traverse an ancestor directory, the programs inherit a descriptor of
+ * this directory and address it through /proc, so no permission outside it changes.
+ */
+final class ServerDirectory {
+  private static final Path INHERITED_DESCRIPTOR = Path.of("/proc/self/fd/9");
+  private static final int UNPRIVILEGED_GROUP_ID = 65534;
+
+  private final PostgresInstallation installation;
+  private final Path root;
+  private final @Nullable UserPrincipal unprivilegedOwner;
+  private final boolean inheritsDescriptor;
+
+  ServerDirectory(PostgresInstallation installation, Path directory) throws IOException {
+    this.installation = installation;
+    this.root = Files.createDirectories(directory).toRealPath();
+    boolean isRoot = Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0);
+    this.unprivilegedOwner = isRoot ? findUnprivilegedUser(root) : null;
+    this.inheritsDescriptor = isRoot && !areAncestorsTraversable(root);
+    restrictAccess(root, "rwx------");
+  }
+
+  /** Returns the path by which this process addresses {@code name}. */
+  Path resolvePath(String name) {
+    return root.resolve(name);
+  }
+
+  /** Returns the path by which PostgreSQL programs address {@code name}. */
+  String resolveProgramPath(String name) {
+    return (inheritsDescriptor ? INHERITED_DESCRIPTOR : root).resolve(name).toString();
+  }
+
+  /** Atomically and durably replaces a file that only the owner may read. */
+  void writeFile(String name, String content) throws IOException {
+    Path target = resolvePath(name);
+    if (Files.exists(target) && Files.readString(target).equals(content)) {
+      return;
+    }
+    Path temporary = resolvePath(name + ".tmp");
+    Files.writeString(temporary, content);
+    restrictAccess(temporary, "rw-------");
+    syncPath(temporary);
+    renamePath(name + ".tmp", name);
+  }
+
+  /** Atomically and durably renames a file or directory. */
+  void renamePath(String sourceName, String targetName) throws IOException {
+    Path target = resolvePath(targetName);
+    Files.move(resolvePath(sourceName), target, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(target.resolveSibling("."));
+  }
+
+  void deleteRecursively(String name) throws IOException {
+    if (!Files.exists(resolvePath(name), LinkOption.NOFOLLOW_LINKS)) {
+      return;
+    }
+    try (Stream<Path> paths = Files.walk(resolvePath(name))) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+
+  /** Returns a builder for a PostgreSQL program, with standard error merged into its output. */
+  ProcessBuilder buildProcess(String program, List<String> arguments) {
+    List<String> command = new ArrayList<>();
+    if (inheritsDescriptor) {
+      command.addAll(List.of("sh", "-c", "exec \"$@\" 9<\"$0\"", root.toString()));
+    }
+    if (unprivilegedOwner != null) {
+      command.addAll(
+          List.of(
+              "setpriv",
+              "--reuid=" + unprivilegedOwner.getName(),
+              "--regid=" + UNPRIVILEGED_GROUP_ID,
+              "--clear-groups"));
+    }
+    command.add(installation.binDirectory().resolve(program).toString());
+    command.addAll(arguments);
+    ProcessBuilder builder =
+        new ProcessBuilder(command).directory(new File("/")).redirectErrorStream(true);
+    builder.environment().keySet().removeIf(name -> name.startsWith("PG"));
+    builder.environment().put("LC_ALL", "C");
+    builder.environment().put("HOME", resolveProgramPath(""));
+    return builder;
+  }
+
+  /** Runs a program to completion and returns its output. An interrupt kills the program. */
+  String runProgram(String program, List<String> arguments, String input) throws IOException {
+    Process process = buildProcess(program, arguments).start();
+    var output = new FutureTask<>(process.getInputStream()::readAllBytes);
+    Thread.ofPlatform().daemon().name(program + "-output").start(output);
+    try {
+      try (OutputStream standardInput = process.getOutputStream()) {
+        standardInput.write(input.getBytes(UTF_8));
+      }
+      int exitCode = process.waitFor();
+      String text = new String(output.get(), UTF_8).strip();
+      if (exitCode != 0) {
+        throw new IOException(
+            "%s exited with code %d in %s: %s".formatted(program, exitCode, root, text));
+      }
+      return text;
+    } catch (ExecutionException failure) {
+      throw new IOException("cannot read the output of " + program, failure);
+    } catch (InterruptedException interrupt) {
+      process.descendants().forEach(ProcessHandle::destroyForcibly);
+      process.destroyForcibly().onExit().join();
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException(program + " was interrupted in " + root);
+    }
+  }
+
+  private void restrictAccess(Path path, String permissions) throws IOException {
+    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString(permissions));
+    if (unprivilegedOwner != null) {
+      Files.setOwner(path, unprivilegedOwner);
+    }
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static UserPrincipal findUnprivilegedUser(Path path) throws IOException {
+    UserPrincipalLookupService users = path.getFileSystem().getUserPrincipalLookupService();
+    try {
+      return users.lookupPrincipalByName("postgres");
+    } catch (UserPrincipalNotFoundException missing) {
+      return users.lookupPrincipalByName("nobody");
+    }
+  }
+
+  private static boolean areAncestorsTraversable(Path path) throws IOException {
+    for (Path parent = path.getParent(); parent != null; parent = parent.getParent()) {
+      if (!Files.getPosixFilePermissions(parent).contains(PosixFilePermission.OTHERS_EXECUTE)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,86 @@
+package dev.lockstep.postgres.server;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/**
+ * A real PostgreSQL server in a temporary directory. Register it in a static field with {@code
+ * RegisterExtension}, or call {@link #start} and {@link #close} directly.
+ */
+public final class TemporaryPostgres implements BeforeAllCallback, AfterAllCallback, AutoCloseable {
+  private final Map<String, String> settings;
+  private Path directory;
+  private PostgresServer server;
+
+  public TemporaryPostgres() {
+    this(Map.of());
+  }
+
+  public TemporaryPostgres(Map<String, String> settings) {
+    this.settings = settings;
+  }
+
+  public TemporaryPostgres start() throws IOException {
+    directory = Files.createTempDirectory("lockstep-postgres-");
+    String secret = UUID.randomUUID().toString();
+    try (ServerSocket reservation = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      server =
+          new PostgresServer(
+              PostgresInstallation.findInstallation(),
+              directory,
+              reservation.getLocalPort(),
+              role -> role + secret);
+      server.initializeData(4);
+    }
+    server.start(settings);
+    return this;
+  }
+
+  public PostgresServer getServer() {
+    return server;
+  }
+
+  public PostgresLogin getAgentLogin() {
+    return server.getLogin(PostgresRole.AGENT);
+  }
+
+  public PostgresLogin getApplicationLogin() {
+    return server.getLogin(PostgresRole.APPLICATION);
+  }
+
+  public PostgresLogin getAdminLogin() {
+    return server.getLogin(PostgresRole.ADMIN);
+  }
+
+  /** Stops the server without a checkpoint and starts it again, through crash recovery. */
+  public void crashAndRestart() throws IOException {
+    server.stopImmediately();
+    server.start(settings);
+  }
+
+  @Override
+  public void beforeAll(ExtensionContext context) throws IOException {
+    start();
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) throws IOException {
+    close();
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (server != null) {
+      server.stopImmediately();
+      new ServerDirectory(PostgresInstallation.findInstallation(), directory).deleteRecursively("");
+    }
+  }
+}
