@@ -23,6 +23,7 @@ final class BootstrapScript {
       CREATE ROLE lockstep_app LOGIN
       CREATE ROLE lockstep_agent LOGIN IN ROLE lockstep_app, pg_monitor, pg_signal_backend, pg_checkpoint
       CREATE ROLE lockstep_replication LOGIN REPLICATION
+      ALTER ROLE lockstep_agent SET deadlock_timeout = '20ms'
       ALTER DATABASE lockstep OWNER TO lockstep_agent
       GRANT USAGE, CREATE ON SCHEMA public TO lockstep_app
       GRANT SET ON PARAMETER session_replication_role, deadlock_timeout TO lockstep_agent

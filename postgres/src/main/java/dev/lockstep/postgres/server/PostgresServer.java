@@ -11,9 +11,9 @@ import java.util.function.Function;
 /**
  * One PostgreSQL server that runs as a child of this process.
  *
- * <p>Its directory holds {@code data/}, the settings, credentials and {@code postgres.log}. Settings
- * stay outside {@code data/}, so a clone or rewind never imports those of another server. {@code
- * data/} appears by an atomic rename and is therefore either complete or absent.
+ * <p>Its directory holds {@code data/}, the settings, credentials and {@code postgres.log}.
+ * Settings stay outside {@code data/}, so a clone or rewind never imports those of another server.
+ * {@code data/} appears by an atomic rename and is therefore either complete or absent.
  *
  * <p>One thread at a time calls the methods that change state; accessors are thread-safe.
  */
@@ -118,6 +118,7 @@ public final class PostgresServer implements AutoCloseable {
     settings.put("log_timezone", "UTC");
     settings.put("default_text_search_config", "pg_catalog.english");
     settings.put("max_prepared_transactions", "100");
+    settings.put("max_locks_per_transaction", "512");
     settings.putAll(overrides);
     StringBuilder text = new StringBuilder();
     settings.forEach(

@@ -77,10 +77,11 @@ final class Postmaster {
       current.destroyForcibly().onExit().join();
     }
     // Backends outlive a killed postmaster, and their shared memory blocks the next start.
-    List<ProcessHandle> survivors;
-    while (!(survivors = findServerProcesses()).isEmpty()) {
+    List<ProcessHandle> survivors = findServerProcesses();
+    while (!survivors.isEmpty()) {
       survivors.forEach(ProcessHandle::destroyForcibly);
       sleepPollInterval();
+      survivors = findServerProcesses();
     }
     // The recorded pid may now be a zombie or another process, which would also block the start.
     Files.deleteIfExists(directory.resolvePath(PID_FILE));
