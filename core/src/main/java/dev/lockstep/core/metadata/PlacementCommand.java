@@ -1,8 +1,12 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.model.WalPosition;
 import java.util.List;
 
-/** Commands on the replica sets of shards. */
+/**
+ * Commands on the replica sets of shards. They are batches, and an entry whose precondition no
+ * longer holds is skipped, so a repeated or delayed command is harmless.
+ */
 public sealed interface PlacementCommand extends Command {
   /**
    * Creates the topology if none exists.
@@ -10,4 +14,23 @@ public sealed interface PlacementCommand extends Command {
    * @param replicaSets for each shard id, the node names with the preferred primary first
    */
   record InitializeTopology(List<List<String>> replicaSets) implements PlacementCommand {}
+
+  /** Deposes primaries: none of them can renew its serving lease afterwards. */
+  record StartElections(long epoch, long timestampMillis, List<ElectionStart> elections)
+      implements PlacementCommand {}
+
+  /** Names the primaries of open elections. A term has at most one primary. */
+  record CompleteElections(long epoch, List<ElectionResult> results) implements PlacementCommand {}
+
+  /** Advances the witnesses of shards that are still in the term of the given position. */
+  record RecordPositions(List<ReplicatedPosition> positions) implements PlacementCommand {}
+
+  /** Moves a shard from {@code expectedTerm} to {@code newTerm}. */
+  record ElectionStart(int shardId, long expectedTerm, long newTerm, String reason) {}
+
+  /** The winner of {@code term} and the position that it reported. */
+  record ElectionResult(int shardId, long term, String primary, WalPosition position) {}
+
+  /** A position that is durable on a majority of a shard's replicas. */
+  record ReplicatedPosition(int shardId, WalPosition position) {}
 }

@@ -1,7 +1,17 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.metadata.PlacementCommand.CompleteElections;
+import dev.lockstep.core.metadata.PlacementCommand.ElectionResult;
+import dev.lockstep.core.metadata.PlacementCommand.ElectionStart;
+import dev.lockstep.core.metadata.PlacementCommand.InitializeTopology;
+import dev.lockstep.core.metadata.PlacementCommand.RecordPositions;
+import dev.lockstep.core.metadata.PlacementCommand.ReplicatedPosition;
+import dev.lockstep.core.metadata.PlacementCommand.StartElections;
 import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.TimelineEvent;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Applies placement commands. Runs on the state machine's thread. */
 final class PlacementHandler {
@@ -13,17 +23,84 @@ final class PlacementHandler {
 
   CommandResult apply(PlacementCommand command) {
     return switch (command) {
-      case PlacementCommand.InitializeTopology initialize -> initializeTopology(initialize);
+      case InitializeTopology initialize -> initializeTopology(initialize);
+      case StartElections start -> applyInEpoch(start.epoch(), () -> startElections(start));
+      case CompleteElections complete ->
+          applyInEpoch(complete.epoch(), () -> complete.results().forEach(this::completeElection));
+      case RecordPositions record -> {
+        record.positions().forEach(this::recordPosition);
+        yield state.acceptCommand();
+      }
     };
   }
 
-  private CommandResult initializeTopology(PlacementCommand.InitializeTopology command) {
+  private CommandResult initializeTopology(InitializeTopology command) {
     if (state.placements.isEmpty()) {
       for (List<String> replicas : command.replicaSets()) {
-        state.placements.add(
-            new ShardPlacement(state.placements.size(), replicas, replicas.getFirst(), 1, 0, 1));
+        state.placements.add(ShardPlacement.createUninitialized(state.placements.size(), replicas));
       }
     }
     return state.acceptCommand();
+  }
+
+  private CommandResult applyInEpoch(long epoch, Runnable action) {
+    if (epoch != state.lease.epoch()) {
+      return new CommandResult.Rejected(
+          RejectionCode.STALE_EPOCH,
+          "epoch %d is not the current epoch %d".formatted(epoch, state.lease.epoch()));
+    }
+    action.run();
+    return state.acceptCommand();
+  }
+
+  private void startElections(StartElections command) {
+    for (ElectionStart start : command.elections()) {
+      boolean started =
+          updatePlacement(
+              start.shardId(),
+              placement ->
+                  placement.isInitialized()
+                      && placement.term() == start.expectedTerm()
+                      && placement.term() < start.newTerm(),
+              placement -> placement.withElection(start.newTerm()));
+      if (started) {
+        state.recordClusterEvent(
+            command.timestampMillis(),
+            TimelineEvent.Kind.FAILOVER,
+            "shard %d, term %d: %s".formatted(start.shardId(), start.newTerm(), start.reason()));
+      }
+    }
+  }
+
+  private void completeElection(ElectionResult result) {
+    updatePlacement(
+        result.shardId(),
+        placement ->
+            placement.term() == result.term()
+                && placement.primary() == null
+                && placement.replicas().contains(result.primary())
+                && result.position().isAtLeast(placement.replicatedPosition()),
+        placement -> placement.withPrimary(result.primary(), result.position()));
+  }
+
+  private void recordPosition(ReplicatedPosition replicated) {
+    updatePlacement(
+        replicated.shardId(),
+        placement ->
+            placement.term() == replicated.position().term()
+                && placement.primary() != null
+                && replicated.position().isAtLeast(placement.replicatedPosition()),
+        placement -> placement.withReplicatedPosition(replicated.position()));
+  }
+
+  private boolean updatePlacement(
+      int shardId, Predicate<ShardPlacement> precondition, UnaryOperator<ShardPlacement> update) {
+    if (shardId < 0
+        || shardId >= state.placements.size()
+        || !precondition.test(state.placements.get(shardId))) {
+      return false;
+    }
+    state.placements.set(shardId, update.apply(state.placements.get(shardId)));
+    return true;
   }
 }

@@ -7,15 +7,66 @@ import org.jspecify.annotations.Nullable;
  * The replica set of one shard.
  *
  * @param replicas names of the nodes that host a copy, the preferred primary first
- * @param primary the node that may serve in {@code term}, or null during a failover
- * @param term raised by every failover
- * @param replicatedPosition a WAL position known to be replicated; the witness against an old disk
- * @param timeline the PostgreSQL timeline of the primary
+ * @param primary the node that may serve in {@code term}, or null during an election
+ * @param term raised by every failover; the primary writes on the timeline with this number
+ * @param electedPosition the position that {@code primary} reported in its election
+ * @param replicatedPosition a position that is durable on a majority: the witness against an old
+ *     disk. Every primary records one before it serves.
+ * @param replicatedBy the primary that wrote {@code replicatedPosition}, or null if no primary has
+ *     ever served
  */
 public record ShardPlacement(
     int shardId,
     List<String> replicas,
     @Nullable String primary,
     long term,
-    long replicatedPosition,
-    int timeline) {}
+    WalPosition electedPosition,
+    WalPosition replicatedPosition,
+    @Nullable String replicatedBy) {
+
+  /** Returns the placement of a shard whose preferred primary may create the data directory. */
+  public static ShardPlacement createUninitialized(int shardId, List<String> replicas) {
+    return new ShardPlacement(
+        shardId, replicas, replicas.getFirst(), 1, WalPosition.NONE, WalPosition.NONE, null);
+  }
+
+  /**
+   * Returns the placement of a shard whose metadata was lost. It forbids a bootstrap, and the next
+   * failover raises its term above those of the replicas.
+   */
+  public static ShardPlacement createRecovered(int shardId, List<String> replicas) {
+    return createUninitialized(shardId, replicas).withReplicatedPosition(new WalPosition(1, 0));
+  }
+
+  /** Returns whether the shard may have acknowledged a write. */
+  public boolean isInitialized() {
+    return replicatedBy != null;
+  }
+
+  public int getMajoritySize() {
+    return replicas.size() / 2 + 1;
+  }
+
+  /** Returns whether the metadata held this value later than {@code other}. */
+  public boolean isNewerThan(ShardPlacement other) {
+    if (term != other.term) {
+      return term > other.term;
+    }
+    return (primary != null && other.primary == null)
+        || !other.replicatedPosition.isAtLeast(replicatedPosition);
+  }
+
+  public ShardPlacement withElection(long newTerm) {
+    return new ShardPlacement(
+        shardId, replicas, null, newTerm, WalPosition.NONE, replicatedPosition, replicatedBy);
+  }
+
+  public ShardPlacement withPrimary(String nodeName, WalPosition position) {
+    return new ShardPlacement(
+        shardId, replicas, nodeName, term, position, replicatedPosition, replicatedBy);
+  }
+
+  public ShardPlacement withReplicatedPosition(WalPosition position) {
+    return new ShardPlacement(shardId, replicas, primary, term, electedPosition, position, primary);
+  }
+}

@@ -25,6 +25,10 @@ final class BootstrapScript {
       CREATE ROLE lockstep_replication LOGIN REPLICATION
       ALTER ROLE lockstep_agent SET deadlock_timeout = '20ms'
       ALTER DATABASE lockstep OWNER TO lockstep_agent
+      ALTER DATABASE template0 IS_TEMPLATE false
+      DROP DATABASE template0
+      CREATE SCHEMA lockstep_replication
+      CREATE TABLE lockstep_replication.heartbeat AS SELECT 0::bigint AS write_count
       GRANT USAGE, CREATE ON SCHEMA public TO lockstep_app
       GRANT SET ON PARAMETER session_replication_role, deadlock_timeout TO lockstep_agent
       GRANT EXECUTE ON FUNCTION pg_ls_dir(text, boolean, boolean) TO lockstep_replication

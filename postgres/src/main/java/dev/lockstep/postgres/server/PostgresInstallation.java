@@ -13,7 +13,14 @@ public record PostgresInstallation(Path binDirectory) {
   private static final int OLDEST_MAJOR_VERSION = 15;
   private static final int NEWEST_MAJOR_VERSION = 18;
   private static final List<String> PROGRAMS =
-      List.of("postgres", "initdb", "pg_ctl", "pg_basebackup", "pg_rewind");
+      List.of(
+          "postgres",
+          "initdb",
+          "pg_ctl",
+          "pg_basebackup",
+          "pg_rewind",
+          "pg_waldump",
+          "pg_controldata");
 
   /** Returns LOCKSTEP_POSTGRES_BIN, else the newest system installation, else the first on PATH. */
   public static PostgresInstallation findInstallation() throws IOException {

@@ -3,10 +3,11 @@ package dev.lockstep.postgres.server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One PostgreSQL server that runs as a child of this process.
@@ -21,14 +22,10 @@ public final class PostgresServer implements AutoCloseable {
   public static final String DATABASE = "lockstep";
 
   static final String DATA = "data";
-  static final String SETTINGS_FILE = "postgresql.conf";
-  private static final String STAGING = "staging";
-  private static final String LOOPBACK = "127.0.0.1";
-  private static final String ACCESS_RULES =
-      """
-      host lockstep lockstep_admin,lockstep_agent,lockstep_app 127.0.0.1/32 scram-sha-256
-      """;
+  static final String STAGING = "staging";
+  static final String STANDBY_SIGNAL = DATA + "/standby.signal";
 
+  private final ServerConfiguration configuration;
   private final ServerDirectory directory;
   private final Postmaster postmaster;
   private final int port;
@@ -43,6 +40,7 @@ public final class PostgresServer implements AutoCloseable {
       throws IOException {
     this.directory = new ServerDirectory(installation, directory);
     this.postmaster = new Postmaster(this.directory);
+    this.configuration = new ServerConfiguration(this.directory, port);
     this.port = port;
     this.passwords = passwords;
   }
@@ -52,11 +50,33 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   public PostgresLogin getLogin(PostgresRole role) {
-    return new PostgresLogin(LOOPBACK, port, DATABASE, role.getRoleName(), passwords.apply(role));
+    return new PostgresLogin(
+        ServerConfiguration.LOOPBACK, port, DATABASE, role.getRoleName(), passwords.apply(role));
   }
 
+  /** Returns whether a data directory exists that is not in the middle of a rewind. */
   public boolean hasData() {
-    return Files.exists(getDataDirectory().resolve("global/pg_control"));
+    return Files.exists(getDataDirectory().resolve("global/pg_control"))
+        && !Files.exists(directory.resolvePath(DataRebuilder.REWIND_MARKER));
+  }
+
+  public WalDirectory getWalDirectory() {
+    return new WalDirectory(directory);
+  }
+
+  public DataRebuilder getRebuilder() {
+    return new DataRebuilder(directory, configuration);
+  }
+
+  /** Returns the identifier that initdb generated, which all copies of a shard share. */
+  public String readSystemIdentifier() throws IOException {
+    return ControlFile.readControlFile(directory).systemIdentifier();
+  }
+
+  /** Enables TLS and replication from the next start. The arguments are PEM files. */
+  public void installCredentials(Path authority, Path certificate, Path key) throws IOException {
+    configuration.installCredentials(
+        authority, certificate, key, passwords.apply(PostgresRole.REPLICATION));
   }
 
   public boolean isRunning() {
@@ -83,11 +103,69 @@ public final class PostgresServer implements AutoCloseable {
     directory.renamePath(STAGING, DATA);
   }
 
-  /** Starts the server with {@code settings} and returns once it accepts connections. */
+  /** Starts a primary with {@code settings} and returns once it accepts connections. */
   public void start(Map<String, String> settings) throws IOException {
     postmaster.stopImmediately();
-    writeSettings(settings);
+    configuration.writeSettings(settings, null);
     postmaster.start();
+    postmaster.awaitReady();
+  }
+
+  /**
+   * Starts a standby of {@code source}. It may not accept connections until it has received WAL.
+   *
+   * @param timeline the newest timeline to keep: files of later ones would misdirect recovery
+   */
+  public void startStandby(
+      Map<String, String> settings, @Nullable ReplicationSource source, long timeline)
+      throws IOException {
+    postmaster.stopImmediately();
+    getWalDirectory().removeTimelinesAfter(timeline);
+    // Slots from a term as primary would retain WAL forever.
+    directory.deleteChildren(DATA + "/pg_replslot");
+    directory.writeFile(STANDBY_SIGNAL, "");
+    configuration.writeSettings(settings, source);
+    postmaster.start();
+  }
+
+  /**
+   * Asks a running server to apply {@code settings} and to stream from {@code source}, or from
+   * none.
+   */
+  public void reconfigure(Map<String, String> settings, @Nullable ReplicationSource source)
+      throws IOException {
+    configuration.writeSettings(settings, source);
+    postmaster.sendSignal("HUP");
+  }
+
+  /**
+   * Prepares a detached or stopped server on {@code timeline} to be promoted to {@code
+   * newTimeline}.
+   */
+  public void preparePromotion(Map<String, String> settings, long timeline, long newTimeline)
+      throws IOException {
+    if (isRunning()) {
+      reconfigure(settings, null);
+    } else {
+      Map<String, String> recoverySettings = new HashMap<>(settings);
+      recoverySettings.put("recovery_target_timeline", Long.toString(timeline));
+      startStandby(recoverySettings, null, timeline);
+    }
+    getWalDirectory().reserveTimelinesBetween(timeline, newTimeline);
+  }
+
+  /**
+   * Asks a standby to end recovery after all local WAL. Returns false if it is too early to ask.
+   */
+  public boolean requestPromotion() throws IOException {
+    List<String> arguments =
+        List.of("promote", "--no-wait", "-D", directory.resolveProgramPath(DATA));
+    return directory.captureProgram("pg_ctl", arguments, "").exitCode() == 0;
+  }
+
+  /** Bounds the size of the server log. Thread-safe. */
+  public void rotateLog() throws IOException {
+    postmaster.rotateLog();
   }
 
   /** Stops the server without a checkpoint, also one that an earlier process left running. */
@@ -105,26 +183,5 @@ public final class PostgresServer implements AutoCloseable {
     String staging = directory.resolveProgramPath(STAGING);
     directory.runProgram(
         "postgres", List.of("--single", "-D", staging, "-c", "exit_on_error=on", database), script);
-  }
-
-  private void writeSettings(Map<String, String> overrides) throws IOException {
-    Map<String, String> settings = new TreeMap<>();
-    settings.put("port", Integer.toString(port));
-    settings.put("listen_addresses", LOOPBACK);
-    settings.put("unix_socket_directories", "");
-    settings.put("hba_file", directory.resolveProgramPath("pg_hba.conf"));
-    settings.put("ident_file", "/dev/null");
-    settings.put("timezone", "UTC");
-    settings.put("log_timezone", "UTC");
-    settings.put("default_text_search_config", "pg_catalog.english");
-    settings.put("max_prepared_transactions", "100");
-    settings.put("max_locks_per_transaction", "512");
-    settings.putAll(overrides);
-    StringBuilder text = new StringBuilder();
-    settings.forEach(
-        (name, value) ->
-            text.append(name + " = '" + value.replace("\\", "\\\\").replace("'", "''") + "'\n"));
-    directory.writeFile("pg_hba.conf", ACCESS_RULES);
-    directory.writeFile(SETTINGS_FILE, text.toString());
   }
 }

@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,8 +10,10 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +24,9 @@ final class Postmaster {
   private static final String LOG_FILE = "postgres.log";
   private static final String PID_FILE = PostgresServer.DATA + "/postmaster.pid";
   private static final int PID_FILE_STATUS_INDEX = 7;
+  private static final long MAX_LOG_BYTES = 32L << 20;
+  private static final Duration CLEAN_STOP_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration IMMEDIATE_STOP_TIMEOUT = Duration.ofMillis(300);
   private static final int LOG_TAIL_BYTES = 1500;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
@@ -36,20 +42,48 @@ final class Postmaster {
     return current != null && current.isAlive();
   }
 
-  /** Waits without a timeout, because the duration of crash recovery depends on the WAL size. */
+  /** Returns once the postmaster handles signals. */
   void start() throws IOException {
     List<String> arguments =
         List.of(
             "-D",
             directory.resolveProgramPath(PostgresServer.DATA),
-            "--config-file=" + directory.resolveProgramPath(PostgresServer.SETTINGS_FILE));
+            "--config-file=" + directory.resolveProgramPath(ServerConfiguration.SETTINGS_FILE));
     Process started =
         directory
             .buildProcess("postgres", arguments)
             .redirectOutput(Redirect.appendTo(directory.resolvePath(LOG_FILE).toFile()))
             .start();
     process = started;
-    while (!acceptsConnections(started.pid())) {
+    awaitStatus(status -> !status.isEmpty());
+  }
+
+  /** Waits without a timeout, because the duration of crash recovery depends on the WAL size. */
+  void awaitReady() throws IOException {
+    awaitStatus("ready"::equals);
+  }
+
+  void sendSignal(String signalName) throws IOException {
+    sendSignal(signalName, requireNonNull(process).pid());
+  }
+
+  private void sendSignal(String signalName, long pid) throws IOException {
+    directory.runProgram("pg_ctl", List.of("kill", signalName, Long.toString(pid)), "");
+  }
+
+  /** The server appends to its log, so the file can be truncated in place. */
+  void rotateLog() throws IOException {
+    Path logFile = directory.resolvePath(LOG_FILE);
+    if (logFile.toFile().length() > MAX_LOG_BYTES) {
+      Files.copy(
+          logFile, directory.resolvePath(LOG_FILE + ".1"), StandardCopyOption.REPLACE_EXISTING);
+      Files.write(logFile, new byte[0]);
+    }
+  }
+
+  private void awaitStatus(Predicate<String> isExpected) throws IOException {
+    Process started = requireNonNull(process);
+    while (!isExpected.test(readStatus(started.pid()))) {
       if (!started.isAlive()) {
         throw new IOException(
             "postgres exited with code %d during startup; %s ends with: %s"
@@ -60,7 +94,7 @@ final class Postmaster {
   }
 
   void stopCleanly() throws IOException {
-    requestStop("fast");
+    requestStop("INT", CLEAN_STOP_TIMEOUT);
     stopImmediately();
   }
 
@@ -70,7 +104,7 @@ final class Postmaster {
       Files.deleteIfExists(directory.resolvePath(PID_FILE));
       return;
     }
-    requestStop("immediate");
+    requestStop("QUIT", IMMEDIATE_STOP_TIMEOUT);
     Process current = process;
     if (current != null) {
       current.descendants().forEach(ProcessHandle::destroyForcibly);
@@ -88,16 +122,19 @@ final class Postmaster {
     process = null;
   }
 
-  private void requestStop(String mode) throws IOException {
+  private void requestStop(String signalName, Duration timeout) throws IOException {
     List<String> lines = readPidFile();
     if (lines.isEmpty() || !isServerProcess(lines.getFirst())) {
       return;
     }
-    String data = directory.resolveProgramPath(PostgresServer.DATA);
     try {
-      directory.runProgram("pg_ctl", List.of("stop", "-D", data, "-m", mode, "-t", "5"), "");
+      sendSignal(signalName, Long.parseLong(lines.getFirst()));
     } catch (IOException failure) {
-      LOG.warn("PostgreSQL did not stop in mode {}: {}", mode, failure.getMessage());
+      LOG.warn("cannot send SIG{} to PostgreSQL: {}", signalName, failure.getMessage());
+    }
+    long deadline = System.nanoTime() + timeout.toNanos();
+    while (isServerProcess(lines.getFirst()) && System.nanoTime() - deadline < 0) {
+      sleepPollInterval();
     }
   }
 
@@ -118,11 +155,11 @@ final class Postmaster {
     }
   }
 
-  private boolean acceptsConnections(long pid) throws IOException {
+  private String readStatus(long pid) throws IOException {
     List<String> lines = readPidFile();
-    return lines.size() > PID_FILE_STATUS_INDEX
-        && lines.getFirst().equals(Long.toString(pid))
-        && lines.get(PID_FILE_STATUS_INDEX).strip().equals("ready");
+    return lines.size() > PID_FILE_STATUS_INDEX && lines.getFirst().equals(Long.toString(pid))
+        ? lines.get(PID_FILE_STATUS_INDEX).strip()
+        : "";
   }
 
   private List<String> readPidFile() throws IOException {

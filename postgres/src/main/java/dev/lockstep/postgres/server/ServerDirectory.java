@@ -36,6 +36,8 @@ final class ServerDirectory {
   private static final Path INHERITED_DESCRIPTOR = Path.of("/proc/self/fd/9");
   private static final int UNPRIVILEGED_GROUP_ID = 65534;
 
+  record ProgramResult(int exitCode, String output) {}
+
   private final PostgresInstallation installation;
   private final Path root;
   private final @Nullable UserPrincipal unprivilegedOwner;
@@ -80,6 +82,21 @@ final class ServerDirectory {
     syncPath(target.resolveSibling("."));
   }
 
+  /** Durably deletes a file if it exists. */
+  void deleteFile(String name) throws IOException {
+    if (Files.deleteIfExists(resolvePath(name))) {
+      syncPath(resolvePath(name).resolveSibling("."));
+    }
+  }
+
+  void deleteChildren(String name) throws IOException {
+    try (Stream<Path> children = Files.list(resolvePath(name))) {
+      for (Path child : children.toList()) {
+        deleteRecursively(name + "/" + child.getFileName());
+      }
+    }
+  }
+
   void deleteRecursively(String name) throws IOException {
     if (!Files.exists(resolvePath(name), LinkOption.NOFOLLOW_LINKS)) {
       return;
@@ -115,8 +132,20 @@ final class ServerDirectory {
     return builder;
   }
 
-  /** Runs a program to completion and returns its output. An interrupt kills the program. */
+  /** Runs a program that must succeed and returns its output. */
   String runProgram(String program, List<String> arguments, String input) throws IOException {
+    ProgramResult result = captureProgram(program, arguments, input);
+    if (result.exitCode() != 0) {
+      throw new IOException(
+          "%s exited with code %d in %s: %s"
+              .formatted(program, result.exitCode(), root, result.output()));
+    }
+    return result.output();
+  }
+
+  /** Runs a program to completion. An interrupt kills the program. */
+  ProgramResult captureProgram(String program, List<String> arguments, String input)
+      throws IOException {
     Process process = buildProcess(program, arguments).start();
     var output = new FutureTask<>(process.getInputStream()::readAllBytes);
     Thread.ofPlatform().daemon().name(program + "-output").start(output);
@@ -125,12 +154,7 @@ final class ServerDirectory {
         standardInput.write(input.getBytes(UTF_8));
       }
       int exitCode = process.waitFor();
-      String text = new String(output.get(), UTF_8).strip();
-      if (exitCode != 0) {
-        throw new IOException(
-            "%s exited with code %d in %s: %s".formatted(program, exitCode, root, text));
-      }
-      return text;
+      return new ProgramResult(exitCode, new String(output.get(), UTF_8).strip());
     } catch (ExecutionException failure) {
       throw new IOException("cannot read the output of " + program, failure);
     } catch (InterruptedException interrupt) {

@@ -1,0 +1,73 @@
+package dev.lockstep.core.failover;
+
+import dev.lockstep.core.metadata.PlacementCommand.ElectionResult;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.WalPosition;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Chooses a primary that holds every acknowledged write.
+ *
+ * <p>An acknowledged write is on a majority, so a replica that is at least as advanced as a
+ * detached majority has it. That argument fails for a voter on an old disk. Voters that have not
+ * caught up since they started therefore count only after all replicas answered or a timeout
+ * passed, and the winner must always reach the witness.
+ */
+public final class Election {
+  /** How long an election waits for the remaining replica before it trusts a restarted voter. */
+  public static final long RESTARTED_VOTER_DELAY_MILLIS = 5_000;
+
+  private record Vote(String nodeName, WalPosition position, boolean caughtUp) {}
+
+  private Election() {}
+
+  /**
+   * Returns the winner of the open election of {@code placement}, if the votes determine one.
+   *
+   * @param statuses the reports of the reachable replicas, by node name
+   * @param majorityAgeMillis how long a majority of the replicas has been detached
+   */
+  public static Optional<ElectionResult> chooseWinner(
+      ShardPlacement placement, Map<String, ReplicaStatus> statuses, long majorityAgeMillis) {
+    List<Vote> votes = new ArrayList<>();
+    for (String nodeName : placement.replicas()) {
+      ReplicaStatus status = statuses.get(nodeName);
+      if (status != null && isDetached(status, placement) && status.position() != null) {
+        votes.add(new Vote(nodeName, status.position(), status.caughtUp()));
+      }
+    }
+    // A running standby needs no crash recovery. The stable sort keeps the order of preference.
+    votes.sort(Comparator.comparing(vote -> !vote.caughtUp()));
+    boolean allAnswered = countDetached(placement, statuses) == placement.replicas().size();
+    boolean trustsRestartedVoters =
+        votes.size() >= placement.getMajoritySize()
+            && (allAnswered || majorityAgeMillis >= RESTARTED_VOTER_DELAY_MILLIS);
+    for (Vote candidate : votes) {
+      List<Vote> supporters =
+          votes.stream().filter(vote -> candidate.position().isAtLeast(vote.position())).toList();
+      // The last primary that served holds every write even if all other disks are empty.
+      boolean servedLast = allAnswered && candidate.nodeName().equals(placement.replicatedBy());
+      boolean holdsAllWrites =
+          supporters.stream().filter(Vote::caughtUp).count() >= placement.getMajoritySize()
+              || (supporters.size() == votes.size() && (trustsRestartedVoters || servedLast));
+      if (holdsAllWrites && candidate.position().isAtLeast(placement.replicatedPosition())) {
+        return Optional.of(
+            new ElectionResult(
+                placement.shardId(), placement.term(), candidate.nodeName(), candidate.position()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  static long countDetached(ShardPlacement placement, Map<String, ReplicaStatus> statuses) {
+    return statuses.values().stream().filter(status -> isDetached(status, placement)).count();
+  }
+
+  private static boolean isDetached(ReplicaStatus status, ShardPlacement placement) {
+    return status.term() == placement.term() && status.state() == ReplicaState.DETACHED;
+  }
+}

@@ -1,0 +1,288 @@
+package dev.lockstep.core.failover;
+
+import dev.lockstep.core.metadata.PlacementCommand;
+import dev.lockstep.core.metadata.PlacementCommand.ElectionResult;
+import dev.lockstep.core.metadata.PlacementCommand.ElectionStart;
+import dev.lockstep.core.metadata.PlacementCommand.ReplicatedPosition;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.Topology;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the topology and the replies of shard nodes into probes and placement commands.
+ *
+ * <p>All its state is recomputable, so a new coordinator continues the elections of its
+ * predecessor. Safety rests on {@link Election} alone; the timeouts here only decide when one
+ * starts. Times are monotonic milliseconds. Not thread-safe.
+ */
+public final class FailoverPlanner {
+  static final long PROBE_INTERVAL_MILLIS = 250;
+  static final long REBALANCE_DELAY_MILLIS = 10_000;
+  private static final long PROBE_INTERVAL_PER_NODE_MILLIS = 2;
+  private static final long ELECTION_PROBE_INTERVAL_MILLIS = 50;
+  private static final long ISOLATION_TIMEOUT_MILLIS = 5_000;
+  private static final long COMMIT_TIMEOUT_MILLIS = 30_000;
+
+  /** A probe to send. The caller reports its outcome exactly once. */
+  public record ProbeTask(String nodeName, ReplicaProbe request) {}
+
+  private static final class Node {
+    final List<ShardPlacement> placements = new ArrayList<>();
+    ReplicaProbe.@Nullable Response response;
+    boolean probePending;
+    long probedAtMillis = Long.MIN_VALUE;
+  }
+
+  /** Measures, per shard, how long a condition has held without interruption. */
+  private static final class ConditionTimer {
+    private final Map<Integer, Long> sinceMillis = new HashMap<>();
+
+    long measureAge(int shardId, boolean holds, long nowMillis) {
+      if (!holds) {
+        sinceMillis.remove(shardId);
+        return 0;
+      }
+      return nowMillis - sinceMillis.computeIfAbsent(shardId, _ -> nowMillis);
+    }
+  }
+
+  private final long epoch;
+  private final FailureDetector detector = new FailureDetector();
+  private final Map<String, Node> nodes = new LinkedHashMap<>();
+  private final ConditionTimer majorityDetached = new ConditionTimer();
+  private final ConditionTimer readyToRebalance = new ConditionTimer();
+  private final Map<Integer, Long> resigningTerms = new HashMap<>();
+  private List<ShardPlacement> placements = List.of();
+  private boolean rebalanceAllowed;
+
+  public FailoverPlanner(long epoch) {
+    this.epoch = epoch;
+  }
+
+  public void updateTopology(Topology topology) {
+    placements = topology.shards();
+    nodes.values().forEach(node -> node.placements.clear());
+    for (ShardPlacement placement : placements) {
+      placement.replicas().forEach(nodeName -> getNode(nodeName).placements.add(placement));
+    }
+  }
+
+  /** Sets whether a healthy primary may be asked to resign in favor of the preferred replica. */
+  public void setRebalanceAllowed(boolean allowed) {
+    rebalanceAllowed = allowed;
+  }
+
+  /** Returns the probes that are due, at most one outstanding per node. */
+  public List<ProbeTask> planProbes(long nowMillis) {
+    detector.updateTimeout(nowMillis);
+    List<ProbeTask> tasks = new ArrayList<>();
+    nodes.forEach(
+        (nodeName, node) -> {
+          if (!node.probePending && node.probedAtMillis <= nowMillis - getProbeInterval(node)) {
+            node.probePending = true;
+            node.probedAtMillis = nowMillis;
+            detector.recordProbe(nodeName, nowMillis);
+            tasks.add(new ProbeTask(nodeName, buildProbe(node)));
+          }
+        });
+    return tasks;
+  }
+
+  public void recordResponse(String nodeName, ReplicaProbe.Response response, long nowMillis) {
+    Node node = getNode(nodeName);
+    node.probePending = false;
+    node.response = response;
+    detector.recordResponse(nodeName, nowMillis);
+  }
+
+  /** Records a failed probe; {@code refused} distinguishes a connection error from a timeout. */
+  public void recordFailure(String nodeName, boolean refused, long nowMillis) {
+    Node node = getNode(nodeName);
+    node.probePending = false;
+    node.response = null;
+    detector.recordFailure(nodeName, refused, nowMillis);
+  }
+
+  /** Returns the commands that start and complete elections. */
+  public List<PlacementCommand> planElections(long nowMillis, long timestampMillis) {
+    List<ElectionStart> starts = new ArrayList<>();
+    List<ElectionResult> results = new ArrayList<>();
+    for (ShardPlacement placement : placements) {
+      Map<String, ReplicaStatus> statuses = collectStatuses(placement, nowMillis);
+      long majorityAgeMillis =
+          majorityDetached.measureAge(
+              placement.shardId(),
+              Election.countDetached(placement, statuses) >= placement.getMajoritySize(),
+              nowMillis);
+      Optional<ElectionStart> start = planElectionStart(placement, statuses, nowMillis);
+      start.ifPresent(starts::add);
+      if (start.isEmpty() && placement.primary() == null) {
+        Election.chooseWinner(placement, statuses, majorityAgeMillis).ifPresent(results::add);
+      }
+      planRebalance(placement, statuses, nowMillis);
+    }
+    List<PlacementCommand> commands = new ArrayList<>();
+    if (!starts.isEmpty()) {
+      commands.add(new PlacementCommand.StartElections(epoch, timestampMillis, starts));
+    }
+    if (!results.isEmpty()) {
+      commands.add(new PlacementCommand.CompleteElections(epoch, results));
+    }
+    return commands;
+  }
+
+  /** Returns the replicated positions that are ahead of the witnesses in the topology. */
+  public List<ReplicatedPosition> collectAdvancedPositions(long nowMillis) {
+    List<ReplicatedPosition> positions = new ArrayList<>();
+    for (ShardPlacement placement : placements) {
+      ReplicaStatus status = collectStatuses(placement, nowMillis).get(placement.primary());
+      if (status != null
+          && isInState(status, placement, ReplicaState.PRIMARY)
+          && status.position() != null
+          && !placement.replicatedPosition().isAtLeast(status.position())) {
+        positions.add(new ReplicatedPosition(placement.shardId(), status.position()));
+      }
+    }
+    return positions;
+  }
+
+  private Optional<ElectionStart> planElectionStart(
+      ShardPlacement placement, Map<String, ReplicaStatus> statuses, long nowMillis) {
+    // Deposing a primary helps only if an election can follow: the caller may be the isolated one.
+    boolean canElect =
+        statuses.size() == placement.replicas().size()
+            || countMatching(statuses, ReplicaStatus::hasData) >= placement.getMajoritySize();
+    if (!canElect || !placement.isInitialized() || placement.replicas().size() == 1) {
+      return Optional.empty();
+    }
+    long highestTerm =
+        statuses.values().stream()
+            .mapToLong(FailoverPlanner::getHighestTerm)
+            .reduce(placement.term(), Math::max);
+    String primary = placement.primary();
+    String reason = null;
+    if (highestTerm > placement.term()) {
+      reason = "a replica is ahead of the recovered metadata";
+    } else if (primary != null) {
+      reason = diagnosePrimary(placement, primary, statuses, nowMillis);
+    }
+    return Optional.ofNullable(reason)
+        .map(
+            text ->
+                new ElectionStart(placement.shardId(), placement.term(), highestTerm + 1, text));
+  }
+
+  /** Returns the lowest current term that is consistent with {@code status}. */
+  private static long getHighestTerm(ReplicaStatus status) {
+    return status.state() == ReplicaState.DETACHED && status.position() != null
+        ? Math.max(status.term(), status.position().term() + 1)
+        : status.term();
+  }
+
+  private @Nullable String diagnosePrimary(
+      ShardPlacement placement,
+      String primary,
+      Map<String, ReplicaStatus> statuses,
+      long nowMillis) {
+    if (detector.hasFailed(primary, nowMillis)) {
+      return primary + " does not respond";
+    }
+    ReplicaStatus status = statuses.get(primary);
+    if (status == null || status.term() != placement.term()) {
+      return null;
+    }
+    if (status.state() == ReplicaState.RESIGNED) {
+      return primary + " resigned: " + status.problem();
+    }
+    if (status.queryDelayMillis() >= 2 * detector.getTimeoutMillis()) {
+      return "PostgreSQL on " + primary + " does not respond";
+    }
+    if (status.commitDelayMillis() >= ISOLATION_TIMEOUT_MILLIS + detector.getTimeoutMillis()
+        && hasMajorityInState(placement, statuses, ReplicaState.DISCONNECTED)) {
+      return primary + " is disconnected from its standbys";
+    }
+    if (status.commitDelayMillis() >= COMMIT_TIMEOUT_MILLIS
+        && hasMajorityInState(placement, statuses, ReplicaState.STREAMING)) {
+      return primary + " has not completed a commit for " + status.commitDelayMillis() + " ms";
+    }
+    return null;
+  }
+
+  private void planRebalance(
+      ShardPlacement placement, Map<String, ReplicaStatus> statuses, long nowMillis) {
+    ReplicaStatus preferred = statuses.get(placement.replicas().getFirst());
+    boolean ready =
+        rebalanceAllowed
+            && preferred != null
+            && preferred.caughtUp()
+            && isInState(preferred, placement, ReplicaState.STREAMING)
+            && hasMajorityInState(placement, statuses, ReplicaState.STREAMING);
+    if (readyToRebalance.measureAge(placement.shardId(), ready, nowMillis)
+        >= REBALANCE_DELAY_MILLIS) {
+      resigningTerms.put(placement.shardId(), placement.term());
+    } else {
+      resigningTerms.remove(placement.shardId());
+    }
+  }
+
+  private ReplicaProbe buildProbe(Node node) {
+    return new ReplicaProbe(
+        List.copyOf(node.placements),
+        node.placements.stream().filter(this::isResigning).map(ShardPlacement::shardId).toList());
+  }
+
+  private boolean isResigning(ShardPlacement placement) {
+    return resigningTerms.getOrDefault(placement.shardId(), 0L) == placement.term();
+  }
+
+  private long getProbeInterval(Node node) {
+    for (ShardPlacement placement : node.placements) {
+      if (node.response != null && (placement.primary() == null || isResigning(placement))) {
+        return ELECTION_PROBE_INTERVAL_MILLIS;
+      }
+    }
+    return Math.max(PROBE_INTERVAL_MILLIS, PROBE_INTERVAL_PER_NODE_MILLIS * nodes.size());
+  }
+
+  private Map<String, ReplicaStatus> collectStatuses(ShardPlacement placement, long nowMillis) {
+    Map<String, ReplicaStatus> statuses = new HashMap<>();
+    for (String nodeName : placement.replicas()) {
+      ReplicaProbe.Response response = getNode(nodeName).response;
+      if (response != null && !detector.hasFailed(nodeName, nowMillis)) {
+        response
+            .findReplica(placement.shardId())
+            .ifPresent(status -> statuses.put(nodeName, status));
+      }
+    }
+    return statuses;
+  }
+
+  private Node getNode(String nodeName) {
+    return nodes.computeIfAbsent(nodeName, _ -> new Node());
+  }
+
+  /** Counts only replicas that could win an election without the primary. */
+  private static boolean hasMajorityInState(
+      ShardPlacement placement, Map<String, ReplicaStatus> statuses, ReplicaState state) {
+    return countMatching(
+            statuses, status -> status.caughtUp() && isInState(status, placement, state))
+        >= placement.getMajoritySize();
+  }
+
+  private static boolean isInState(
+      ReplicaStatus status, ShardPlacement placement, ReplicaState state) {
+    return status.term() == placement.term() && status.state() == state;
+  }
+
+  private static long countMatching(
+      Map<String, ReplicaStatus> statuses, Predicate<ReplicaStatus> predicate) {
+    return statuses.values().stream().filter(predicate).count();
+  }
+}

@@ -1,0 +1,22 @@
+package dev.lockstep.core.failover;
+
+import dev.lockstep.core.model.ShardPlacement;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Asks a shard node for the status of its replicas. Placements only move forward, so any node may
+ * pass on those that it has read from the metadata.
+ *
+ * @param resigningShardIds shards whose primary must resign the term given in {@code placements}
+ */
+public record ReplicaProbe(List<ShardPlacement> placements, List<Integer> resigningShardIds) {
+  public static final ReplicaProbe STATUS_ONLY = new ReplicaProbe(List.of(), List.of());
+
+  /** The replicas of one node. */
+  public record Response(List<ReplicaStatus> replicas) {
+    public Optional<ReplicaStatus> findReplica(int shardId) {
+      return replicas.stream().filter(replica -> replica.shardId() == shardId).findFirst();
+    }
+  }
+}

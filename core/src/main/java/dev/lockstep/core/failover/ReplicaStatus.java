@@ -1,0 +1,26 @@
+package dev.lockstep.core.failover;
+
+import dev.lockstep.core.model.WalPosition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's report on one of its replicas.
+ *
+ * @param term the replica serves no client in any earlier term
+ * @param position the end of the WAL when DETACHED; the last replicated position when PRIMARY
+ * @param caughtUp whether the replica caught up with a primary after it last started, which proves
+ *     that it does not run on an old disk
+ * @param queryDelayMillis how long a primary's PostgreSQL has left a trivial query unanswered
+ * @param commitDelayMillis how long a primary has waited for a commit to replicate
+ * @param problem why the replica makes no progress
+ */
+public record ReplicaStatus(
+    int shardId,
+    long term,
+    ReplicaState state,
+    boolean hasData,
+    @Nullable WalPosition position,
+    boolean caughtUp,
+    long queryDelayMillis,
+    long commitDelayMillis,
+    @Nullable String problem) {}

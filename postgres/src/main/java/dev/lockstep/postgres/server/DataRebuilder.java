@@ -1,0 +1,99 @@
+package dev.lockstep.postgres.server;
+
+import static dev.lockstep.postgres.server.PostgresServer.DATA;
+import static dev.lockstep.postgres.server.PostgresServer.STAGING;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Replaces the data of a stopped server with that of a primary. Not thread-safe. */
+public final class DataRebuilder {
+  /** Exists from the start of a rewind until the data is consistent again. */
+  static final String REWIND_MARKER = "rewinding";
+
+  private static final String DISCARDED = "discarded";
+
+  private final ServerDirectory directory;
+  private final ServerConfiguration configuration;
+
+  DataRebuilder(ServerDirectory directory, ServerConfiguration configuration) {
+    this.directory = directory;
+    this.configuration = configuration;
+  }
+
+  /** Takes a base backup. Existing data stays in place until the backup is complete. */
+  public void cloneData(ReplicationSource source) throws IOException {
+    directory.deleteRecursively(STAGING);
+    directory.runProgram(
+        "pg_basebackup",
+        List.of(
+            "--pgdata=" + directory.resolveProgramPath(STAGING),
+            "--dbname=" + configuration.formatConnectionInfo(source),
+            "--slot=" + source.slotName(),
+            "--checkpoint=fast",
+            "--no-manifest",
+            "--no-estimate-size",
+            "--no-password"),
+        "");
+    discardData();
+    directory.renamePath(STAGING, DATA);
+  }
+
+  /**
+   * Reverts the blocks that changed on {@code timeline} after it diverged from {@code source}. The
+   * server counts as having no data until {@link #completeRewind}, also if this method fails.
+   */
+  public void rewindData(ReplicationSource source, long timeline, Map<String, String> settings)
+      throws IOException {
+    // pg_rewind first runs crash recovery, which does not follow timeline switches.
+    if (ControlFile.readControlFile(directory).replayedTimeline() != timeline) {
+      throw new IOException("the control file has not reached timeline " + timeline);
+    }
+    directory.writeFile(REWIND_MARKER, "");
+    Files.deleteIfExists(directory.resolvePath(PostgresServer.STANDBY_SIGNAL));
+    // The checkpoint that ends crash recovery must keep the WAL that pg_rewind reads next.
+    Map<String, String> recoverySettings = new HashMap<>(settings);
+    recoverySettings.put("wal_keep_size", "1TB");
+    configuration.writeSettings(recoverySettings, null);
+    String output =
+        directory.runProgram(
+            "pg_rewind",
+            List.of(
+                "--target-pgdata=" + directory.resolveProgramPath(DATA),
+                "--source-server=" + configuration.formatConnectionInfo(source),
+                "--config-file=" + directory.resolveProgramPath(ServerConfiguration.SETTINGS_FILE)),
+            "");
+    if (!Files.exists(directory.resolvePath(DATA + "/backup_label"))) {
+      throw new IOException("pg_rewind found no divergence: " + output);
+    }
+  }
+
+  /** Records that a rewound standby has caught up with its source. */
+  public void completeRewind() throws IOException {
+    directory.deleteFile(REWIND_MARKER);
+  }
+
+  /** Returns whether the disk has room for a second copy of the data. */
+  public boolean hasSpaceForClone() throws IOException {
+    directory.deleteRecursively(STAGING);
+    Path data = directory.resolvePath(DATA);
+    try (Stream<Path> files = Files.walk(data)) {
+      long dataBytes = files.mapToLong(file -> file.toFile().length()).sum();
+      return Files.getFileStore(data).getUsableSpace() > 2 * dataBytes;
+    }
+  }
+
+  public void discardData() throws IOException {
+    directory.deleteRecursively(DISCARDED);
+    if (Files.exists(directory.resolvePath(DATA))) {
+      directory.renamePath(DATA, DISCARDED);
+      directory.deleteRecursively(DISCARDED);
+    }
+    directory.deleteFile(REWIND_MARKER);
+  }
+}

@@ -1,0 +1,108 @@
+package dev.lockstep.postgres.server;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the settings, access rules and credentials of one server. Not thread-safe. */
+final class ServerConfiguration {
+  static final String SETTINGS_FILE = "postgresql.conf";
+  static final String LOOPBACK = "127.0.0.1";
+
+  private static final String ACCESS_RULES_FILE = "pg_hba.conf";
+  private static final String AUTHORITY_FILE = "authority.pem";
+  private static final String CERTIFICATE_FILE = "certificate.pem";
+  private static final String KEY_FILE = "key.pem";
+  private static final String PASSWORD_FILE = "pgpass";
+  private static final String ACCESS_RULES =
+      """
+      host lockstep lockstep_admin,lockstep_agent,lockstep_app 127.0.0.1/32 scram-sha-256
+      hostssl lockstep,replication lockstep_replication all scram-sha-256 clientcert=verify-ca
+      hostssl lockstep lockstep_agent all scram-sha-256
+      """;
+
+  private final ServerDirectory directory;
+  private final int port;
+  private boolean tlsEnabled;
+
+  ServerConfiguration(ServerDirectory directory, int port) {
+    this.directory = directory;
+    this.port = port;
+  }
+
+  /** Copies the files, because PostgreSQL may run as a user that cannot read the originals. */
+  void installCredentials(Path authority, Path certificate, Path key, String replicationPassword)
+      throws IOException {
+    directory.writeFile(AUTHORITY_FILE, Files.readString(authority));
+    directory.writeFile(CERTIFICATE_FILE, Files.readString(certificate));
+    directory.writeFile(KEY_FILE, Files.readString(key));
+    String escapedPassword = replicationPassword.replace("\\", "\\\\").replace(":", "\\:");
+    directory.writeFile(PASSWORD_FILE, "*:*:*:*:" + escapedPassword + "\n");
+    tlsEnabled = true;
+  }
+
+  void writeSettings(Map<String, String> overrides, @Nullable ReplicationSource source)
+      throws IOException {
+    Map<String, String> settings = new TreeMap<>();
+    settings.put("port", Integer.toString(port));
+    settings.put("listen_addresses", LOOPBACK);
+    settings.put("unix_socket_directories", "");
+    settings.put("hba_file", directory.resolveProgramPath(ACCESS_RULES_FILE));
+    settings.put("timezone", "UTC");
+    settings.put("log_timezone", "UTC");
+    settings.put("default_text_search_config", "pg_catalog.english");
+    settings.put("max_prepared_transactions", "100");
+    settings.put("max_locks_per_transaction", "512");
+    if (tlsEnabled) {
+      settings.put("ssl", "on");
+      settings.put("ssl_min_protocol_version", "TLSv1.3");
+      settings.put("ssl_ca_file", directory.resolveProgramPath(AUTHORITY_FILE));
+      settings.put("ssl_cert_file", directory.resolveProgramPath(CERTIFICATE_FILE));
+      settings.put("ssl_key_file", directory.resolveProgramPath(KEY_FILE));
+    }
+    if (source != null) {
+      settings.put("primary_slot_name", source.slotName());
+      settings.put(
+          "primary_conninfo",
+          formatConnectionInfo(source) + " application_name=" + source.slotName());
+    }
+    settings.putAll(overrides);
+    directory.writeFile(ACCESS_RULES_FILE, ACCESS_RULES);
+    directory.writeFile(SETTINGS_FILE, formatAssignments(settings, "\n") + "\n");
+  }
+
+  /** Returns a libpq connection string with mutual TLS that contains no secret. */
+  String formatConnectionInfo(ReplicationSource source) {
+    Map<String, String> parameters = new TreeMap<>();
+    parameters.put("host", source.host());
+    parameters.put("port", Integer.toString(source.port()));
+    parameters.put("dbname", PostgresServer.DATABASE);
+    parameters.put("user", PostgresRole.REPLICATION.getRoleName());
+    parameters.put("passfile", directory.resolveProgramPath(PASSWORD_FILE));
+    parameters.put("sslmode", "verify-ca");
+    parameters.put("sslrootcert", directory.resolveProgramPath(AUTHORITY_FILE));
+    parameters.put("sslcert", directory.resolveProgramPath(CERTIFICATE_FILE));
+    parameters.put("sslkey", directory.resolveProgramPath(KEY_FILE));
+    parameters.put("gssencmode", "disable");
+    parameters.put("connect_timeout", "30");
+    parameters.put("keepalives_idle", "10");
+    parameters.put("keepalives_interval", "5");
+    parameters.put("keepalives_count", "4");
+    return formatAssignments(parameters, " ");
+  }
+
+  /** Configuration files and connection strings accept the same backslash escapes. */
+  private static String formatAssignments(Map<String, String> values, String separator) {
+    return values.entrySet().stream()
+        .map(
+            entry ->
+                "%s='%s'"
+                    .formatted(
+                        entry.getKey(), entry.getValue().replace("\\", "\\\\").replace("'", "\\'")))
+        .collect(Collectors.joining(separator));
+  }
+}
