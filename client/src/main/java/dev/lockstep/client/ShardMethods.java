@@ -1,0 +1,100 @@
+package dev.lockstep.client;
+
+import dev.lockstep.core.metadata.ShardChange;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.ShardEstimate;
+import dev.lockstep.core.model.ShardReport;
+import dev.lockstep.core.model.Step;
+import dev.lockstep.core.model.StepResult;
+import dev.lockstep.core.model.Strategy;
+import dev.lockstep.core.model.TableDefinition;
+import dev.lockstep.core.model.TableSchema;
+import dev.lockstep.rpc.RpcMethod;
+import java.util.List;
+import java.util.Map;
+
+/** The control methods of a shard's primary. Any other replica declines them. */
+public final class ShardMethods {
+  public static final RpcMethod<StepRequest, StepResult> APPLY_STEP =
+      new RpcMethod<>("ApplyStep", StepRequest.class, StepResult.class);
+
+  /** Reports IDLE for a change that the shard does not know. */
+  public static final RpcMethod<ReportRequest, ShardReport> GET_REPORT =
+      new RpcMethod<>("GetReport", ReportRequest.class, ShardReport.class);
+
+  /** Validates DDL without effect. One shard plans for all. */
+  public static final RpcMethod<PlanRequest, PlanResult> PLAN_CHANGE =
+      new RpcMethod<>("PlanChange", PlanRequest.class, PlanResult.class);
+
+  /** Runs the preflight checks of a plan on one shard. */
+  public static final RpcMethod<EstimateRequest, EstimateResult> ESTIMATE_CHANGE =
+      new RpcMethod<>("EstimateChange", EstimateRequest.class, EstimateResult.class);
+
+  /** Validates a CREATE TABLE statement without effect. */
+  public static final RpcMethod<ValidateRequest, ValidateResult> VALIDATE_TABLE =
+      new RpcMethod<>("ValidateTable", ValidateRequest.class, ValidateResult.class);
+
+  /**
+   * Returns once the shard serves and has applied a catalog version, so version 0 is a readiness
+   * probe. The shard declines the request if that takes longer than five seconds.
+   */
+  public static final RpcMethod<SyncRequest, SyncResult> SYNC_CATALOG =
+      new RpcMethod<>("SyncCatalog", SyncRequest.class, SyncResult.class);
+
+  /** Reads what the shard has stored of the metadata. It requires no metadata quorum. */
+  public static final RpcMethod<ExportRequest, ExportedState> EXPORT_STATE =
+      new RpcMethod<>("ExportState", ExportRequest.class, ExportedState.class);
+
+  private ShardMethods() {}
+
+  public record StepRequest(int shardId, Step step) {}
+
+  public record ReportRequest(int shardId, String changeId) {}
+
+  /** The statement is invalid or unsupported; no retry can succeed unless the state is 40001. */
+  public record Refusal(String sqlState, String message)
+      implements PlanResult, EstimateResult, ValidateResult {}
+
+  /** Refused with 40001 unless {@code sourceVersion} is the committed version. */
+  public record PlanRequest(
+      int shardId,
+      long tableId,
+      long sourceVersion,
+      List<String> statements,
+      Map<String, String> settings,
+      Strategy strategy) {}
+
+  public sealed interface PlanResult {}
+
+  public record Planned(ChangePlan plan) implements PlanResult {}
+
+  public record EstimateRequest(int shardId, long tableId, ChangePlan plan) {}
+
+  public sealed interface EstimateResult {}
+
+  public record Estimated(ShardEstimate estimate) implements EstimateResult {}
+
+  /** {@code createStatement} is the client's text, with or without the qualifier {@code public}. */
+  public record ValidateRequest(
+      int shardId, String createStatement, Map<String, String> settings) {}
+
+  public sealed interface ValidateResult {}
+
+  public record Validated(TableDefinition definition, TableSchema schema)
+      implements ValidateResult {}
+
+  public record SyncRequest(int shardId, long catalogVersion) {}
+
+  public record SyncResult(long catalogVersion) {}
+
+  public record ExportRequest(int shardId) {}
+
+  /**
+   * The metadata that one shard has stored.
+   *
+   * @param catalog all tables, with only this shard's partitions
+   * @param changes every change that the shard has seen, with its decision if it has applied one
+   */
+  public record ExportedState(long epoch, Catalog catalog, List<ShardChange> changes) {}
+}

@@ -1,0 +1,118 @@
+package dev.lockstep.rpc;
+
+import io.grpc.CallOptions;
+import io.grpc.ChannelCredentials;
+import io.grpc.ConnectivityState;
+import io.grpc.Context;
+import io.grpc.Grpc;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.StreamObserver;
+import java.net.ConnectException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+
+/** Calls nodes by name over mutual TLS, with one connection per node. Thread-safe. */
+public final class RpcClient implements AutoCloseable {
+  private final ClusterConfig cluster;
+  private final ChannelCredentials tls;
+  private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
+
+  public RpcClient(ClusterConfig cluster, Credentials credentials) {
+    this.cluster = cluster;
+    this.tls =
+        TlsChannelCredentials.newBuilder()
+            .keyManager(credentials.getKeyManagers())
+            .trustManager(credentials.getTrustManagers())
+            .build();
+  }
+
+  /**
+   * Calls {@code method} once and waits for its response.
+   *
+   * @throws RpcException also after an interrupt, whose status stays set
+   */
+  public <Q, R> R call(String nodeName, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    try {
+      return callAsync(nodeName, method, request, timeout).get();
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new RpcException(RpcException.Kind.OUTCOME_UNKNOWN, "interrupted", interruption);
+    } catch (ExecutionException failure) {
+      throw translateFailure(nodeName, method, failure);
+    }
+  }
+
+  /** Calls {@code method} once. The future fails with {@link RpcException}. */
+  public <Q, R> CompletableFuture<R> callAsync(
+      String nodeName, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    ManagedChannel channel = channels.computeIfAbsent(nodeName, this::openChannel);
+    if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+      // gRPC backs off for up to two minutes; callers limit their own retry rate.
+      channel.resetConnectBackoff();
+    }
+    CompletableFuture<R> response = new CompletableFuture<>();
+    StreamObserver<R> observer =
+        new StreamObserver<>() {
+          @Override
+          public void onNext(R value) {
+            response.complete(value);
+          }
+
+          @Override
+          public void onError(Throwable failure) {
+            response.completeExceptionally(translateFailure(nodeName, method, failure));
+          }
+
+          @Override
+          public void onCompleted() {}
+        };
+    CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout);
+    // A call made by a handler must not inherit the deadline of the call that it serves.
+    Context.ROOT.run(
+        () ->
+            ClientCalls.asyncUnaryCall(
+                channel.newCall(method.toDescriptor(), options), request, observer));
+    return response;
+  }
+
+  private ManagedChannel openChannel(String nodeName) {
+    NodeConfig node = cluster.getNode(nodeName);
+    return Grpc.newChannelBuilderForAddress(node.host(), node.getRpcPort(), tls)
+        .overrideAuthority(nodeName)
+        .executor(Thread::startVirtualThread)
+        .maxInboundMessageSize(RpcMethod.MAX_MESSAGE_BYTES)
+        .keepAliveTime(10, TimeUnit.SECONDS)
+        .keepAliveTimeout(5, TimeUnit.SECONDS)
+        .disableRetry()
+        .build();
+  }
+
+  private static RpcException translateFailure(
+      String nodeName, RpcMethod<?, ?> method, Throwable failure) {
+    Status status = Status.fromThrowable(failure);
+    RpcException.Kind kind =
+        switch (status.getCode()) {
+          case FAILED_PRECONDITION, UNIMPLEMENTED -> RpcException.Kind.NOT_EXECUTED;
+          case ABORTED -> RpcException.Kind.HANDLER_FAILED;
+          default ->
+              status.getCause() instanceof ConnectException
+                  ? RpcException.Kind.NOT_EXECUTED
+                  : RpcException.Kind.OUTCOME_UNKNOWN;
+        };
+    Throwable cause = status.getCause();
+    String detail = cause == null ? status.getDescription() : cause.getMessage();
+    return new RpcException(kind, method.name() + " on " + nodeName + ": " + detail, failure);
+  }
+
+  @Override
+  public void close() {
+    channels.values().forEach(ManagedChannel::shutdownNow);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.lockstep.rpc;
+
+import io.grpc.HandlerRegistry;
+import io.grpc.Server;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.Status;
+import io.grpc.TlsServerCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.ServerCalls;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves calls from holders of a cluster certificate, each on its own virtual thread. */
+public final class RpcServer implements AutoCloseable {
+  /** A blocking request handler. */
+  @FunctionalInterface
+  public interface Handler<Q, R> {
+    R handleRequest(Q request) throws Exception;
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
+
+  private final Map<String, ServerMethodDefinition<?, ?>> methods = new ConcurrentHashMap<>();
+  private final Server server;
+
+  /** Starts listening. A call to a method that is not registered yet is {@code NOT_EXECUTED}. */
+  public RpcServer(InetSocketAddress address, Credentials credentials) throws IOException {
+    server =
+        NettyServerBuilder.forAddress(
+                address,
+                TlsServerCredentials.newBuilder()
+                    .keyManager(credentials.getKeyManagers())
+                    .trustManager(credentials.getTrustManagers())
+                    .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
+                    .build())
+            .executor(Thread::startVirtualThread)
+            .maxInboundMessageSize(RpcMethod.MAX_MESSAGE_BYTES)
+            .permitKeepAliveTime(1, TimeUnit.SECONDS)
+            .permitKeepAliveWithoutCalls(true)
+            .fallbackHandlerRegistry(
+                new HandlerRegistry() {
+                  @Override
+                  public @Nullable ServerMethodDefinition<?, ?> lookupMethod(
+                      String methodName, @Nullable String authority) {
+                    return methods.get(methodName);
+                  }
+                })
+            .build()
+            .start();
+  }
+
+  public <Q, R> void register(RpcMethod<Q, R> method, Handler<Q, R> handler) {
+    var descriptor = method.toDescriptor();
+    methods.put(
+        descriptor.getFullMethodName(),
+        ServerMethodDefinition.create(
+            descriptor,
+            ServerCalls.asyncUnaryCall(
+                (request, observer) -> serveCall(method, handler, request, observer))));
+  }
+
+  private static <Q, R> void serveCall(
+      RpcMethod<Q, R> method, Handler<Q, R> handler, Q request, StreamObserver<R> observer) {
+    R response;
+    try {
+      response = handler.handleRequest(request);
+    } catch (RequestDeclinedException refusal) {
+      observer.onError(
+          Status.FAILED_PRECONDITION.withDescription(refusal.getMessage()).asException());
+      return;
+    } catch (Exception failure) {
+      if (failure instanceof RuntimeException && !(failure instanceof RpcException)) {
+        LOG.warn("method={} failed", method.name(), failure);
+      }
+      observer.onError(Status.ABORTED.withDescription(failure.toString()).asException());
+      return;
+    }
+    observer.onNext(response);
+    observer.onCompleted();
+  }
+
+  @Override
+  public void close() {
+    server.shutdownNow();
+  }
+}
