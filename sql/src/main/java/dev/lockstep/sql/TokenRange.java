@@ -199,6 +199,15 @@ public final class TokenRange {
     return token.start() >= getStartOffset() && token.start() < getEndOffset();
   }
 
+  /** Returns whether both views have the same sequence of token kinds and values. */
+  public boolean hasSameTokens(TokenRange other) {
+    return size() == other.size()
+        && !containsIndex(
+            index ->
+                get(index).kind() != other.get(index).kind()
+                    || !get(index).value().equals(other.get(index).value()));
+  }
+
   /** Splits at top-level commas. An empty view has no items. */
   public List<TokenRange> splitAtCommas() {
     List<TokenRange> items = new ArrayList<>();

@@ -1,16 +1,137 @@
 package dev.lockstep.sql.merge;
 
-import dev.lockstep.sql.query.InsertStatement;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.merge.PlanningSession.Column;
+import dev.lockstep.sql.merge.ReadPlan.ShardQuery;
 import dev.lockstep.sql.query.ResolvedQuery;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The input of cross-shard read planning. */
-public record ReadPlanner(ResolvedQuery query, @Nullable InsertStatement insert) {
-  public static ReadPlanner createForSelect(ResolvedQuery query) {
-    return new ReadPlanner(query, null);
+/**
+ * Chooses the cheapest exact plan for a cross-shard read. The planner has no type system of its
+ * own: PostgreSQL describes each candidate, and a candidate that it rejects, or whose result types
+ * differ from those of the client's query, gives way to the next more general one.
+ */
+public final class ReadPlanner {
+  private static final Set<String> LOCK_STRENGTHS = Set.of("update", "share", "no", "key");
+  private static final TokenRange PARTITION_NAME = TokenRange.tokenize("tableoid::regclass::text");
+
+  private final ResolvedQuery query;
+  private final TokenRange tokens;
+  private final List<Column> outputs;
+  private final PlanningSession session;
+
+  /** Creates a planner for {@code query}, for which PostgreSQL has described {@code outputs}. */
+  public ReadPlanner(ResolvedQuery query, List<Column> outputs, PlanningSession session) {
+    this.query = query;
+    this.tokens = query.syntax().tokens();
+    this.outputs = outputs;
+    this.session = session;
   }
 
-  public static ReadPlanner createForInsert(ResolvedQuery query, InsertStatement insert) {
-    return new ReadPlanner(query, insert);
+  /**
+   * Returns the plan.
+   *
+   * @throws SqlException 0A000 if no plan gives the result of one PostgreSQL
+   */
+  public ReadPlan planRead() {
+    if (query.sources().isEmpty()) {
+      return new GatherPlanner(query, session).planMerge();
+    } else if (query.syntax().isExplain()) {
+      return planExplain();
+    }
+    SimpleSelect select =
+        SimpleSelect.parseSelect(query, outputs.stream().map(Column::name).toList());
+    boolean locksRows = tokens.containsIndex(this::isLockingClause);
+    if (select != null && !select.isGrouped() && (!locksRows || isLockable(select))) {
+      checkSystemColumns(select.getClause("order").isEmpty() ? tokens.slice(0, 0) : tokens);
+      ReadPlan plan = new SortPlanner(select, session).planStream();
+      if (plan != null) {
+        return plan;
+      }
+    }
+    if (locksRows) {
+      throw SqlException.createUnsupported(
+          "a cross-shard query with a locking clause cannot have LIMIT, OFFSET, joins or"
+              + " subqueries",
+          "Restrict the query to one partition key value.");
+    }
+    checkSystemColumns(tokens);
+    ReadPlan plan = select == null ? null : planPushdown(select);
+    return plan == null ? planGather() : plan;
+  }
+
+  private ReadPlan planExplain() {
+    if (query.syntax().relations().size() > 1) {
+      throw SqlException.createUnsupported(
+          "EXPLAIN is not supported for a cross-shard query on several relations",
+          "Restrict the query to one partition key value.");
+    }
+    return new ReadPlan.Stream(new ShardQuery(tokens.getText(), RowLimit.NONE), List.of());
+  }
+
+  private boolean isLockingClause(int index) {
+    return tokens.isKeyword(index, "for") && tokens.get(index + 1).isAnyWord(LOCK_STRENGTHS);
+  }
+
+  /** With a row limit, the shards would lock rows that the client does not receive. */
+  private static boolean isLockable(SimpleSelect select) {
+    return select.rowLimit().equals(RowLimit.NONE);
+  }
+
+  private static void checkSystemColumns(TokenRange range) {
+    for (int index = 0; index < range.size(); index++) {
+      if (range.get(index).isAnyWord(ColumnReferences.SYSTEM_COLUMNS)
+          && !range.slice(index, index + PARTITION_NAME.size()).hasSameTokens(PARTITION_NAME)) {
+        throw SqlException.createUnsupported(
+            "system column " + range.get(index).value() + " cannot be compared across shards",
+            "Use tableoid::regclass::text for the name of a row's partition.");
+      }
+    }
+  }
+
+  private @Nullable ReadPlan planPushdown(SimpleSelect select) {
+    if (!select.isGrouped()) {
+      return tryCandidate(() -> new SortPlanner(select, session).planMerge());
+    }
+    ReadPlan plan = tryCandidate(() -> new AggregatePlanner(select, session, true).planMerge());
+    return plan == null && !select.getClause("group").isEmpty()
+        ? tryCandidate(() -> new AggregatePlanner(select, session, false).planMerge())
+        : plan;
+  }
+
+  private @Nullable ReadPlan tryCandidate(Supplier<ReadPlan.@Nullable Merge> planner) {
+    try {
+      ReadPlan.Merge plan = planner.get();
+      return plan == null ? null : validatePlan(plan);
+    } catch (SqlException rejected) {
+      return null;
+    }
+  }
+
+  private ReadPlan planGather() {
+    try {
+      return validatePlan(new GatherPlanner(query, session).planMerge());
+    } catch (SqlException rejected) {
+      throw SqlException.createUnsupported(
+          "this query cannot be evaluated across shards: " + rejected.getMessage(),
+          "Restrict it to one partition key value. Across shards, GROUP BY must list every"
+              + " ungrouped column, and system columns and TABLESAMPLE need a single-table query.");
+    }
+  }
+
+  private ReadPlan validatePlan(ReadPlan.Merge plan) {
+    List<String> emptySources =
+        plan.fragments().stream().map(fragment -> "(" + fragment.emptyQuery() + ")").toList();
+    List<Integer> typeOids =
+        Fragments.describeTypes(plan.finalQuery().apply(emptySources), session);
+    if (!typeOids.equals(outputs.stream().map(Column::typeOid).toList())) {
+      throw SqlException.createUnsupported(
+          "a result column has the row type of a table", "Select the columns individually.");
+    }
+    return plan;
   }
 }

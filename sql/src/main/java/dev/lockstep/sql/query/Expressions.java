@@ -38,24 +38,20 @@ public final class Expressions {
   }
 
   /**
-   * Returns the column name if {@code expression} is {@code column}, {@code relation.column} or
-   * {@code schema.relation.column}, and otherwise null.
+   * Returns the column name if {@code expression} is {@code column} or {@code relation.column}, and
+   * otherwise null.
    */
   public static @Nullable String findColumnName(TokenRange expression, String relation) {
     TokenRange tokens = expression.stripParentheses();
     int size = tokens.size();
     boolean isQualified =
-        (size == 3 || (size == 5 && tokens.get(1).isSymbol(".") && isManagedSchema(tokens)))
+        size == 3
             && tokens.get(size - 2).isSymbol(".")
             && tokens.get(size - 3).isIdentifier()
             && tokens.get(size - 3).value().equals(relation);
     return (size == 1 || isQualified) && tokens.get(size - 1).isIdentifier()
         ? tokens.get(size - 1).value()
         : null;
-  }
-
-  private static boolean isManagedSchema(TokenRange name) {
-    return name.get(0).value().startsWith("lockstep_");
   }
 
   /** Returns whether {@code content}, the inside of a pair of parentheses, is a query. */

@@ -67,7 +67,10 @@ public final class NameResolver {
     return new ResolvedQuery(query, List.copyOf(sources));
   }
 
-  /** Replaces {@code public} by the live namespace wherever it qualifies a managed relation. */
+  /**
+   * Replaces {@code public} by the live namespace wherever it qualifies a managed relation, and
+   * removes it from column references.
+   */
   public TokenRange rewriteNames(TokenRange tokens) {
     SqlEditor editor = new SqlEditor(tokens);
     for (int index = 0; index + 2 < tokens.size(); index++) {
@@ -76,7 +79,9 @@ public final class NameResolver {
           && schema.value().equals("public")
           && tokens.get(index + 1).isSymbol(".")) {
         ManagedRelation relation = relations.get(tokens.get(index + 2).value());
-        if (relation != null) {
+        if (relation != null && tokens.get(index + 3).isSymbol(".")) {
+          editor.replaceTokens(tokens.slice(index, index + 2), " ");
+        } else if (relation != null) {
           editor.replaceToken(
               schema, Sql.quoteIdentifier(Namespaces.getLive(relation.table().tableId())));
         }

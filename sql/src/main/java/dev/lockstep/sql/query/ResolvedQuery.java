@@ -25,6 +25,15 @@ public record ResolvedQuery(ParsedQuery syntax, List<Source> sources) {
     return List.copyOf(tables.values());
   }
 
+  /** Returns the text with each source replaced by a table name or a parenthesized subquery. */
+  public String replaceSources(List<String> replacements) {
+    SqlEditor editor = new SqlEditor(syntax.tokens());
+    for (int index = 0; index < sources.size(); index++) {
+      sources.get(index).reference().replaceSource(editor, replacements.get(index));
+    }
+    return editor.renderText();
+  }
+
   /** Returns the text with each partition replaced by its parent, which every shard can parse. */
   public String renderWithParents() {
     SqlEditor editor = new SqlEditor(syntax.tokens());

@@ -2,7 +2,6 @@ package dev.lockstep.sql.route;
 
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.key.KeyEvaluator;
-import dev.lockstep.sql.merge.ReadPlanner;
 import dev.lockstep.sql.query.ResolvedQuery;
 import java.util.BitSet;
 import java.util.List;
@@ -12,13 +11,13 @@ final class FilterResolver implements RouteResolver {
   private final String sql;
   private final boolean write;
   private final SourceFilters filters;
-  private final ReadPlanner planner;
+  private final ResolvedQuery query;
 
   FilterResolver(ResolvedQuery query) {
     this.sql = query.syntax().tokens().getSource();
     this.write = query.syntax().isWrite();
     this.filters = new SourceFilters(query, query.sources());
-    this.planner = ReadPlanner.createForSelect(query);
+    this.query = query;
   }
 
   @Override
@@ -31,7 +30,7 @@ final class FilterResolver implements RouteResolver {
       return new Route.SingleShard(new ShardStatement(shardId, sql, parameters));
     } else if (!write) {
       return new Route.CrossShard(
-          planner, filters.toShardLists(shardIdsBySource), parameters, evaluator);
+          query, filters.toShardLists(shardIdsBySource), parameters, evaluator);
     }
     filters.checkMultiShardWrite(shardIds);
     return new Route.MultiShardWrite(

@@ -2,7 +2,7 @@ package dev.lockstep.sql.route;
 
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.key.KeyEvaluator;
-import dev.lockstep.sql.merge.ReadPlanner;
+import dev.lockstep.sql.query.ResolvedQuery;
 import java.util.List;
 
 /** Where and how one execution of a query runs. */
@@ -19,10 +19,10 @@ public sealed interface Route {
   /**
    * A read that combines rows of several shards.
    *
-   * @param shardIdsBySource for each source of the planner, the shards to read; none is empty
+   * @param shardIdsBySource for each source of the query, the shards to read; none is empty
    */
   record CrossShard(
-      ReadPlanner planner,
+      ResolvedQuery query,
       List<List<Integer>> shardIdsBySource,
       List<Parameter> parameters,
       KeyEvaluator evaluator)
@@ -36,7 +36,9 @@ public sealed interface Route {
   /**
    * {@code INSERT ... SELECT}: the rows are computed first and then routed by their keys.
    *
-   * @param source the managed relations that the query reads
+   * @param statement the whole INSERT
+   * @param source its query, which can have no managed source
    */
-  record InsertSelect(InsertTarget target, CrossShard source) implements Route {}
+  record InsertSelect(ResolvedQuery statement, InsertTarget target, CrossShard source)
+      implements Route {}
 }

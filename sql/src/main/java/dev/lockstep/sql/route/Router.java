@@ -12,13 +12,13 @@ import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.key.KeyCodec;
 import dev.lockstep.sql.key.KeyEvaluator;
 import dev.lockstep.sql.key.KeyTypes;
-import dev.lockstep.sql.merge.ReadPlanner;
 import dev.lockstep.sql.query.ClockFunctions;
 import dev.lockstep.sql.query.Command;
 import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.InsertStatement;
 import dev.lockstep.sql.query.ManagedRelation;
 import dev.lockstep.sql.query.NameResolver;
+import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.query.RelationReference;
 import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.query.ResolvedQuery.Source;
@@ -152,15 +152,27 @@ public final class Router {
         : new InsertResolver(query, target);
   }
 
-  private static RouteResolver createInsertSelectResolver(
-      ResolvedQuery query, InsertTarget target) {
-    ReadPlanner planner = ReadPlanner.createForInsert(query, target.insert());
-    SourceFilters filters = SourceFilters.createForInsert(query, target.insert());
+  private RouteResolver createInsertSelectResolver(ResolvedQuery query, InsertTarget target) {
+    ParsedQuery syntax = query.syntax();
+    if (syntax.isExplain()
+        || syntax.body().size() != target.insert().tokens().size()
+        || syntax.relations().stream().filter(RelationReference::writeTarget).count() > 1
+        || syntax.getCommand() != Command.INSERT
+        || Expressions.containsSubquery(target.insert().suffix())) {
+      throw SqlException.createUnsupported(
+          "INSERT ... SELECT into a partitioned table cannot be combined with EXPLAIN, a"
+              + " data-modifying WITH query or a subquery in ON CONFLICT or RETURNING",
+          "Run the INSERT as a separate statement.");
+    }
+    String withClause = syntax.tokens().sliceBefore(syntax.body()).getText();
+    ResolvedQuery source =
+        names.resolveQuery(TokenRange.tokenize(withClause + " " + target.insert().source()));
+    SourceFilters filters = new SourceFilters(source, source.sources());
     return (parameters, context) -> {
       KeyEvaluator evaluator = new KeyEvaluator(parameters, context);
       List<List<Integer>> shardIds = filters.toShardLists(filters.findShards(evaluator, context));
       return new Route.InsertSelect(
-          target, new Route.CrossShard(planner, shardIds, parameters, evaluator));
+          query, target, new Route.CrossShard(source, shardIds, parameters, evaluator));
     };
   }
 

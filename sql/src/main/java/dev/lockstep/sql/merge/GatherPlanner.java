@@ -1,0 +1,69 @@
+package dev.lockstep.sql.merge;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.merge.ReadPlan.Fragment;
+import dev.lockstep.sql.merge.ReadPlan.ShardQuery;
+import dev.lockstep.sql.query.Expressions;
+import dev.lockstep.sql.query.RelationReference;
+import dev.lockstep.sql.query.ResolvedQuery;
+import dev.lockstep.sql.query.ResolvedQuery.Source;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Plans a query of any form: the filtered rows of each managed relation are copied to one
+ * PostgreSQL, which runs the client's query on the copies.
+ */
+record GatherPlanner(ResolvedQuery query, PlanningSession session) {
+  ReadPlan.Merge planMerge() {
+    return new ReadPlan.Merge(
+        query.sources().stream().map(this::describeFragment).toList(), query::replaceSources);
+  }
+
+  private Fragment describeFragment(Source source) {
+    RelationReference reference = source.reference();
+    List<String> columns =
+        reference.columnsRenamed() || reference.block().hasClause("table")
+            ? source.relation().getColumnNames()
+            : ColumnReferences.findColumns(query.syntax().tokens(), source);
+    String selectList =
+        columns.stream().map(Sql::quoteIdentifier).collect(Collectors.joining(", ", "SELECT ", ""));
+    String alias = " AS " + Sql.quoteIdentifier(reference.getExposedName());
+    String emptyQuery = selectList + " FROM ONLY " + source.relation().getParentName() + alias;
+    String filter =
+        Expressions.splitConjuncts(reference.getFilter()).stream()
+            .filter(conjunct -> !isNullable(reference) && isLocalCondition(conjunct, emptyQuery))
+            .map(conjunct -> " AND (" + conjunct + ")")
+            .collect(Collectors.joining("", " WHERE true", ""));
+    String sql = selectList + " FROM " + reference.tokens() + alias + filter;
+    return Fragments.describeFragment(new ShardQuery(sql, RowLimit.NONE), emptyQuery, session);
+  }
+
+  /** Returns whether an outer join could replace a row that the filter removes by NULLs. */
+  private static boolean isNullable(RelationReference reference) {
+    TokenRange from = reference.block().getClause("from");
+    Set<String> joinTypes =
+        reference.tokens().containsToken(from.get(0))
+            ? Set.of("right", "full")
+            : Set.of("left", "right", "full");
+    return from.containsIndex(index -> from.get(index).isAnyWord(joinTypes));
+  }
+
+  /** Returns whether {@code conjunct} depends only on one row of the relation. */
+  private boolean isLocalCondition(TokenRange conjunct, String emptyQuery) {
+    if (conjunct.isEmpty()
+        || Expressions.containsSubquery(conjunct)
+        || Functions.containsVolatileCall(conjunct)) {
+      return false;
+    }
+    try {
+      session.describeQuery(emptyQuery + " WHERE " + conjunct);
+      return true;
+    } catch (SqlException referencesAnotherRelation) {
+      return false;
+    }
+  }
+}
