@@ -14,5 +14,10 @@
       <artifactId>lockstep-rpc</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.lockstep</groupId>
+      <artifactId>lockstep-sql</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

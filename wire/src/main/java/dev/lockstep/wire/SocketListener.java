@@ -1,0 +1,76 @@
+package dev.lockstep.wire;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts TCP connections and serves each on its own virtual thread. */
+public final class SocketListener implements AutoCloseable {
+  /** Serves one connection; the listener closes the socket afterwards. */
+  @FunctionalInterface
+  public interface Handler {
+    void serveConnection(Socket socket) throws IOException;
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(SocketListener.class);
+  private static final int BACKLOG = 4096;
+  private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
+
+  private final ServerSocket serverSocket = new ServerSocket();
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final Handler handler;
+
+  public SocketListener(InetSocketAddress address, Handler handler) throws IOException {
+    this.handler = handler;
+    try {
+      serverSocket.setReuseAddress(true);
+      serverSocket.bind(address, BACKLOG);
+    } catch (IOException failure) {
+      serverSocket.close();
+      throw new IOException("cannot listen on " + address + ": " + failure.getMessage(), failure);
+    }
+    Thread.startVirtualThread(this::acceptConnections);
+  }
+
+  private void acceptConnections() {
+    while (!serverSocket.isClosed()) {
+      try {
+        Socket socket = serverSocket.accept();
+        sockets.add(socket);
+        Thread.startVirtualThread(() -> serveSocket(socket));
+      } catch (IOException failure) {
+        if (!serverSocket.isClosed()) {
+          LOG.warn("accept on port {} failed: {}", serverSocket.getLocalPort(), failure.toString());
+          LockSupport.parkNanos(ACCEPT_RETRY_DELAY.toNanos());
+        }
+      }
+    }
+  }
+
+  private void serveSocket(Socket socket) {
+    try (socket) {
+      Sockets.configureSocket(socket);
+      handler.serveConnection(socket);
+    } catch (IOException | UncheckedIOException failure) {
+      LOG.debug("connection from {} ended", socket.getRemoteSocketAddress(), failure);
+    } catch (RuntimeException failure) {
+      LOG.error("connection from {} failed", socket.getRemoteSocketAddress(), failure);
+    } finally {
+      sockets.remove(socket);
+    }
+  }
+
+  @Override
+  public void close() {
+    Sockets.closeQuietly(serverSocket);
+    sockets.forEach(Sockets::closeQuietly);
+  }
+}

@@ -1,0 +1,43 @@
+package dev.lockstep.wire.link;
+
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.PayloadReader;
+
+/** A request to a shard that failed for a reason other than an SQL error. */
+public final class LinkException extends RuntimeException {
+  /** What the sender knows about the request. */
+  public enum Kind {
+    /** Not executed: its versions are outdated. The transaction remains open. */
+    STALE,
+    /** Not committed, and the shard's part of the transaction is rolled back. */
+    ABORTED,
+    /** Not executed: the shard is at a connection or queue limit. */
+    OVERLOADED,
+    /** Rolled back: the write is too slow or too large for a batch and requires a session. */
+    REQUIRES_SESSION,
+    /** A connection failed. A request that commits may have taken effect. */
+    OUTCOME_UNKNOWN
+  }
+
+  private final Kind kind;
+
+  public LinkException(Kind kind, String message) {
+    super(message, null, false, false);
+    this.kind = kind;
+  }
+
+  public Kind getKind() {
+    return kind;
+  }
+
+  static LinkException decode(Message message) {
+    PayloadReader payload = message.openPayload();
+    return new LinkException(Kind.valueOf(payload.readString()), payload.readString());
+  }
+
+  public Message toMessage() {
+    return Message.encode(
+        LinkProtocol.FAILURE,
+        payload -> payload.writeString(kind.name()).writeString(String.valueOf(getMessage())));
+  }
+}

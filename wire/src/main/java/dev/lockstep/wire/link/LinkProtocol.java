@@ -1,0 +1,79 @@
+package dev.lockstep.wire.link;
+
+import dev.lockstep.wire.PayloadReader;
+import dev.lockstep.wire.PayloadWriter;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * The messages between a gateway and a shard agent. They use PostgreSQL's framing over mutual TLS.
+ * The first message selects the kind of link and carries {@link #VERSION}, the shard id and the
+ * link id.
+ *
+ * <p>On a <em>session link</em> the agent answers requests in order, each with PostgreSQL's
+ * messages up to ReadyForQuery, or up to a {@link #FAILURE}. After a failure other than STALE it
+ * executes nothing more on that link. On a <em>write link</em> replies carry request ids and have
+ * no order.
+ */
+public final class LinkProtocol {
+  public static final int VERSION = 1;
+
+  public static final byte OPEN_SESSION = 'o';
+  public static final byte OPEN_WRITES = 'w';
+
+  /** Cancels the running statement of the session link that has the same link id. */
+  public static final byte CANCEL = 'k';
+
+  /** Session link: the settings of the following requests. No response. */
+  public static final byte SETTINGS = 'S';
+
+  /** Session link: keeps one PostgreSQL connection until the link closes. No response. */
+  public static final byte PIN = 'p';
+
+  /** Session link: template, portal name, row limit, bindings. */
+  public static final byte EXECUTE = 'E';
+
+  /** Session link: portal name, row limit. */
+  public static final byte FETCH = 'F';
+
+  /** Session link: portal name. */
+  public static final byte CLOSE_PORTAL = 'C';
+
+  /** Session link: template. */
+  public static final byte DESCRIBE = 'D';
+
+  /** Session link: the template of a COPY statement. PostgreSQL's COPY messages follow. */
+  public static final byte COPY = 'Y';
+
+  /** Session link: a {@link TransactionAction} and its argument. */
+  public static final byte END_TRANSACTION = 'T';
+
+  /** Session link: the global id of a transaction that every shard has committed. No response. */
+  public static final byte DELETE_DECISION = 'G';
+
+  /** Write link: slot index, template, settings. No response. */
+  public static final byte DEFINE_TEMPLATE = 'P';
+
+  /** Write link: request id, slot index, bindings. */
+  public static final byte WRITE = 'W';
+
+  /** From the agent: request id, then framed backend messages or a framed {@link #FAILURE}. */
+  public static final byte WRITE_RESULT = 'r';
+
+  /** From the agent: a {@link LinkException}. */
+  public static final byte FAILURE = '!';
+
+  public static final int TEMPLATE_SLOT_COUNT = 256;
+
+  private LinkProtocol() {}
+
+  public static Map<String, String> decodeSettings(PayloadReader payload) {
+    return payload.readList(entry -> Map.entry(entry.readString(), entry.readString())).stream()
+        .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  static void encodeSettings(PayloadWriter payload, Map<String, String> settings) {
+    payload.writeShort(settings.size());
+    settings.forEach((name, value) -> payload.writeString(name).writeString(value));
+  }
+}

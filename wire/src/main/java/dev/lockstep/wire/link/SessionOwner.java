@@ -1,0 +1,12 @@
+package dev.lockstep.wire.link;
+
+import dev.lockstep.wire.Message;
+import java.util.Map;
+
+/** The client on whose behalf a {@link ShardSession} runs. */
+public interface SessionOwner {
+  /** Returns the settings for the next request, as an immutable map with lower-case names. */
+  Map<String, String> getSettings();
+
+  void handleNotice(Message notice);
+}

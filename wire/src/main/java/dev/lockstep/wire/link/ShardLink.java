@@ -1,0 +1,183 @@
+package dev.lockstep.wire.link;
+
+import dev.lockstep.rpc.NodeConfig;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.MessageReader;
+import dev.lockstep.wire.MessageWriter;
+import dev.lockstep.wire.Sockets;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A gateway's connections to one primary of one shard: a pool of session links and one write link.
+ * Closing it fails every request in flight, which releases the callers of a deposed primary that
+ * does not answer. Thread-safe.
+ */
+public final class ShardLink implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardLink.class);
+  private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+  private record IdleConnection(LinkConnection connection, long releaseNanos) {}
+
+  private final int shardId;
+  private final NodeConfig node;
+  private final SSLContext sslContext;
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final Deque<IdleConnection> idleConnections = new ConcurrentLinkedDeque<>();
+  private volatile @Nullable WriteLink writeLink;
+  private volatile boolean closed;
+
+  public ShardLink(int shardId, NodeConfig node, SSLContext sslContext) {
+    this.shardId = shardId;
+    this.node = node;
+    this.sslContext = sslContext;
+  }
+
+  public int getShardId() {
+    return shardId;
+  }
+
+  /** Returns a session for exclusive use; closing it returns its connection to the pool. */
+  public ShardSession openSession(SessionOwner owner) {
+    IdleConnection idle = idleConnections.pollFirst();
+    return new ShardSession(
+        this,
+        idle == null
+            ? openConnection(LinkProtocol.OPEN_SESSION, UUID.randomUUID().getLeastSignificantBits())
+            : idle.connection(),
+        owner);
+  }
+
+  /**
+   * Commits one write, possibly in one transaction with concurrent writes.
+   *
+   * @return the RowDescription and DataRows, if any, and the CommandComplete
+   * @throws PostgresException if the statement failed
+   * @throws LinkException if the shard did not report the statement's result
+   */
+  public List<Message> executeWrite(BoundStatement statement, Map<String, String> settings) {
+    WriteLink link = writeLink;
+    return (link == null || link.isClosed() ? openWriteLink() : link)
+        .executeWrite(statement, settings);
+  }
+
+  private synchronized WriteLink openWriteLink() {
+    WriteLink link = writeLink;
+    if (link == null || link.isClosed()) {
+      link = new WriteLink(this, openConnection(LinkProtocol.OPEN_WRITES, 0));
+      writeLink = link;
+    }
+    return link;
+  }
+
+  public void closeIdleConnections() {
+    long now = System.nanoTime();
+    for (IdleConnection idle : List.copyOf(idleConnections)) {
+      if (now - idle.releaseNanos() > IDLE_TIMEOUT.toNanos() && idleConnections.remove(idle)) {
+        closeSocket(idle.connection().socket());
+      }
+    }
+  }
+
+  /** Like PostgreSQL's CancelRequest, this reports no result. */
+  void sendCancel(long linkId) {
+    try {
+      LinkConnection connection = openConnection(LinkProtocol.CANCEL, linkId);
+      try {
+        connection.socket().setSoTimeout(CONNECT_TIMEOUT_MILLIS);
+        connection.reader().skipMessage();
+      } finally {
+        closeSocket(connection.socket());
+      }
+    } catch (IOException | LinkException failure) {
+      LOG.debug("shard={} cancel request failed", shardId, failure);
+    }
+  }
+
+  private LinkConnection openConnection(byte linkType, long linkId) {
+    Socket socket = new Socket();
+    sockets.add(socket);
+    try {
+      if (closed) {
+        throw new IOException("the node is no longer the primary");
+      }
+      Sockets.configureSocket(socket);
+      socket.connect(
+          new InetSocketAddress(InetAddress.getAllByName(node.host())[0], node.getDataPort()),
+          CONNECT_TIMEOUT_MILLIS);
+      SSLSocket tls = startTls(socket);
+      MessageWriter writer = new MessageWriter(tls.getOutputStream());
+      writer
+          .beginMessage(linkType)
+          .writeInt(LinkProtocol.VERSION)
+          .writeInt(shardId)
+          .writeLong(linkId)
+          .endMessage();
+      writer.flush();
+      return new LinkConnection(
+          linkId, socket, new MessageReader(tls.getInputStream()), tls.getOutputStream());
+    } catch (IOException failure) {
+      closeSocket(socket);
+      throw createFailure(LinkException.Kind.ABORTED, failure);
+    }
+  }
+
+  private SSLSocket startTls(Socket socket) throws IOException {
+    SSLSocket tls =
+        (SSLSocket)
+            sslContext
+                .getSocketFactory()
+                .createSocket(socket, node.name(), node.getDataPort(), true);
+    var parameters = tls.getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    tls.setSSLParameters(parameters);
+    socket.setSoTimeout(CONNECT_TIMEOUT_MILLIS);
+    tls.startHandshake();
+    socket.setSoTimeout(0);
+    return tls;
+  }
+
+  LinkException createFailure(LinkException.Kind kind, IOException cause) {
+    // After a restart of the agent, every pooled connection is broken too.
+    for (IdleConnection idle = idleConnections.poll();
+        idle != null;
+        idle = idleConnections.poll()) {
+      closeSocket(idle.connection().socket());
+    }
+    return new LinkException(
+        kind,
+        "connection to shard %d on node %s failed: %s"
+            .formatted(shardId, node.name(), cause.getMessage()));
+  }
+
+  void releaseConnection(LinkConnection connection) {
+    idleConnections.addFirst(new IdleConnection(connection, System.nanoTime()));
+  }
+
+  void closeSocket(Socket socket) {
+    sockets.remove(socket);
+    Sockets.closeQuietly(socket);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    sockets.forEach(this::closeSocket);
+  }
+}

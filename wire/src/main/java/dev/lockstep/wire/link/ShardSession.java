@@ -1,0 +1,239 @@
+package dev.lockstep.wire.link;
+
+import dev.lockstep.wire.BackendType;
+import dev.lockstep.wire.FrontendType;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.MessageWriter;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exclusive use of one PostgreSQL session on a shard. Outside a transaction, each statement may run
+ * on another pooled PostgreSQL connection unless the session is pinned.
+ *
+ * <p>Requests are pipelined: they are buffered until {@link #flush} or until a response is read.
+ * Reading a response first discards the unread remainder of all earlier ones and throws their
+ * errors. The agent does not read while it writes, so a caller that has an unread large response
+ * must not send more than {@link #MAX_PIPELINED_BYTES}. Methods throw {@link LinkException}. Only
+ * {@link #cancelStatement} is thread-safe.
+ */
+public final class ShardSession implements AutoCloseable {
+  public static final int MAX_PIPELINED_BYTES = 48 << 10;
+
+  private final ShardLink link;
+  private final LinkConnection connection;
+  private final SessionOwner owner;
+  private final MessageWriter writer;
+  private final Deque<Response> pendingResponses = new ArrayDeque<>();
+
+  /** Set by the first of close and cancel: a cancelled link must not serve another client. */
+  private final AtomicBoolean retired = new AtomicBoolean();
+
+  private @Nullable Map<String, String> sentSettings;
+  private boolean inTransaction;
+  private boolean reusable = true;
+  private volatile boolean closed;
+
+  ShardSession(ShardLink link, LinkConnection connection, SessionOwner owner) {
+    this.link = link;
+    this.connection = connection;
+    this.owner = owner;
+    this.writer = new MessageWriter(connection.output());
+  }
+
+  public int getShardId() {
+    return link.getShardId();
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  /** Runs one statement that has no parameters and references no managed table. */
+  public Response executeSql(String sql) {
+    return executeStatement(BoundStatement.ofSql(sql));
+  }
+
+  public Response executeStatement(BoundStatement statement) {
+    return openPortal(statement, "", 0);
+  }
+
+  /** Runs a statement for at most {@code rowLimit} rows; 0 means all. */
+  public Response openPortal(BoundStatement statement, String portalName, int rowLimit) {
+    beginRequest(LinkProtocol.EXECUTE, statement.template());
+    writer.writeString(portalName).writeInt(rowLimit).writeBytes(statement.bindings());
+    return endRequest();
+  }
+
+  /** Continues a suspended portal of the open transaction. */
+  public Response fetchRows(String portalName, int rowLimit) {
+    writer.beginMessage(LinkProtocol.FETCH).writeString(portalName).writeInt(rowLimit);
+    return endRequest();
+  }
+
+  public Response closePortal(String portalName) {
+    writer.beginMessage(LinkProtocol.CLOSE_PORTAL).writeString(portalName);
+    return endRequest();
+  }
+
+  /** Requests the parameter types and the row description of a statement. */
+  public Response describeStatement(StatementTemplate template) {
+    beginRequest(LinkProtocol.DESCRIBE, template);
+    return endRequest();
+  }
+
+  /** Starts a COPY. Data of a COPY FROM can follow without waiting for the response. */
+  public Response startCopy(StatementTemplate template) {
+    beginRequest(LinkProtocol.COPY, template);
+    return endRequest();
+  }
+
+  public void sendCopyData(byte[] data) {
+    writer.beginMessage(FrontendType.COPY_DATA).writeBytes(data).endMessage();
+    if (writer.size() >= MAX_PIPELINED_BYTES / 2) {
+      flush();
+    }
+  }
+
+  public void endCopy() {
+    writer.writeEmptyMessage(FrontendType.COPY_DONE);
+    flush();
+  }
+
+  public void failCopy(String reason) {
+    writer.beginMessage(FrontendType.COPY_FAIL).writeString(reason).endMessage();
+    flush();
+  }
+
+  /** Sends the request at once. */
+  public Response endTransaction(TransactionAction action, String argument) {
+    writer
+        .beginMessage(LinkProtocol.END_TRANSACTION)
+        .writeString(action.name())
+        .writeString(argument);
+    Response response = endRequest();
+    flush();
+    return response;
+  }
+
+  public void deleteDecision(GlobalTransactionId globalId) {
+    writer.beginMessage(LinkProtocol.DELETE_DECISION).writeString(globalId.toString()).endMessage();
+    flush();
+  }
+
+  /** Keeps one PostgreSQL connection, with its session state, until this session closes. */
+  public void pinConnection() {
+    reusable = false;
+    writer.writeEmptyMessage(LinkProtocol.PIN);
+  }
+
+  /** Sends the buffered requests. Their responses report a failure. */
+  public void flush() {
+    try {
+      if (!closed) {
+        writer.flush();
+      }
+    } catch (IOException failure) {
+      reusable = false;
+      link.closeSocket(connection.socket());
+    }
+  }
+
+  /** Asks the agent to cancel the running statement, unless that is a commit. */
+  public void cancelStatement() {
+    retired.set(true);
+    if (!closed) {
+      link.sendCancel(connection.linkId());
+    }
+  }
+
+  private void beginRequest(byte type, StatementTemplate template) {
+    Map<String, String> settings = owner.getSettings();
+    if (!settings.equals(sentSettings)) {
+      LinkProtocol.encodeSettings(writer.beginMessage(LinkProtocol.SETTINGS), settings);
+      writer.endMessage();
+      sentSettings = settings;
+    }
+    template.encode(writer.beginMessage(type));
+  }
+
+  private Response endRequest() {
+    writer.endMessage();
+    Response response = new Response(this);
+    pendingResponses.add(response);
+    return response;
+  }
+
+  /** Reads all outstanding responses and ignores their SQL errors and stale versions. */
+  public void discardResponses() {
+    while (!pendingResponses.isEmpty()) {
+      pendingResponses.element().discardRemainder();
+    }
+  }
+
+  public boolean hasPendingResponses() {
+    return !pendingResponses.isEmpty();
+  }
+
+  void completeEarlierResponses(Response response) {
+    while (!pendingResponses.element().equals(response)) {
+      pendingResponses.element().awaitCompletion();
+    }
+  }
+
+  /** Returns the next message of the oldest pending response, or null after its last. */
+  @Nullable Message readMessage() {
+    Message message = receiveMessage();
+    while (message.type() == BackendType.NOTICE_RESPONSE) {
+      owner.handleNotice(message);
+      message = receiveMessage();
+    }
+    if (message.type() == BackendType.READY_FOR_QUERY) {
+      inTransaction = message.body()[0] != 'I';
+      pendingResponses.remove();
+      return null;
+    } else if (message.type() == LinkProtocol.FAILURE) {
+      LinkException failure = LinkException.decode(message);
+      reusable &= failure.getKind() == LinkException.Kind.STALE;
+      pendingResponses.remove();
+      throw failure;
+    }
+    return message;
+  }
+
+  private Message receiveMessage() {
+    if (closed) {
+      return new LinkException(
+              LinkException.Kind.ABORTED, "the session on shard " + getShardId() + " is closed")
+          .toMessage();
+    }
+    try {
+      flush();
+      return connection.reader().readMessage();
+    } catch (IOException failure) {
+      link.closeSocket(connection.socket());
+      return link.createFailure(LinkException.Kind.OUTCOME_UNKNOWN, failure).toMessage();
+    }
+  }
+
+  /** Ends the session. The shard rolls back an open transaction and stops a running statement. */
+  @Override
+  public void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    if (!retired.getAndSet(true) && reusable && !inTransaction && pendingResponses.isEmpty()) {
+      link.releaseConnection(connection);
+      return;
+    }
+    link.closeSocket(connection.socket());
+    if (!pendingResponses.isEmpty()) {
+      Thread.startVirtualThread(() -> link.sendCancel(connection.linkId()));
+    }
+  }
+}

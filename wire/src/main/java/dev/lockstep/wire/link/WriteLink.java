@@ -1,0 +1,111 @@
+package dev.lockstep.wire.link;
+
+import dev.lockstep.wire.BackendType;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.PayloadReader;
+import dev.lockstep.wire.PostgresException;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Multiplexes the autocommit writes of all clients over one connection. Both ends keep a
+ * direct-mapped cache of templates, so a repeated statement sends only its values. Thread-safe.
+ */
+final class WriteLink {
+  private record Definition(StatementTemplate template, Map<String, String> settings) {}
+
+  private final ShardLink link;
+  private final LinkConnection connection;
+  private final SharedWriter writer;
+  private final AtomicLong lastRequestId = new AtomicLong();
+  private final Map<Long, CompletableFuture<PayloadReader>> pendingReplies =
+      new ConcurrentHashMap<>();
+
+  /** Guarded by the writer's lock. */
+  private final @Nullable Definition[] slots = new Definition[LinkProtocol.TEMPLATE_SLOT_COUNT];
+
+  private volatile boolean closed;
+
+  WriteLink(ShardLink link, LinkConnection connection) {
+    this.link = link;
+    this.connection = connection;
+    this.writer = new SharedWriter(connection.output(), connection.socket());
+    Thread.startVirtualThread(this::readReplies);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  List<Message> executeWrite(BoundStatement statement, Map<String, String> settings) {
+    long requestId = lastRequestId.incrementAndGet();
+    CompletableFuture<PayloadReader> reply = new CompletableFuture<>();
+    pendingReplies.put(requestId, reply);
+    if (closed) {
+      throw new LinkException(
+          LinkException.Kind.ABORTED,
+          "the write link to shard " + link.getShardId() + " is closed");
+    }
+    Definition definition = new Definition(statement.template(), settings);
+    int slotIndex = Math.floorMod(definition.hashCode(), slots.length);
+    writer.appendMessages(
+        output -> {
+          if (!definition.equals(slots[slotIndex])) {
+            slots[slotIndex] = definition;
+            definition
+                .template()
+                .encode(output.beginMessage(LinkProtocol.DEFINE_TEMPLATE).writeShort(slotIndex));
+            LinkProtocol.encodeSettings(output, definition.settings());
+            output.endMessage();
+          }
+          output.beginMessage(LinkProtocol.WRITE).writeLong(requestId).writeShort(slotIndex);
+          output.writeBytes(statement.bindings()).endMessage();
+        });
+    writer.flush();
+    try {
+      return decodeReply(reply.join());
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof LinkException cause ? cause : failure;
+    }
+  }
+
+  private static List<Message> decodeReply(PayloadReader payload) {
+    List<Message> messages = new ArrayList<>(1);
+    while (payload.hasRemaining()) {
+      Message message =
+          new Message(payload.readByte(), payload.readBytes(payload.readInt() - Integer.BYTES));
+      switch (message.type()) {
+        case LinkProtocol.FAILURE -> throw LinkException.decode(message);
+        case BackendType.ERROR_RESPONSE -> throw PostgresException.decode(message);
+        default -> messages.add(message);
+      }
+    }
+    return messages;
+  }
+
+  private void readReplies() {
+    try {
+      while (true) {
+        PayloadReader payload = connection.reader().readMessage().openPayload();
+        CompletableFuture<PayloadReader> reply = pendingReplies.remove(payload.readLong());
+        if (reply == null) {
+          throw new ProtocolException("reply to an unknown request");
+        }
+        reply.complete(payload);
+      }
+    } catch (IOException cause) {
+      closed = true;
+      link.closeSocket(connection.socket());
+      LinkException failure = link.createFailure(LinkException.Kind.OUTCOME_UNKNOWN, cause);
+      pendingReplies.values().forEach(reply -> reply.completeExceptionally(failure));
+    }
+  }
+}
