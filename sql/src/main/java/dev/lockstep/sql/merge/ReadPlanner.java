@@ -6,7 +6,6 @@ import dev.lockstep.sql.merge.PlanningSession.Column;
 import dev.lockstep.sql.merge.ReadPlan.ShardQuery;
 import dev.lockstep.sql.query.ResolvedQuery;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * differ from those of the client's query, gives way to the next more general one.
  */
 public final class ReadPlanner {
-  private static final Set<String> LOCK_STRENGTHS = Set.of("update", "share", "no", "key");
+
   private static final TokenRange PARTITION_NAME = TokenRange.tokenize("tableoid::regclass::text");
 
   private final ResolvedQuery query;
@@ -45,7 +44,7 @@ public final class ReadPlanner {
     }
     SimpleSelect select =
         SimpleSelect.parseSelect(query, outputs.stream().map(Column::name).toList());
-    boolean locksRows = tokens.containsIndex(this::isLockingClause);
+    boolean locksRows = query.syntax().locksRows();
     if (select != null && !select.isGrouped() && (!locksRows || isLockable(select))) {
       checkSystemColumns(select.getClause("order").isEmpty() ? tokens.slice(0, 0) : tokens);
       ReadPlan plan = new SortPlanner(select, session).planStream();
@@ -71,10 +70,6 @@ public final class ReadPlanner {
           "Restrict the query to one partition key value.");
     }
     return new ReadPlan.Stream(new ShardQuery(tokens.getText(), RowLimit.NONE), List.of());
-  }
-
-  private boolean isLockingClause(int index) {
-    return tokens.isKeyword(index, "for") && tokens.get(index + 1).isAnyWord(LOCK_STRENGTHS);
   }
 
   /** With a row limit, the shards would lock rows that the client does not receive. */

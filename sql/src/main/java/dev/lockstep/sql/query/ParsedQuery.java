@@ -15,6 +15,8 @@ import java.util.Set;
 public record ParsedQuery(TokenRange tokens, TokenRange body, List<RelationReference> relations) {
   private static final Set<String> EXPLAIN_OPTIONS = Set.of("analyze", "analyse", "verbose");
 
+  private static final Set<String> LOCK_STRENGTHS = Set.of("update", "share", "no", "key");
+
   /** Parses the tokens of a {@code Statement.Query}. */
   public static ParsedQuery parseQuery(TokenRange tokens) {
     TokenCursor cursor = new TokenCursor(tokens);
@@ -34,6 +36,12 @@ public record ParsedQuery(TokenRange tokens, TokenRange body, List<RelationRefer
 
   public Command getCommand() {
     return Command.fromToken(body.get(0));
+  }
+
+  /** Returns whether any query block has a FOR UPDATE or FOR SHARE clause. */
+  public boolean locksRows() {
+    return tokens.containsIndex(
+        index -> tokens.isKeyword(index, "for") && tokens.get(index + 1).isAnyWord(LOCK_STRENGTHS));
   }
 
   public boolean isExplain() {

@@ -12,7 +12,9 @@ import dev.lockstep.sql.query.ManagedRelation;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An INSERT into a managed table, with the table's column order and defaults. */
@@ -103,6 +105,21 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
             insert.target().getText(),
             columns + separator + joinIdentifiers(addedColumns),
             addsIdentityKey ? "OVERRIDING SYSTEM VALUE" : insert.overriding().getText());
+  }
+
+  /** Returns the statement with rows of consecutive placeholders as its source. */
+  String renderBatch(int rowCount, int columnCount, int firstNumber) {
+    StringJoiner text =
+        new StringJoiner(
+            ",", renderHeader(columnCount, List.of()) + " VALUES ", " " + insert.suffix());
+    for (int row = 0; row < rowCount; row++) {
+      int start = firstNumber + row * columnCount;
+      text.add(
+          IntStream.range(start, start + columnCount)
+              .mapToObj(number -> "$" + number)
+              .collect(Collectors.joining(",", "(", ")")));
+    }
+    return text.toString();
   }
 
   private static String joinIdentifiers(List<String> names) {

@@ -1,6 +1,8 @@
 package dev.lockstep.sql.route;
 
 import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.key.KeyEvaluator;
 import dev.lockstep.sql.query.ResolvedQuery;
 import java.util.List;
@@ -31,6 +33,13 @@ public sealed interface Route {
     public List<Integer> getShardIds() {
       return shardIdsBySource.stream().flatMap(List::stream).distinct().sorted().toList();
     }
+
+    /** Returns the shard whose PostgreSQL plans the query and combines the rows. */
+    public int getMergeShardId() {
+      return query.hasUnmanagedRelations() || shardIdsBySource.isEmpty()
+          ? 0
+          : shardIdsBySource.getFirst().getFirst();
+    }
   }
 
   /**
@@ -39,6 +48,13 @@ public sealed interface Route {
    * @param statement the whole INSERT
    * @param source its query, which can have no managed source
    */
-  record InsertSelect(ResolvedQuery statement, InsertTarget target, CrossShard source)
-      implements Route {}
+  record InsertSelect(
+      Router router, ResolvedQuery statement, InsertTarget target, CrossShard source)
+      implements Route {
+    /** Plans the INSERT with a VALUES list of placeholders, numbered after the client's. */
+    public QueryPlan planBatch(int rowCount, int columnCount) {
+      String sql = target.renderBatch(rowCount, columnCount, source.parameters().size() + 1);
+      return router.planQuery(new Statement.Query(sql, TokenRange.tokenize(sql)));
+    }
+  }
 }

@@ -172,7 +172,7 @@ public final class Router {
       KeyEvaluator evaluator = new KeyEvaluator(parameters, context);
       List<List<Integer>> shardIds = filters.toShardLists(filters.findShards(evaluator, context));
       return new Route.InsertSelect(
-          query, target, new Route.CrossShard(source, shardIds, parameters, evaluator));
+          this, query, target, new Route.CrossShard(source, shardIds, parameters, evaluator));
     };
   }
 

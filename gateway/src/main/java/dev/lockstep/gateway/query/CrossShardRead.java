@@ -1,0 +1,141 @@
+package dev.lockstep.gateway.query;
+
+import dev.lockstep.sql.ParameterMapper;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.merge.ReadPlan;
+import dev.lockstep.sql.merge.RowLimit.Window;
+import dev.lockstep.sql.route.Route;
+import dev.lockstep.wire.Field;
+import dev.lockstep.wire.Formats;
+import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.ShardSession;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** One execution of a {@link ReadPlan}. All shards of a source run concurrently. */
+final class CrossShardRead {
+  /** Above this many values, a temporary table is faster than a VALUES list. */
+  private static final int MAX_INLINE_VALUE_COUNT = 5_000;
+
+  private final Route.CrossShard route;
+  private final QueryContext context;
+  private final ReadPlan plan;
+  private final StatementBinder binder;
+  private final List<Field> fields = new ArrayList<>();
+  private final int fetchSize;
+
+  CrossShardRead(
+      Route.CrossShard route,
+      QueryContext context,
+      PreparedRead prepared,
+      Formats formats,
+      int fetchSize) {
+    this.route = route;
+    this.context = context;
+    this.plan = prepared.plan();
+    this.binder =
+        new StatementBinder(context.getVersions(), route.parameters())
+            .withParameterTypes(prepared.parameterTypes());
+    this.fetchSize = fetchSize;
+    if (!formats.isValidFor(prepared.fields().size())) {
+      throw new SqlException(
+          "08P01",
+          "bind message has %d result formats but query has %d columns"
+              .formatted(formats.binaryFlags().size(), prepared.fields().size()),
+          null);
+    }
+    for (Field field : prepared.fields()) {
+      fields.add(field.withBinary(formats.isBinary(fields.size())));
+    }
+  }
+
+  RowCursor openCursor() {
+    return switch (plan) {
+      case ReadPlan.Stream stream -> openStream(stream);
+      case ReadPlan.Merge merge -> openMerge(merge);
+    };
+  }
+
+  private RowCursor openStream(ReadPlan.Stream stream) {
+    Window window = stream.shardQuery().rowLimit().evaluateWindow(route.evaluator());
+    String sql = window.limitQuery(stream.shardQuery().sql());
+    List<ShardPortal> portals =
+        openPortals(route.getShardIds(), sql, getFormats(stream.sortKeys().size()), fetchSize);
+    return new RowCursor(fields, portals, stream.sortKeys(), window, null);
+  }
+
+  private Formats getFormats(int sortKeyCount) {
+    List<Boolean> binaryFlags = new ArrayList<>(fields.stream().map(Field::binary).toList());
+    binaryFlags.addAll(Collections.nCopies(sortKeyCount, true));
+    return new Formats(binaryFlags);
+  }
+
+  private List<ShardPortal> openPortals(
+      List<Integer> shardIds, String sql, Formats formats, int maxBatchSize) {
+    Access access = route.query().syntax().locksRows() ? Access.WRITE : Access.READ;
+    BoundStatement statement =
+        binder.bindTemplate(
+            binder.createTemplate(sql, access, !binder.parameters().isEmpty()), formats);
+    int batchSize = ShardPortal.getBatchSize(maxBatchSize, shardIds.size());
+    return context.getSessions(shardIds, batchSize > 0).stream()
+        .map(session -> new ShardPortal(session, statement, batchSize))
+        .toList();
+  }
+
+  private RowCursor openMerge(ReadPlan.Merge merge) {
+    FragmentCollector collector =
+        new FragmentCollector(
+            binder,
+            requiresClientSession() ? ParameterMapper.MAX_PARAMETER_COUNT : MAX_INLINE_VALUE_COUNT,
+            this::openMergeTables);
+    try {
+      return openFinalQuery(merge.finalQuery().apply(collectSources(merge, collector)), collector);
+    } catch (RuntimeException failure) {
+      MergeTables tables = collector.getTables();
+      if (tables != null) {
+        tables.close();
+      }
+      throw failure;
+    }
+  }
+
+  private List<String> collectSources(ReadPlan.Merge merge, FragmentCollector collector) {
+    List<String> sources = new ArrayList<>();
+    for (ReadPlan.Fragment fragment : merge.fragments()) {
+      ReadPlan.ShardQuery query = fragment.shardQuery();
+      String sql = query.rowLimit().evaluateWindow(route.evaluator()).limitQuery(query.sql());
+      List<Integer> shardIds = route.shardIdsBySource().get(sources.size());
+      RowMerger rows = new RowMerger(openPortals(shardIds, sql, Formats.BINARY, 0), List.of());
+      sources.add(collector.collectFragment(fragment, rows));
+    }
+    return sources;
+  }
+
+  private RowCursor openFinalQuery(String sql, FragmentCollector collector) {
+    MergeTables tables = collector.getTables();
+    ShardSession session =
+        tables == null
+            ? context.getSessions(List.of(route.getMergeShardId()), fetchSize > 0).getFirst()
+            : tables.getSession();
+    BoundStatement statement = collector.getFinalBinder().bindStatement(sql, getFormats(0));
+    List<ShardPortal> portals = List.of(new ShardPortal(session, statement, fetchSize));
+    return new RowCursor(fields, portals, List.of(), new Window(0, Long.MAX_VALUE), tables);
+  }
+
+  private boolean requiresClientSession() {
+    return route.query().hasUnmanagedRelations() && context.hasPrivateSnapshot();
+  }
+
+  private MergeTables openMergeTables() {
+    if (requiresClientSession()) {
+      throw SqlException.createUnsupported(
+          "too many rows of other shards to combine with an unpartitioned table in this"
+              + " transaction",
+          "Run the query before the transaction's first write and in READ COMMITTED, or add"
+              + " conditions to its WHERE clause.");
+    }
+    return new MergeTables(context.openScratchSession(route.getMergeShardId()));
+  }
+}

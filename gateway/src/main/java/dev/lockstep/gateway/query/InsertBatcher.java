@@ -1,0 +1,83 @@
+package dev.lockstep.gateway.query;
+
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.route.QueryPlan;
+import dev.lockstep.sql.route.Route;
+import dev.lockstep.wire.DataRows;
+import dev.lockstep.wire.Field;
+import dev.lockstep.wire.Formats;
+import dev.lockstep.wire.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts the rows of an {@code INSERT ... SELECT} to {@code INSERT ... VALUES} statements whose
+ * parameters have the query's column types, so the shards apply the same assignment casts.
+ */
+final class InsertBatcher {
+  private static final int TEXT_OID = 25;
+  private static final int FIRST_BATCH_ROW_COUNT = 32;
+  private static final int MAX_BATCH_VALUE_COUNT = 16_384;
+  private static final long TARGET_BATCH_BYTES = 2 << 20;
+
+  private final Route.InsertSelect route;
+  private final QueryContext context;
+  private final List<Parameter> clientParameters;
+  private final PreparedRead source;
+  private final Formats formats;
+  private @Nullable QueryPlan batchPlan;
+  private int plannedRowCount;
+
+  InsertBatcher(
+      Route.InsertSelect route,
+      QueryContext context,
+      List<Parameter> clientParameters,
+      PreparedRead source) {
+    this.route = route;
+    this.context = context;
+    this.clientParameters = clientParameters;
+    this.source = source;
+    this.formats = new Formats(source.fields().stream().map(InsertBatcher::keepsType).toList());
+  }
+
+  /** A text column can be a string constant, which an INSERT converts to the target's type. */
+  private static boolean keepsType(Field field) {
+    return field.typeOid() != TEXT_OID && StatementBinder.isBuiltInType(field.typeOid());
+  }
+
+  void writeBatches(Consumer<Route> batchWriter) {
+    int maxRowCount = MAX_BATCH_VALUE_COUNT / Math.max(1, source.fields().size());
+    try (RowCursor cursor =
+        new CrossShardRead(route.source(), context, source, formats, FIRST_BATCH_ROW_COUNT)
+            .openCursor()) {
+      List<Message> rows = new ArrayList<>();
+      int rowCount = Math.min(FIRST_BATCH_ROW_COUNT, maxRowCount);
+      while (cursor.readRows(rowCount, rows::add) > 0) {
+        batchWriter.accept(routeBatch(rows));
+        long batchBytes = rows.stream().mapToLong(row -> row.body().length).sum();
+        rowCount = Math.clamp(TARGET_BATCH_BYTES * rows.size() / batchBytes, 1, maxRowCount);
+        rows.clear();
+      }
+    }
+  }
+
+  private Route routeBatch(List<Message> rows) {
+    List<Field> fields = source.fields();
+    if (batchPlan == null || plannedRowCount != rows.size()) {
+      plannedRowCount = rows.size();
+      batchPlan = route.planBatch(rows.size(), fields.size());
+    }
+    List<Parameter> parameters = new ArrayList<>(clientParameters);
+    for (Message row : rows) {
+      List<byte @Nullable []> values = DataRows.decodeValues(row);
+      for (int index = 0; index < values.size(); index++) {
+        boolean typed = formats.isBinary(index);
+        parameters.add(
+            new Parameter(typed ? fields.get(index).typeOid() : 0, typed, values.get(index)));
+      }
+    }
+    return batchPlan.resolveRoute(parameters, context);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.lockstep.gateway.query;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.merge.ReadPlan.Fragment;
+import dev.lockstep.wire.Formats;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.PayloadWriter;
+import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.Response;
+import dev.lockstep.wire.link.ShardSession;
+import dev.lockstep.wire.link.StatementTemplate;
+import dev.lockstep.wire.link.TransactionAction;
+import java.util.List;
+
+/**
+ * Temporary tables that hold the fragments of one query. They exist in a transaction of their own
+ * that is never committed, so they need no replication and no cleanup after a failure.
+ */
+final class MergeTables implements AutoCloseable {
+  private static final long MAX_TOTAL_BYTES = 1L << 30;
+  private static final int CHUNK_BYTES = 32 << 10;
+  private static final byte[] COPY_SIGNATURE = "PGCOPY\n\377\r\n\0".getBytes(ISO_8859_1);
+
+  private final ShardSession session;
+  private int tableCount;
+  private long totalBytes;
+
+  /** Takes ownership of {@code session}. */
+  MergeTables(ShardSession session) {
+    this.session = session;
+    session.executeSql("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE");
+  }
+
+  ShardSession getSession() {
+    return session;
+  }
+
+  /** Copies binary rows to a new table and returns its name. */
+  String createTable(
+      Fragment fragment, StatementBinder binder, List<Message> firstRows, RowMerger otherRows) {
+    String name = "pg_temp.lockstep_fragment_" + tableCount++;
+    String createSql = "CREATE TABLE " + name + " AS " + fragment.emptyQuery() + " WITH NO DATA";
+    session.executeStatement(binder.bindStatement(createSql, Formats.TEXT)).awaitCompletion();
+    Response copy =
+        session.startCopy(StatementTemplate.ofSql("COPY " + name + " FROM STDIN (FORMAT binary)"));
+    PayloadWriter chunk = new PayloadWriter(2 * CHUNK_BYTES);
+    chunk.writeBytes(COPY_SIGNATURE).writeInt(0).writeInt(0);
+    firstRows.forEach(row -> appendRow(chunk, row));
+    for (Message row = otherRows.readRow(); row != null; row = otherRows.readRow()) {
+      appendRow(chunk, row);
+    }
+    session.sendCopyData(chunk.writeShort(-1).toByteArray());
+    session.endCopy();
+    copy.awaitCompletion();
+    return name;
+  }
+
+  /** The body of a binary DataRow has the layout of a binary COPY tuple. */
+  private void appendRow(PayloadWriter chunk, Message row) {
+    totalBytes += row.body().length;
+    if (totalBytes > MAX_TOTAL_BYTES) {
+      throw new SqlException(
+          "54000",
+          "the rows to merge across shards exceed the limit of " + MAX_TOTAL_BYTES + " bytes",
+          "Add conditions to the WHERE clause or select fewer columns.");
+    }
+    if (chunk.writeBytes(row.body()).size() >= CHUNK_BYTES) {
+      session.sendCopyData(chunk.toByteArray());
+      chunk.clear();
+    }
+  }
+
+  /** Drops the tables. The explicit rollback only keeps the connection reusable. */
+  @Override
+  public void close() {
+    try (session) {
+      if (!session.isClosed() && !session.hasPendingResponses()) {
+        session.endTransaction(TransactionAction.ROLLBACK, "");
+        session.discardResponses();
+      }
+    } catch (LinkException connectionLost) {
+      // The shard rolls back the transaction of a lost connection.
+    }
+  }
+}

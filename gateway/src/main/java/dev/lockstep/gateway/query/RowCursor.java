@@ -1,0 +1,79 @@
+package dev.lockstep.gateway.query;
+
+import dev.lockstep.sql.merge.RowLimit.Window;
+import dev.lockstep.sql.merge.SortKey;
+import dev.lockstep.wire.Field;
+import dev.lockstep.wire.Message;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a cross-shard read. Every shard has pinned the schema version when the cursor is
+ * returned. Not thread-safe.
+ */
+public final class RowCursor implements AutoCloseable {
+  private final List<Field> fields;
+  private final List<ShardPortal> portals;
+  private final RowMerger merger;
+  private final Window window;
+  private final @Nullable MergeTables mergeTables;
+  private long rowIndex;
+
+  RowCursor(
+      List<Field> fields,
+      List<ShardPortal> portals,
+      List<SortKey> sortKeys,
+      Window window,
+      @Nullable MergeTables mergeTables) {
+    this.fields = fields;
+    this.portals = portals;
+    this.merger = new RowMerger(portals, sortKeys);
+    this.window = window;
+    this.mergeTables = mergeTables;
+    portals.forEach(ShardPortal::awaitPin);
+  }
+
+  public List<Field> getFields() {
+    return fields;
+  }
+
+  /**
+   * Passes DataRow messages to {@code consumer} and returns their count, which is less than {@code
+   * maxRowCount} only at the end of the result. The sessions are idle afterwards.
+   *
+   * @param maxRowCount 0 for all rows, which is required if the fetch size was 0
+   */
+  public long readRows(long maxRowCount, Consumer<Message> consumer) {
+    int batchSize = ShardPortal.getBatchSize(maxRowCount, portals.size());
+    portals.forEach(portal -> portal.setBatchSize(batchSize));
+    long rowCount = 0;
+    while (maxRowCount == 0 || rowCount < maxRowCount) {
+      Message row = rowIndex < window.end() ? merger.readRow() : null;
+      if (row == null) {
+        discardRows();
+        return rowCount;
+      } else if (rowIndex++ >= window.start()) {
+        consumer.accept(row);
+        rowCount++;
+      }
+    }
+    portals.forEach(ShardPortal::releaseSession);
+    return rowCount;
+  }
+
+  /** Closes the shards' portals before the end of the client's transaction, which must be open. */
+  public void discardRows() {
+    rowIndex = window.end();
+    portals.forEach(ShardPortal::closePortal);
+    close();
+  }
+
+  /** Releases the merge tables. It does not use the client's sessions, so it is valid any time. */
+  @Override
+  public void close() {
+    if (mergeTables != null) {
+      mergeTables.close();
+    }
+  }
+}

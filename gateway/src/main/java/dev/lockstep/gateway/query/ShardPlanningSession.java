@@ -1,0 +1,80 @@
+package dev.lockstep.gateway.query;
+
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.merge.PlanningSession;
+import dev.lockstep.wire.DataRows;
+import dev.lockstep.wire.Field;
+import dev.lockstep.wire.Formats;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.Response;
+import dev.lockstep.wire.link.ShardSession;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Answers the planner's requests on one shard.
+ *
+ * @param inTransaction whether the session is in the client's transaction, where each request needs
+ *     a savepoint because a rejected candidate would abort it
+ */
+record ShardPlanningSession(ShardSession session, StatementBinder binder, boolean inTransaction)
+    implements PlanningSession {
+  /** The SQLSTATE classes of errors that the statement text causes. Others are not rejections. */
+  private static final Set<String> REJECTION_CLASSES = Set.of("42", "22", "0A");
+
+  static List<Field> readFields(Response response) {
+    Message description = response.awaitRowDescription();
+    return description == null ? List.of() : Field.decodeRowDescription(description);
+  }
+
+  static List<Column> toColumns(List<Field> fields) {
+    return fields.stream().map(field -> new Column(field.name(), field.typeOid())).toList();
+  }
+
+  Response describeStatement(String sql) {
+    Response response = session.describeStatement(binder.createTemplate(sql, Access.READ, false));
+    response.awaitCompletion();
+    return response;
+  }
+
+  @Override
+  public List<Column> describeQuery(String sql) {
+    return runRequest(() -> toColumns(readFields(describeStatement(sql))));
+  }
+
+  @Override
+  public boolean evaluateCondition(String sql) {
+    return runRequest(
+        () -> {
+          Response response = session.executeStatement(binder.bindStatement(sql, Formats.TEXT));
+          Message row = response.readRow();
+          response.awaitCompletion();
+          return row != null && "t".equals(DataRows.decodeText(row, 0));
+        });
+  }
+
+  private <T> T runRequest(Supplier<T> request) {
+    runSavepointCommand("SAVEPOINT");
+    try {
+      T result = request.get();
+      runSavepointCommand("RELEASE");
+      return result;
+    } catch (PostgresException error) {
+      if (!REJECTION_CLASSES.contains(error.getSqlState().substring(0, 2))) {
+        throw error;
+      }
+      runSavepointCommand("ROLLBACK TO");
+      runSavepointCommand("RELEASE");
+      throw new SqlException(error.getSqlState(), String.valueOf(error.getMessage()), null);
+    }
+  }
+
+  private void runSavepointCommand(String command) {
+    if (inTransaction) {
+      session.executeSql(command + " lockstep_planning").awaitCompletion();
+    }
+  }
+}

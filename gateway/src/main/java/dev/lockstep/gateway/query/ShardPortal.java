@@ -1,0 +1,77 @@
+package dev.lockstep.gateway.query;
+
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.Response;
+import dev.lockstep.wire.link.ShardSession;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one statement on one shard. Rows are read directly from the socket, so TCP flow
+ * control bounds memory; at most one batch is buffered, and only while the session is released.
+ */
+final class ShardPortal {
+  /** Bounds the rows that a suspended cursor buffers, summed over its shards. */
+  private static final int MAX_BUFFERED_ROW_COUNT = 16_384;
+
+  private static final AtomicLong NEXT_PORTAL_ID = new AtomicLong();
+
+  private final ShardSession session;
+  private final String name;
+  private int batchSize;
+  private final Deque<Message> bufferedRows = new ArrayDeque<>();
+  private Response response;
+
+  /** Starts the statement. A {@code batchSize} of 0 requests all rows at once. */
+  ShardPortal(ShardSession session, BoundStatement statement, int batchSize) {
+    this.session = session;
+    this.name = batchSize == 0 ? "" : "lockstep_merge_" + NEXT_PORTAL_ID.incrementAndGet();
+    this.batchSize = batchSize;
+    this.response = session.openPortal(statement, name, batchSize);
+    session.flush();
+  }
+
+  /** Returns the rows to request from each of {@code portalCount} shards for one client fetch. */
+  static int getBatchSize(long fetchSize, int portalCount) {
+    return (int) Math.min(fetchSize, Math.ceilDiv(MAX_BUFFERED_ROW_COUNT, portalCount));
+  }
+
+  void setBatchSize(int batchSize) {
+    this.batchSize = batchSize;
+  }
+
+  /** Waits until the shard has bound the statement, which pins its schema version. */
+  void awaitPin() {
+    response.awaitRowDescription();
+  }
+
+  /** Returns the next row, or null after the last. */
+  @Nullable Message readRow() {
+    Message row = bufferedRows.isEmpty() ? response.readRow() : bufferedRows.remove();
+    if (row == null && response.isSuspended()) {
+      response = session.fetchRows(name, batchSize);
+      return response.readRow();
+    }
+    return row;
+  }
+
+  /** Buffers the remainder of the current batch, so that the session can run other statements. */
+  void releaseSession() {
+    for (Message row = response.readRow(); row != null; row = response.readRow()) {
+      bufferedRows.add(row);
+    }
+  }
+
+  /** Discards the remaining rows. */
+  void closePortal() {
+    bufferedRows.clear();
+    response.awaitCompletion();
+    if (response.isSuspended() && !session.isClosed()) {
+      response = session.closePortal(name);
+      response.awaitCompletion();
+    }
+  }
+}
