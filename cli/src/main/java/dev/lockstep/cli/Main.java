@@ -1,0 +1,62 @@
+package dev.lockstep.cli;
+
+import dev.lockstep.cli.cluster.ClusterCommand;
+import dev.lockstep.cli.cluster.NodeCommand;
+import dev.lockstep.rpc.RpcException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.sql.SQLException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of the command line and of every node. */
+@Command(
+    name = "lockstep",
+    description = "Atomic online schema changes across the shards of a PostgreSQL table.",
+    version = "lockstep 0.1.0",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      ClusterCommand.class,
+      NodeCommand.class,
+    })
+public final class Main {
+  /** The exit code of a request that is refused or invalid. */
+  public static final int EXIT_REFUSED = 2;
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new Main())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExpandAtFiles(false)
+            .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command))
+            .execute(arguments));
+  }
+
+  private static int reportFailure(Exception failure, CommandLine command) {
+    String message =
+        switch (failure) {
+          case NoSuchFileException missing -> missing.getFile() + " does not exist";
+          case AccessDeniedException denied -> "permission denied: " + denied.getFile();
+          case IOException _,
+              UncheckedIOException _,
+              SQLException _,
+              RpcException _,
+              IllegalArgumentException _,
+              IllegalStateException _ ->
+              String.valueOf(failure.getMessage());
+          default -> {
+            failure.printStackTrace(command.getErr());
+            yield failure.toString();
+          }
+        };
+    command.getErr().println("lockstep: " + message);
+    return EXIT_REFUSED;
+  }
+}

@@ -1,0 +1,67 @@
+package dev.lockstep.cli.cluster;
+
+import dev.lockstep.cli.ClusterOption;
+import dev.lockstep.cluster.LocalNode;
+import dev.lockstep.rpc.ClusterConfig;
+import dev.lockstep.rpc.MonitoringServer;
+import dev.lockstep.rpc.NodeConfig;
+import dev.lockstep.rpc.NodeContext;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code node} commands. */
+@Command(name = "node", description = "Runs one node.")
+public final class NodeCommand {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
+
+  @Command(name = "run", description = "Runs one node in the foreground until SIGTERM.")
+  void runNode(
+      @Mixin ClusterOption cluster,
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--data-directory",
+              paramLabel = "PATH",
+              description = "The node's storage; data/NAME beside the cluster file by default.")
+          @Nullable Path dataDirectory)
+      throws Exception {
+    NodeConfig node = ClusterConfig.readFile(cluster.getPath()).getNode(name);
+    Path defaultDirectory = new LocalNode(cluster.getDirectory(), node).getDataDirectory();
+    NodeContext context =
+        NodeContext.open(
+            cluster.getPath(), name, dataDirectory == null ? defaultDirectory : dataDirectory);
+    AutoCloseable role = startRole(context);
+    List<AutoCloseable> services = List.of(new MonitoringServer(context, role), role, context);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> closeServices(services)));
+    LOG.info("node={} started", name);
+    Thread.currentThread().join();
+  }
+
+  private static AutoCloseable startRole(NodeContext context) throws Exception {
+    return switch (context.node().role()) {
+      case METADATA -> context;
+
+      case COORDINATOR -> context;
+
+      case SHARD -> context;
+
+      case GATEWAY -> context;
+    };
+  }
+
+  private static void closeServices(List<AutoCloseable> services) {
+    for (AutoCloseable service : services) {
+      try {
+        service.close();
+      } catch (Exception failure) {
+        LOG.warn("shutdown failed", failure);
+      }
+    }
+  }
+}

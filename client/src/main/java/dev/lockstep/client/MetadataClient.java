@@ -1,0 +1,85 @@
+package dev.lockstep.client;
+
+import dev.lockstep.core.metadata.Command;
+import dev.lockstep.core.metadata.CommandResult;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.rpc.ClusterConfig;
+import dev.lockstep.rpc.Json;
+import dev.lockstep.rpc.NodeConfig;
+import dev.lockstep.rpc.NodeRole;
+import dev.lockstep.rpc.RpcClient;
+import dev.lockstep.rpc.RpcException;
+import dev.lockstep.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Sends commands and linearizable queries to the metadata group. Commands are idempotent, so a call
+ * rotates through the replicas until one answers. It throws {@link MetadataUnavailableException}
+ * after its timeout or an interrupt. Thread-safe.
+ */
+public final class MetadataClient {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Close to the election timeout, so that a paused leader costs one attempt. */
+  private static final long FIRST_ATTEMPT_NANOS = Duration.ofMillis(700).toNanos();
+
+  private static final long MAX_ATTEMPT_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long ROTATION_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final RpcClient rpc;
+  private final List<NodeConfig> replicas;
+  private final AtomicInteger preferredIndex = new AtomicInteger();
+
+  public MetadataClient(ClusterConfig cluster, RpcClient rpc) {
+    this.rpc = rpc;
+    this.replicas = cluster.getNodes(NodeRole.METADATA);
+  }
+
+  public CommandResult execute(Command command) {
+    return execute(command, DEFAULT_TIMEOUT);
+  }
+
+  public CommandResult execute(Command command, Duration timeout) {
+    return callGroup(MetadataMethods.EXECUTE, command, timeout);
+  }
+
+  public <R> R query(Query<R> query) {
+    return query(query, DEFAULT_TIMEOUT);
+  }
+
+  public <R> R query(Query<R> query, Duration timeout) {
+    return Json.MAPPER.convertValue(
+        callGroup(MetadataMethods.QUERY, new MetadataMethods.QueryRequest(query), timeout),
+        query.resultType());
+  }
+
+  private <Q, R> R callGroup(RpcMethod<Q, R> method, Q request, Duration timeout) {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    int firstIndex = preferredIndex.get();
+    for (int attempt = 0; ; attempt++) {
+      int index = (firstIndex + attempt) % replicas.size();
+      long remainingNanos = deadline - System.nanoTime();
+      // Attempts lengthen as the call ages, so that an overloaded group can answer.
+      long attemptNanos =
+          Math.clamp(
+              (timeout.toNanos() - remainingNanos) / 2, FIRST_ATTEMPT_NANOS, MAX_ATTEMPT_NANOS);
+      try {
+        Duration attemptTimeout = Duration.ofNanos(Math.min(attemptNanos, remainingNanos));
+        R response = rpc.call(replicas.get(index).name(), method, request, attemptTimeout);
+        preferredIndex.set(index);
+        return response;
+      } catch (RpcException failure) {
+        if ((attempt + 1) % replicas.size() == 0) {
+          LockSupport.parkNanos(ROTATION_DELAY_NANOS);
+        }
+        if (System.nanoTime() - deadline >= 0 || Thread.currentThread().isInterrupted()) {
+          preferredIndex.compareAndSet(index, (index + 1) % replicas.size());
+          throw new MetadataUnavailableException(timeout, failure);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package dev.lockstep.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.lockstep.core.metadata.Command;
+import dev.lockstep.core.metadata.CommandResult;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.rpc.RpcMethod;
+
+/** The methods of a metadata replica. One that cannot serve a request declines it. */
+public final class MetadataMethods {
+  public static final RpcMethod<Command, CommandResult> EXECUTE =
+      new RpcMethod<>("ExecuteCommand", Command.class, CommandResult.class);
+
+  /** A linearizable read. The response is the encoding of the query's result type. */
+  public static final RpcMethod<QueryRequest, JsonNode> QUERY =
+      new RpcMethod<>("Query", QueryRequest.class, JsonNode.class);
+
+  private MetadataMethods() {}
+
+  public record QueryRequest(Query<?> query) {}
+}

@@ -1,0 +1,109 @@
+package dev.lockstep.cluster;
+
+import dev.lockstep.rpc.Credentials;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
+
+/** Issues the certificates of a cluster into its credentials directory. */
+public final class CertificateAuthority {
+  private static final X500Name ISSUER = new X500Name("CN=Lockstep cluster authority");
+  private static final Duration VALIDITY = Duration.ofDays(3650);
+
+  /** A node whose clock is behind must still accept its peers. */
+  private static final Duration BACKDATING = Duration.ofDays(365);
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final Path directory;
+
+  public CertificateAuthority(Path credentialsDirectory) {
+    this.directory = credentialsDirectory;
+  }
+
+  /** Writes {@code ca.crt} and {@code ca.key}. */
+  void createRoot() throws IOException, GeneralSecurityException {
+    KeyPair keys = generateKeys("ca");
+    X509v3CertificateBuilder certificate =
+        startCertificate(ISSUER, keys)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+    signCertificate("ca", certificate);
+  }
+
+  /** Writes a new key and a certificate that names {@code identity} and {@code host}. */
+  public void issueCertificate(String identity, String host)
+      throws IOException, GeneralSecurityException {
+    GeneralName[] names = {
+      new GeneralName(GeneralName.dNSName, identity),
+      new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host)
+    };
+    signCertificate(
+        identity,
+        startCertificate(new X500Name("CN=" + identity), generateKeys(identity))
+            .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names)));
+  }
+
+  private KeyPair generateKeys(String identity) throws IOException, GeneralSecurityException {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec("secp256r1"));
+    KeyPair keys = generator.generateKeyPair();
+    Path file = writePem(identity + ".key", "PRIVATE KEY", keys.getPrivate().getEncoded());
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+    return keys;
+  }
+
+  private static X509v3CertificateBuilder startCertificate(X500Name subject, KeyPair keys) {
+    Instant now = Instant.now();
+    return new JcaX509v3CertificateBuilder(
+        ISSUER,
+        new BigInteger(127, RANDOM),
+        Date.from(now.minus(BACKDATING)),
+        Date.from(now.plus(VALIDITY)),
+        subject,
+        keys.getPublic());
+  }
+
+  private void signCertificate(String identity, X509v3CertificateBuilder certificate)
+      throws IOException, GeneralSecurityException {
+    PrivateKey issuerKey = Credentials.readPrivateKey(directory.resolve("ca.key"));
+    try {
+      var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey);
+      writePem(identity + ".crt", "CERTIFICATE", certificate.build(signer).getEncoded());
+    } catch (OperatorCreationException failure) {
+      throw new GeneralSecurityException(failure);
+    }
+  }
+
+  private Path writePem(String fileName, String type, byte[] content) throws IOException {
+    Path file = directory.resolve(fileName);
+    try (PemWriter writer = new PemWriter(Files.newBufferedWriter(file))) {
+      writer.writeObject(new PemObject(type, content));
+    }
+    return file;
+  }
+}

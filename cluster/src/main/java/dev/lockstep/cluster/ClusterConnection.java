@@ -1,0 +1,113 @@
+package dev.lockstep.cluster;
+
+import dev.lockstep.client.MetadataClient;
+import dev.lockstep.client.ShardMethods;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.postgres.server.PostgresRole;
+import dev.lockstep.rpc.ClusterConfig;
+import dev.lockstep.rpc.Credentials;
+import dev.lockstep.rpc.NodeConfig;
+import dev.lockstep.rpc.NodeHealth;
+import dev.lockstep.rpc.NodeRole;
+import dev.lockstep.rpc.Passwords;
+import dev.lockstep.rpc.RpcClient;
+import dev.lockstep.rpc.RpcException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** An operator's access to a local or remote cluster. Thread-safe. */
+public record ClusterConnection(
+    Path directory,
+    ClusterConfig config,
+    Credentials credentials,
+    RpcClient rpcClient,
+    MetadataClient metadata)
+    implements AutoCloseable {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Reads the cluster file at or in {@code clusterPath}. No node is contacted. */
+  public static ClusterConnection open(Path clusterPath) throws IOException {
+    Path clusterFile = ClusterConfig.resolveFile(clusterPath).toRealPath();
+    ClusterConfig config = ClusterConfig.readFile(clusterFile);
+    Credentials credentials = new Credentials(clusterFile, Credentials.CLIENT_IDENTITY);
+    RpcClient rpcClient = new RpcClient(config, credentials);
+    return new ClusterConnection(
+        Objects.requireNonNull(clusterFile.getParent()),
+        config,
+        credentials,
+        rpcClient,
+        new MetadataClient(config, rpcClient));
+  }
+
+  public LocalNode getLocalNode(String name) {
+    return new LocalNode(directory, config.getNode(name));
+  }
+
+  /** Returns the node's health, or nothing if it does not answer. */
+  public Optional<NodeHealth> probeNode(String name) {
+    try {
+      return Optional.of(rpcClient.call(name, NodeHealth.METHOD, name, PROBE_TIMEOUT));
+    } catch (RpcException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns whether a replica of {@code shardId} serves as its primary. */
+  public boolean isShardServing(int shardId) {
+    var request = new ShardMethods.SyncRequest(shardId, 0);
+    return config.getReplicas(shardId).stream()
+        .anyMatch(
+            node ->
+                rpcClient
+                    .callAsync(node.name(), ShardMethods.SYNC_CATALOG, request, PROBE_TIMEOUT)
+                    .handle((_, failure) -> failure == null)
+                    .join());
+  }
+
+  /** Returns the operator's login at each gateway. */
+  public List<SqlEndpoint> getOperatorEndpoints() {
+    return getGatewayEndpoints(Passwords.OPERATOR_LOGIN, credentials.getPasswords().operator());
+  }
+
+  /** Returns the application's login at each gateway. */
+  public List<SqlEndpoint> getApplicationEndpoints() {
+    return getGatewayEndpoints(
+        Passwords.APPLICATION_LOGIN, credentials.getPasswords().application());
+  }
+
+  /** Returns the agent's login at the PostgreSQL that the metadata names as the primary. */
+  public SqlEndpoint getPrimaryEndpoint(int shardId) {
+    String primary = metadata.query(new Query.GetTopology()).getShard(shardId).primary();
+    if (primary == null) {
+      throw new IllegalStateException("shard " + shardId + " has no primary");
+    }
+    return getReplicaEndpoint(primary, shardId);
+  }
+
+  /** Returns the agent's login at the replica of {@code shardId} on {@code nodeName}. */
+  public SqlEndpoint getReplicaEndpoint(String nodeName, int shardId) {
+    NodeConfig node = config.getNode(nodeName);
+    return new SqlEndpoint(
+        node.host(),
+        node.getPostgresPort(shardId),
+        PostgresRole.AGENT.getRoleName(),
+        credentials.getPasswords().postgresAgent(),
+        credentials.getCaCertificateFile());
+  }
+
+  private List<SqlEndpoint> getGatewayEndpoints(String user, String password) {
+    Path caFile = credentials.getCaCertificateFile();
+    return config.getNodes(NodeRole.GATEWAY).stream()
+        .map(node -> new SqlEndpoint(node.host(), node.getSqlPort(), user, password, caFile))
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    rpcClient.close();
+  }
+}

@@ -1,0 +1,47 @@
+package dev.lockstep.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/** A local cluster on free ports that is killed and deleted on close or when the JVM exits. */
+public final class TemporaryCluster implements AutoCloseable {
+  private final PortReservation ports;
+  private final LocalCluster cluster;
+  private boolean closed;
+
+  /** Initializes the cluster without starting it. The base port of {@code layout} is ignored. */
+  public TemporaryCluster(ClusterLayout layout) throws IOException {
+    ports = new PortReservation(layout.getPortCount());
+    Path directory = Files.createTempDirectory("lockstep-cluster-");
+    // Under root, PostgreSQL runs as another user that must traverse the directory.
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx--x--x"));
+    ClusterInitializer.initializeCluster(directory, layout.withBasePort(ports.getBasePort()));
+    cluster = new LocalCluster(ClusterConnection.open(directory));
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  public LocalCluster getCluster() {
+    return cluster;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    try (ports;
+        ClusterConnection connection = cluster.connection()) {
+      cluster.kill();
+      new ProcessBuilder("rm", "-rf", connection.directory().toString()).start().waitFor();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    } catch (InterruptedException _) {
+      closed = false;
+      Thread.currentThread().interrupt();
+    }
+  }
+}
