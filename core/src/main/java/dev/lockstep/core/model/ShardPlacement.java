@@ -47,13 +47,12 @@ public record ShardPlacement(
     return replicas.size() / 2 + 1;
   }
 
-  /** Returns whether the metadata held this value later than {@code other}. */
+  /** Returns whether this has a later term than {@code other}, or ends its election. */
   public boolean isNewerThan(ShardPlacement other) {
     if (term != other.term) {
       return term > other.term;
     }
-    return (primary != null && other.primary == null)
-        || !other.replicatedPosition.isAtLeast(replicatedPosition);
+    return primary != null && other.primary == null;
   }
 
   public ShardPlacement withElection(long newTerm) {

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.postgresql.replication.LogSequenceNumber;
 
@@ -66,6 +67,12 @@ public final class WalDirectory {
       }
     }
     return endLsns;
+  }
+
+  /** Returns whether every timeline in the inclusive range has its history file. */
+  public boolean hasHistoryFiles(long first, long last) {
+    return LongStream.rangeClosed(first, last)
+        .allMatch(timeline -> Files.exists(directory.resolvePath(formatHistoryName(timeline))));
   }
 
   /** Returns the first LSN that is still on disk. */

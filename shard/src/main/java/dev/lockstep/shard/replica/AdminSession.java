@@ -1,0 +1,95 @@
+package dev.lockstep.shard.replica;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.server.PostgresLogin;
+import dev.lockstep.postgres.server.PostgresRole;
+import dev.lockstep.postgres.server.PostgresServer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A superuser connection to the local server that reconnects after a failure. One thread uses it;
+ * any thread may read its delay.
+ */
+final class AdminSession implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(AdminSession.class);
+
+  private final PostgresLogin login;
+  private final Duration timeout;
+  private @Nullable Connection connection;
+  private volatile @Nullable Long unansweredSinceNanos;
+
+  /** Creates a session whose socket reads fail after {@code timeout}, or never if it is zero. */
+  AdminSession(PostgresServer server, Duration timeout) {
+    this.login = server.getLogin(PostgresRole.ADMIN);
+    this.timeout = timeout;
+  }
+
+  <T> T queryOne(String sql, Jdbc.RowMapper<T> mapper, Object... parameters) throws SQLException {
+    return callWithConnection(open -> Jdbc.queryOne(open, sql, mapper, parameters));
+  }
+
+  void execute(String sql) throws SQLException {
+    callWithConnection(
+        open -> {
+          Jdbc.execute(open, sql);
+          return true;
+        });
+  }
+
+  <T> T callWithConnection(Jdbc.TransactionBody<T> body) throws SQLException {
+    if (unansweredSinceNanos == null) {
+      unansweredSinceNanos = System.nanoTime();
+    }
+    try {
+      if (connection == null) {
+        // Clients can create objects in schema public, so a superuser must not search it.
+        connection =
+            login.openConnection(
+                Map.of(
+                    "socketTimeout",
+                    Long.toString(timeout.toSeconds()),
+                    "currentSchema",
+                    "pg_catalog"));
+      }
+      T result = body.call(connection);
+      unansweredSinceNanos = null;
+      return result;
+    } catch (SQLException failure) {
+      if (isStartingUp(failure)) {
+        unansweredSinceNanos = null;
+      }
+      close();
+      throw failure;
+    }
+  }
+
+  /** Returns how long calls have been outstanding or failing. */
+  long getDelayMillis() {
+    Long sinceNanos = unansweredSinceNanos;
+    return sinceNanos == null ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sinceNanos);
+  }
+
+  /** Returns whether the server refused a connection because recovery has not gone far enough. */
+  static boolean isStartingUp(SQLException failure) {
+    return "57P03".equals(failure.getSQLState());
+  }
+
+  @Override
+  public void close() {
+    try {
+      if (connection != null) {
+        connection.close();
+      }
+    } catch (SQLException failure) {
+      LOG.debug("cannot close the connection of {}", login, failure);
+    }
+    connection = null;
+  }
+}

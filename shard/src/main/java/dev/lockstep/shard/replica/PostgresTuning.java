@@ -1,0 +1,78 @@
+package dev.lockstep.shard.replica;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The PostgreSQL settings of a node, derived from its share of the machine.
+ *
+ * @param walSegmentMegabytes applies when a shard is created; copies inherit it
+ */
+public record PostgresTuning(Map<String, String> settings, int walSegmentMegabytes) {
+  private static final long MEBIBYTE = 1 << 20;
+
+  /**
+   * Traffic is skewed, so at most this many servers of a machine are assumed to be busy at once.
+   */
+  private static final int MAX_BUSY_SERVERS = 6;
+
+  private static final int DENSE_SERVER_COUNT = 48;
+
+  /** The resources of a machine and the number of PostgreSQL servers that share them. */
+  public record Machine(long memoryBytes, long freeDiskBytes, int serverCount) {}
+
+  /** Computes the settings for one of the servers of {@code machine}. */
+  public static PostgresTuning computeTuning(
+      Machine machine, int shardCount, String listenAddress) {
+    long memoryMegabytes = machine.memoryBytes() / MEBIBYTE / machine.serverCount();
+    long diskMegabytes =
+        machine.freeDiskBytes() / MEBIBYTE / Math.min(machine.serverCount(), MAX_BUSY_SERVERS);
+    int segmentMegabytes =
+        machine.serverCount() > DENSE_SERVER_COUNT || diskMegabytes < 1024 ? 4 : 16;
+    Map<String, String> settings = new HashMap<>();
+    settings.put(
+        "listen_addresses",
+        List.of("0.0.0.0", "127.0.0.1", "localhost").contains(listenAddress)
+            ? listenAddress
+            : listenAddress + ",127.0.0.1");
+
+    // A standby refuses values below its primary's, so these depend on the cluster file alone.
+    settings.put("max_connections", "200");
+    settings.put("max_prepared_transactions", "100");
+    settings.put("max_locks_per_transaction", shardCount < 16 ? "512" : "96");
+
+    settings.put("shared_buffers", formatSize(memoryMegabytes / 4, 128, 16_384));
+    settings.put("wal_buffers", formatSize(memoryMegabytes / 64, 4, 64));
+    settings.put("work_mem", formatSize(memoryMegabytes / 256, 4, 64));
+    settings.put("maintenance_work_mem", formatSize(memoryMegabytes / 32, 64, 1024));
+    settings.put("effective_cache_size", formatSize(memoryMegabytes, 1024, 1 << 20));
+    settings.put("random_page_cost", "1.1");
+    settings.put("jit", "off");
+
+    settings.put("min_wal_size", 2 * segmentMegabytes + "MB");
+    settings.put("max_wal_size", formatSize(diskMegabytes / 6, 16, 16_384));
+    settings.put("max_slot_wal_keep_size", formatSize(diskMegabytes / 4, 16, 262_144));
+    // A promoted standby had no slots, and its peer may be behind its last restartpoint.
+    settings.put(
+        "wal_keep_size",
+        formatSize(machine.freeDiskBytes() / MEBIBYTE / machine.serverCount() / 32, 4, 4096));
+    // Commits start to wait only after the checkpointer has seen a nonempty value. A standby has
+    // one
+    // from its start, so no commit can slip through between a reload and a promotion.
+    settings.put("synchronous_standby_names", "unassigned");
+    settings.put("wal_sender_timeout", "30s");
+    settings.put("wal_receiver_timeout", "10s");
+    settings.put("wal_retrieve_retry_interval", "1s");
+    settings.put("max_standby_streaming_delay", "1s");
+
+    // The agent decides in which role a server restarts, and who may read its unreplicated commits.
+    settings.put("restart_after_crash", "off");
+    settings.put("log_min_error_statement", "panic");
+    return new PostgresTuning(Map.copyOf(settings), segmentMegabytes);
+  }
+
+  private static String formatSize(long megabytes, long minimum, long maximum) {
+    return Math.clamp(megabytes, minimum, maximum) + "MB";
+  }
+}

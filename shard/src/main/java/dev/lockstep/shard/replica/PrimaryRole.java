@@ -1,0 +1,289 @@
+package dev.lockstep.shard.replica;
+
+import dev.lockstep.core.failover.ReplicaProbe;
+import dev.lockstep.core.failover.ReplicaState;
+import dev.lockstep.core.failover.ReplicaStatus;
+import dev.lockstep.core.model.ProtocolTimeouts;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.WalPosition;
+import dev.lockstep.postgres.server.PostgresRole;
+import dev.lockstep.shard.PrimaryContext;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves as the primary of one term. A replicated shard's server runs at most once per term: after
+ * any exit the replica resigns, and the next election compares its disk with the others.
+ */
+final class PrimaryRole extends ReplicaRole {
+  private static final long HEALTH_CHECK_MILLIS = 250;
+  private static final int HEALTH_CHECKS_PER_HEARTBEAT = 2;
+  private static final long LEASE_POLL_MILLIS = 20;
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(1);
+
+  private final boolean elected;
+  private final long termObservedNanos;
+  private final AdminSession session;
+  private volatile ReplicaState state = ReplicaState.PROMOTING;
+  private volatile @Nullable ReplicationMonitor monitor;
+  private volatile @Nullable StandbyRegistry standbys;
+  private volatile boolean resignationRequested;
+
+  /**
+   * Creates the role without starting it.
+   *
+   * @param elected whether this process reported the position that won the term's election
+   * @param termObservedNanos a time after which no earlier primary can have renewed its lease
+   */
+  PrimaryRole(
+      ReplicaEnvironment environment,
+      ShardPlacement placement,
+      boolean elected,
+      long termObservedNanos) {
+    super(environment, placement);
+    this.elected = elected;
+    this.termObservedNanos = termObservedNanos;
+    this.session = new AdminSession(server, Duration.ZERO);
+  }
+
+  @Override
+  void runAttempt() throws Exception {
+    try {
+      serveTerm();
+      setProblem("the preferred replica has caught up");
+    } catch (Exception failure) {
+      if (!elected && (state == ReplicaState.PROMOTING || !hasStandbys())) {
+        state = ReplicaState.PROMOTING;
+        throw failure;
+      }
+      setProblem(failure.getMessage());
+    }
+    state = ReplicaState.RESIGNED;
+  }
+
+  private void serveTerm() throws Exception {
+    AutoCloseable services = () -> {};
+    try (session) {
+      startServer();
+      standbys = new StandbyRegistry(environment, placement, session);
+      ReplicationMonitor replication = new ReplicationMonitor(server, hasStandbys());
+      monitor = replication;
+      recordFirstCommit(replication);
+      if (elected) {
+        awaitEarlierLeases();
+      }
+      services = startServices(replication);
+      state = ReplicaState.PRIMARY;
+      setProblem(null);
+      logEvent("serving as the primary");
+      monitorServer(replication);
+    } finally {
+      standbys = null;
+      stopServing(services);
+    }
+  }
+
+  private void startServer() throws IOException, SQLException, InterruptedException {
+    PrimaryStarter starter = new PrimaryStarter(environment, placement);
+    if (elected) {
+      starter.promoteServer(session);
+      logEvent("promoted from " + placement.electedPosition());
+      return;
+    }
+    ShardPlacement current = environment.cluster().readPlacement(placement.shardId());
+    if (!current.isInitialized()) {
+      starter.bootstrapServer(session);
+    } else if (!hasStandbys()) {
+      starter.restartOnlyCopy(current.replicatedPosition());
+    } else {
+      setProblem("it restarted");
+      state = ReplicaState.RESIGNED;
+      throw new IOException(getProblem());
+    }
+  }
+
+  /**
+   * Replicates a commit of this term, which makes all inherited commits durable, and records it.
+   */
+  private void recordFirstCommit(ReplicationMonitor replication)
+      throws IOException, InterruptedException {
+
+    while (!replication.confirmReplication(CONFIRMATION_TIMEOUT)) {
+      checkServer();
+      sleepUnlessStopped(LEASE_POLL_MILLIS);
+    }
+    WalPosition position = new WalPosition(placement.term(), replication.getLastHeartbeat().lsn());
+    retryWhileRunning(
+        () -> {
+          environment.cluster().recordPosition(placement.shardId(), position);
+          return position;
+        });
+  }
+
+  /** Waits until earlier leases have expired, or every other replica has left the earlier terms. */
+  private void awaitEarlierLeases() throws InterruptedException {
+    long expiryNanos =
+        termObservedNanos
+            + TimeUnit.MILLISECONDS.toNanos(ProtocolTimeouts.SERVING_LEASE_EXPIRY_MILLIS);
+    Map<String, CompletableFuture<Boolean>> checks = new HashMap<>();
+    while (System.nanoTime() - expiryNanos < 0) {
+      for (String nodeName : placement.replicas()) {
+        CompletableFuture<Boolean> check = checks.get(nodeName);
+        if (!nodeName.equals(environment.nodeName()) && (check == null || !check.getNow(true))) {
+          checks.put(nodeName, checkLeaseReleased(nodeName));
+        }
+      }
+      sleepUnlessStopped(LEASE_POLL_MILLIS);
+      if (checks.values().stream().allMatch(check -> check.getNow(false))) {
+        return;
+      }
+    }
+  }
+
+  /** A node without data may be the replacement of a host that still runs, so it proves nothing. */
+  private CompletableFuture<Boolean> checkLeaseReleased(String nodeName) {
+    return environment
+        .cluster()
+        .probeNode(nodeName, new ReplicaProbe(List.of(placement), List.of()))
+        .thenApply(
+            response ->
+                response
+                    .findReplica(placement.shardId())
+                    .filter(status -> status.hasData() && status.term() >= placement.term())
+                    .isPresent())
+        .exceptionally(_ -> false);
+  }
+
+  private AutoCloseable startServices(ReplicationMonitor replication)
+      throws IOException, InterruptedException {
+    PrimaryContext context =
+        new PrimaryContext(
+            placement.shardId(),
+            placement.term(),
+            server.getLogin(PostgresRole.AGENT),
+            server.getLogin(PostgresRole.APPLICATION),
+            server.getDataDirectory(),
+            replication);
+    return retryWhileRunning(() -> environment.lifecycle().start(context));
+  }
+
+  private <T> T retryWhileRunning(Callable<T> action) throws IOException, InterruptedException {
+    while (true) {
+      try {
+        return action.call();
+      } catch (Exception failure) {
+        setProblem("cannot start serving: " + failure);
+        sleepUnlessStopped(HEALTH_CHECK_MILLIS);
+        checkServer();
+      }
+    }
+  }
+
+  private void monitorServer(ReplicationMonitor replication)
+      throws IOException, InterruptedException {
+    for (long checkCount = 0; !resignationRequested; checkCount++) {
+      boolean hasNewCommits = checkServer() > replication.getLastHeartbeat().oldestRunningXid() + 1;
+      if ((hasNewCommits || replication.getCommitDelayMillis() > 0)
+          && checkCount % HEALTH_CHECKS_PER_HEARTBEAT == 0) {
+        replication.requestHeartbeat();
+      }
+      sleepUnlessStopped(HEALTH_CHECK_MILLIS);
+    }
+  }
+
+  /** Throws if the server has exited. Returns the next transaction id, or zero if it is unknown. */
+  private long checkServer() throws IOException {
+    if (!server.isRunning()) {
+      throw new IOException("its PostgreSQL exited");
+    }
+    try {
+      // age() counts transactions that have not ended, such as a commit that waits for a standby.
+      return session.queryOne(
+          """
+          SELECT xmax::text::bigint + age(xmax::xid)
+          FROM pg_snapshot_xmax(pg_current_snapshot()) xmax
+          """,
+          row -> row.getLong(1));
+    } catch (SQLException failure) {
+      return 0;
+    }
+  }
+
+  /** Runs on another thread, so that the interrupt which stops the role cannot cut it short. */
+  private void stopServing(AutoCloseable services) {
+    CompletableFuture.runAsync(
+            () -> {
+              Thread closer = Thread.startVirtualThread(() -> closeAndReport(services));
+              ReplicationMonitor replication = monitor;
+              closeAndReport(
+                  () -> {
+                    if (resignationRequested && closer.join(DRAIN_TIMEOUT) && replication != null) {
+                      // Lets the standbys receive all WAL, so that this replica needs no rewind.
+                      replication.confirmReplication(CONFIRMATION_TIMEOUT);
+                    }
+                  });
+              // Stopping the server ends the commits that wait for a standby, on which the closer
+              // may block.
+              closeAndReport(server::stopImmediately);
+              if (replication != null) {
+                replication.close();
+              }
+              monitor = null;
+              closeAndReport(closer::join);
+            },
+            Thread::startVirtualThread)
+        .join();
+  }
+
+  private void closeAndReport(AutoCloseable resource) {
+    try {
+      resource.close();
+    } catch (Exception failure) {
+      setProblem("cannot stop serving cleanly: " + failure);
+    }
+  }
+
+  void requestResignation() {
+    resignationRequested = true;
+  }
+
+  Optional<StandbyRegistry> findStandbyRegistry() {
+    return Optional.ofNullable(standbys);
+  }
+
+  @Override
+  boolean isCaughtUp() {
+    return false;
+  }
+
+  @Override
+  ReplicaStatus getStatus() {
+    ReplicationMonitor replication = monitor;
+    return new ReplicaStatus(
+        placement.shardId(),
+        placement.term(),
+        state,
+        server.hasData(),
+        replication == null
+            ? null
+            : new WalPosition(placement.term(), replication.getLastHeartbeat().lsn()),
+        state == ReplicaState.PRIMARY,
+        session.getDelayMillis(),
+        replication == null ? 0 : replication.getCommitDelayMillis(),
+        getProblem());
+  }
+
+  private boolean hasStandbys() {
+    return placement.replicas().size() > 1;
+  }
+}

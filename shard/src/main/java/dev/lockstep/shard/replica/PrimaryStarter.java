@@ -1,0 +1,83 @@
+package dev.lockstep.shard.replica;
+
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.WalPosition;
+import dev.lockstep.postgres.server.PostgresServer;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Brings the local server up as a writable primary, or explains why it must not be one. */
+final class PrimaryStarter {
+  private static final long POLL_MILLIS = 10;
+  private static final long PROMOTION_RETRY_MILLIS = 100;
+
+  private final ReplicaEnvironment environment;
+  private final PostgresServer server;
+  private final ShardPlacement placement;
+  private final Map<String, String> settings;
+
+  PrimaryStarter(ReplicaEnvironment environment, ShardPlacement placement) {
+    this.environment = environment;
+    this.server = environment.server();
+    this.placement = placement;
+    this.settings = new HashMap<>(environment.tuning().settings());
+    settings.put("synchronous_standby_names", StandbyRegistry.formatQuorum(placement));
+  }
+
+  /** Promotes the detached server that won the election onto the timeline of the term. */
+  void promoteServer(AdminSession session) throws IOException, SQLException, InterruptedException {
+    server.preparePromotion(settings, placement.electedPosition().term(), placement.term());
+    while (server.isRunning() && !server.requestPromotion()) {
+      Thread.sleep(PROMOTION_RETRY_MILLIS);
+    }
+    while (isInRecovery(session)) {
+      Thread.sleep(POLL_MILLIS);
+    }
+    String segmentName =
+        session.queryOne(
+            "SELECT pg_walfile_name(pg_current_wal_insert_lsn())", row -> row.getString(1));
+    if (Long.parseLong(segmentName, 0, 8, 16) != placement.term()) {
+      throw new IOException(
+          "the promotion wrote segment " + segmentName + " on another timeline than the term");
+    }
+  }
+
+  /** Starts a shard that has never served, creating its data directory if there is none. */
+  void bootstrapServer(AdminSession session) throws IOException, SQLException {
+    if (!server.hasData()) {
+      server.initializeData(environment.tuning().walSegmentMegabytes());
+    }
+    server.start(settings);
+    // Commits wait for standbys only once the checkpointer has started.
+    session.execute("CHECKPOINT");
+  }
+
+  /** Starts the only copy of a shard, provided that it reaches {@code witness}. */
+  void restartOnlyCopy(WalPosition witness) throws IOException {
+    server.stopImmediately();
+    WalPosition position = server.hasData() ? server.getWalDirectory().scanEndPosition() : null;
+    if (position == null || !position.isAtLeast(witness)) {
+      throw new IOException(
+          "shard %d lost data and has no other replica: %s %s, but writes were acknowledged up to %s; restore that directory"
+              .formatted(
+                  placement.shardId(),
+                  server.getDataDirectory(),
+                  position == null ? "is missing" : "ends at " + position,
+                  witness));
+    }
+    server.start(settings);
+  }
+
+  private static boolean isInRecovery(AdminSession session) throws SQLException {
+    try {
+      return session.queryOne("SELECT pg_is_in_recovery()", row -> row.getBoolean(1));
+    } catch (SQLException failure) {
+      if (AdminSession.isStartingUp(failure)) {
+        return true;
+      }
+      throw failure;
+    }
+  }
+}

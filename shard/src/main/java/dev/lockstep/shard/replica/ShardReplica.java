@@ -1,0 +1,181 @@
+package dev.lockstep.shard.replica;
+
+import dev.lockstep.core.failover.ReplicaProbe;
+import dev.lockstep.core.failover.ReplicaState;
+import dev.lockstep.core.failover.ReplicaStatus;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.rpc.RequestDeclinedException;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Supervises one local copy of a shard: runs the role that the newest known placement assigns.
+ *
+ * <p>A replica keeps no state beside its data. Its promise not to follow an earlier term survives a
+ * restart because it stops any leftover server and reads the metadata before it starts another.
+ * Thread-safe.
+ */
+public final class ShardReplica implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
+  private static final long REFRESH_MILLIS = 3_000;
+  private static final long RETRY_MILLIS = 200;
+
+  private final ReplicaEnvironment environment;
+  private final BlockingQueue<ShardPlacement> placements = new LinkedBlockingQueue<>();
+  private final Thread supervisor = Thread.ofVirtual().unstarted(this::superviseRoles);
+  private final Thread refresher = Thread.ofVirtual().unstarted(this::refreshPlacements);
+  private @Nullable ShardPlacement newestPlacement;
+  private volatile boolean recentlyProbed;
+  private volatile @Nullable ReplicaRole role;
+
+  private ShardReplica(ReplicaEnvironment environment) {
+    this.environment = environment;
+  }
+
+  /** Stops a server that an earlier process left running, and starts supervision. */
+  public static ShardReplica start(ReplicaEnvironment environment) throws IOException {
+    environment.server().stopImmediately();
+    ShardReplica replica = new ShardReplica(environment);
+    replica.supervisor.start();
+    replica.refresher.start();
+    return replica;
+  }
+
+  /** Applies the parts of {@code probe} that concern this shard and returns the current status. */
+  public ReplicaStatus handleProbe(ReplicaProbe probe) {
+    for (ShardPlacement placement : probe.placements()) {
+      // A delayed probe may be older than a promise from before a restart, so the first placement
+      // must come from the metadata.
+      if (placement.shardId() == environment.shardId() && role != null) {
+        recentlyProbed = true;
+        offerPlacement(placement);
+        if (probe.resigningShardIds().contains(placement.shardId())
+            && role instanceof PrimaryRole primary
+            && primary.placement.term() == placement.term()) {
+          primary.requestResignation();
+        }
+      }
+    }
+    return getStatus();
+  }
+
+  public ReplicaStatus getStatus() {
+    ReplicaRole current = role;
+    return current != null
+        ? current.getStatus()
+        : new ReplicaStatus(
+            environment.shardId(),
+            0,
+            ReplicaState.STARTING,
+            environment.server().hasData(),
+            null,
+            false,
+            0,
+            0,
+            "waiting for the metadata");
+  }
+
+  /** Answers a standby, if this replica is the running primary of the requested term. */
+  public StandbyPlan prepareStandby(StandbyRequest request) throws IOException, SQLException {
+    Optional<StandbyRegistry> registry =
+        role instanceof PrimaryRole primary && primary.placement.term() == request.term()
+            ? primary.findStandbyRegistry()
+            : Optional.empty();
+    return registry
+        .orElseThrow(
+            () ->
+                new RequestDeclinedException(
+                    "the primary of term " + request.term() + " is not running"))
+        .prepareStandby(request);
+  }
+
+  private synchronized void offerPlacement(ShardPlacement placement) {
+    if (newestPlacement == null || placement.isNewerThan(newestPlacement)) {
+      newestPlacement = placement;
+      placements.add(placement);
+    }
+  }
+
+  /** Reads the placement at startup and whenever no coordinator delivers it. */
+  private void refreshPlacements() {
+    try {
+      while (true) {
+        long delayMillis = REFRESH_MILLIS;
+        try {
+          if (!recentlyProbed) {
+            offerPlacement(environment.cluster().readPlacement(environment.shardId()));
+          }
+          recentlyProbed = false;
+          environment.server().rotateLog();
+        } catch (IOException | RuntimeException failure) {
+          LOG.debug("shard={} cannot refresh its placement", environment.shardId(), failure);
+          delayMillis = RETRY_MILLIS;
+        }
+        Thread.sleep(delayMillis);
+      }
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void superviseRoles() {
+    long termObservedNanos = 0;
+    try {
+      while (true) {
+        ShardPlacement placement = placements.take();
+        ReplicaRole previous = role;
+        if (previous == null || previous.placement.term() != placement.term()) {
+          termObservedNanos = System.nanoTime();
+        }
+        if (previous != null) {
+          previous.stop();
+        }
+        ReplicaRole next = createRole(placement, previous, termObservedNanos);
+        next.start();
+        role = next;
+      }
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private ReplicaRole createRole(
+      ShardPlacement placement, @Nullable ReplicaRole previous, long termObservedNanos) {
+    boolean caughtUp = previous != null && previous.isCaughtUp();
+    String primary = placement.primary();
+    if (primary == null) {
+      return new VoterRole(environment, placement, caughtUp);
+    }
+    if (!primary.equals(environment.nodeName())) {
+      return new StandbyRole(environment, placement, primary, caughtUp);
+    }
+    boolean elected =
+        previous instanceof VoterRole
+            && previous.placement.term() == placement.term()
+            && placement.electedPosition().equals(previous.getStatus().position());
+    return new PrimaryRole(environment, placement, elected, termObservedNanos);
+  }
+
+  /** Stops the role and the server. */
+  @Override
+  public void close() throws IOException {
+    refresher.interrupt();
+    supervisor.interrupt();
+    try {
+      supervisor.join();
+      ReplicaRole current = role;
+      if (current != null) {
+        current.stop();
+      }
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+    }
+    environment.server().close();
+  }
+}

@@ -1,0 +1,24 @@
+package dev.lockstep.shard.replica;
+
+import dev.lockstep.postgres.server.ReplicationSource;
+
+/**
+ * A primary's answer to a {@link StandbyRequest}. The standby's replication slot exists by then.
+ *
+ * @param flushedLsn a standby that reaches it has everything that it acknowledged in the past
+ * @param hasOtherStandby whether another standby is streaming, so this one's old data is redundant
+ */
+public record StandbyPlan(
+    Action action,
+    ReplicationSource source,
+    String systemIdentifier,
+    long flushedLsn,
+    boolean hasOtherStandby) {
+
+  /** What the standby does before it streams. */
+  public enum Action {
+    FOLLOW,
+    REWIND,
+    CLONE
+  }
+}

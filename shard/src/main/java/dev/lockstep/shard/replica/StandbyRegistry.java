@@ -1,0 +1,132 @@
+package dev.lockstep.shard.replica;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.WalPosition;
+import dev.lockstep.postgres.server.PostgresRole;
+import dev.lockstep.postgres.server.ReplicationSource;
+import dev.lockstep.postgres.server.WalDirectory;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A primary's replication slots, and its decision on how each standby joins. Slot and standby names
+ * contain the term, so a standby that was attached in another term cannot connect or acknowledge.
+ * Thread-safe.
+ */
+final class StandbyRegistry {
+  private final ReplicaEnvironment environment;
+  private final ShardPlacement placement;
+  private final String systemIdentifier;
+
+  private record PrimaryWal(long flushedLsn, long segmentBytes, long checkpointTimeline) {}
+
+  /** Creates the slots on the running primary, which retains WAL for its standbys from then on. */
+  StandbyRegistry(ReplicaEnvironment environment, ShardPlacement placement, AdminSession session)
+      throws IOException, SQLException {
+    this.environment = environment;
+    this.placement = placement;
+    this.systemIdentifier = environment.server().readSystemIdentifier();
+    for (String slotName : listSlotNames(placement)) {
+      createSlot(session, slotName);
+    }
+  }
+
+  /** Returns the value of synchronous_standby_names under which a commit reaches a majority. */
+  static String formatQuorum(ShardPlacement placement) {
+    List<String> names = listSlotNames(placement);
+    return names.isEmpty()
+        ? ""
+        : "ANY %d (%s)".formatted(placement.getMajoritySize() - 1, String.join(", ", names));
+  }
+
+  StandbyPlan prepareStandby(StandbyRequest request) throws IOException, SQLException {
+    String slotName = formatSlotName(placement, request.nodeName());
+    try (AdminSession session = new AdminSession(environment.server(), Duration.ZERO)) {
+      createSlot(session, slotName);
+      PrimaryWal wal =
+          session.queryOne(
+              """
+              SELECT pg_current_wal_flush_lsn() - '0/0', bytes_per_wal_segment, timeline_id
+              FROM pg_control_init(), pg_control_checkpoint()
+              """,
+              row -> new PrimaryWal(row.getLong(1), row.getLong(2), row.getLong(3)));
+      StandbyPlan.Action action = chooseAction(request.position(), wal);
+      if (action == StandbyPlan.Action.REWIND && wal.checkpointTimeline() < placement.term()) {
+        // pg_rewind takes the source's timeline from its last checkpoint.
+        session.execute("CHECKPOINT");
+      }
+      boolean hasOtherStandby =
+          session.queryOne(
+              """
+              SELECT count(*) > 0 FROM pg_stat_replication
+              WHERE state = 'streaming' AND sync_state = 'quorum' AND application_name <> ?
+              """,
+              row -> row.getBoolean(1),
+              slotName);
+      int port = environment.server().getLogin(PostgresRole.ADMIN).port();
+      return new StandbyPlan(
+          action,
+          new ReplicationSource(environment.host(), port, slotName),
+          systemIdentifier,
+          wal.flushedLsn(),
+          hasOtherStandby);
+    }
+  }
+
+  private StandbyPlan.Action chooseAction(@Nullable WalPosition position, PrimaryWal wal)
+      throws IOException {
+    if (position == null) {
+      return StandbyPlan.Action.CLONE;
+    }
+    if (!new WalPosition(placement.term(), wal.flushedLsn()).isAtLeast(position)) {
+      throw new IOException("the standby at " + position + " is ahead of its primary");
+    }
+    WalDirectory directory = environment.server().getWalDirectory();
+    Map.Entry<Long, Long> ancestor =
+        directory.readHistory(placement.term()).floorEntry(position.term());
+    boolean isPrefix;
+    long commonLsn = position.lsn();
+    if (position.term() == placement.term() || ancestor == null) {
+      isPrefix = position.term() == placement.term();
+    } else {
+      commonLsn = Math.min(commonLsn, ancestor.getValue());
+      // The elected position may end inside a record that the promotion then discarded.
+      WalPosition elected = placement.electedPosition();
+      long limitLsn = position.term() == elected.term() ? elected.lsn() : ancestor.getValue();
+      isPrefix = position.term() == ancestor.getKey() && position.lsn() <= limitLsn;
+    }
+    if (commonLsn < directory.findOldestLsn(wal.segmentBytes())
+        || !directory.hasHistoryFiles(position.term() + 1, placement.term())) {
+      return StandbyPlan.Action.CLONE;
+    }
+    return isPrefix ? StandbyPlan.Action.FOLLOW : StandbyPlan.Action.REWIND;
+  }
+
+  /** Creates a slot, or replaces one that exceeded max_slot_wal_keep_size. */
+  private static void createSlot(AdminSession session, String slotName) throws SQLException {
+    session.execute(
+        """
+        SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+        WHERE slot_name = %1$s AND wal_status = 'lost' AND NOT active;
+        SELECT pg_create_physical_replication_slot(%1$s, true)
+        WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = %1$s)
+        """
+            .formatted(Sql.quoteLiteral(slotName)));
+  }
+
+  private static List<String> listSlotNames(ShardPlacement placement) {
+    return placement.replicas().stream()
+        .filter(nodeName -> !nodeName.equals(placement.primary()))
+        .map(nodeName -> formatSlotName(placement, nodeName))
+        .toList();
+  }
+
+  private static String formatSlotName(ShardPlacement placement, String nodeName) {
+    return "replica_" + placement.replicas().indexOf(nodeName) + "_term_" + placement.term();
+  }
+}

@@ -1,0 +1,202 @@
+package dev.lockstep.shard.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.failover.ReplicaState;
+import dev.lockstep.core.failover.ReplicaStatus;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.WalPosition;
+import dev.lockstep.postgres.server.DataRebuilder;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the local server streaming from the primary, after a rewind or a clone if it needs one. */
+final class StandbyRole extends ReplicaRole {
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
+  private static final long CATCH_UP_POLL_MILLIS = 100;
+  private static final long POLL_MILLIS = 1_000;
+  private static final int MAX_FAILED_STARTS = 3;
+
+  private final String primary;
+  private volatile ReplicaState state = ReplicaState.DISCONNECTED;
+  private volatile boolean caughtUp;
+  private boolean detached;
+  private @Nullable WalPosition position;
+  private int failedStartCount;
+
+  StandbyRole(
+      ReplicaEnvironment environment,
+      ShardPlacement placement,
+      String primary,
+      boolean wasCaughtUp) {
+    super(environment, placement);
+    this.primary = primary;
+    this.caughtUp = wasCaughtUp;
+  }
+
+  @Override
+  void runAttempt() throws IOException, InterruptedException {
+    state = ReplicaState.DISCONNECTED;
+    if (!detached) {
+      position = StandbyDetacher.detachServer(environment);
+      detached = true;
+    }
+    // PostgreSQL would let a diverged standby acknowledge LSNs that it holds other records for, so
+    // the primary checks the position before the standby connects.
+    StandbyPlan plan = requestPlan(failedStartCount < MAX_FAILED_STARTS ? position : null);
+    if (position != null
+        && !server.isRunning()
+        && !server.readSystemIdentifier().equals(plan.systemIdentifier())) {
+      throw new IOException(
+          server.getDataDirectory()
+              + " is not a copy of the primary's database; move it away to rebuild this replica");
+    }
+    detached = false;
+    setProblem(null);
+    try {
+      attachServer(plan);
+      monitorServer(plan);
+    } finally {
+      caughtUp = caughtUp && server.isRunning();
+    }
+  }
+
+  private StandbyPlan requestPlan(@Nullable WalPosition from) {
+    return environment
+        .cluster()
+        .prepareStandby(
+            primary,
+            new StandbyRequest(
+                placement.shardId(), placement.term(), environment.nodeName(), from));
+  }
+
+  private void attachServer(StandbyPlan plan) throws IOException {
+    Map<String, String> settings = environment.tuning().settings();
+    logEvent(
+        "joining %s by %s from %s"
+            .formatted(primary, plan.action(), Objects.requireNonNullElse(position, "no data")));
+    if (plan.action() != StandbyPlan.Action.FOLLOW) {
+      rebuildData(plan);
+      server.startStandby(settings, plan.source(), placement.term());
+    } else if (server.isRunning()) {
+      server.reconfigure(settings, plan.source());
+    } else {
+      failedStartCount++;
+      server.startStandby(settings, plan.source(), requireNonNull(position).term());
+    }
+  }
+
+  private void rebuildData(StandbyPlan plan) throws IOException {
+    state = ReplicaState.REBUILDING;
+    caughtUp = false;
+    server.stopImmediately();
+    DataRebuilder rebuilder = server.getRebuilder();
+    if (plan.action() == StandbyPlan.Action.REWIND) {
+      try {
+        rebuilder.rewindData(
+            plan.source(), requireNonNull(position).term(), environment.tuning().settings());
+      } catch (IOException failure) {
+        failedStartCount = MAX_FAILED_STARTS;
+        throw failure;
+      }
+    } else {
+      if (!server.hasData() || (plan.hasOtherStandby() && !rebuilder.hasSpaceForClone())) {
+        rebuilder.discardData();
+      }
+      rebuilder.cloneData(plan.source());
+    }
+    failedStartCount = 0;
+    position = new WalPosition(placement.term(), plan.flushedLsn());
+  }
+
+  /** Returns only by an exception: when the server needs a restart or a rebuild. */
+  private void monitorServer(StandbyPlan plan) throws IOException, InterruptedException {
+    try (AdminSession session = new AdminSession(server, QUERY_TIMEOUT)) {
+      long progressNanos = System.nanoTime();
+      long replayedLsn = 0;
+      while (server.isRunning()) {
+        sleepUnlessStopped(
+            state == ReplicaState.STREAMING && caughtUp ? POLL_MILLIS : CATCH_UP_POLL_MILLIS);
+        long observedLsn = observeServer(session, plan);
+        if (state == ReplicaState.STREAMING || observedLsn > replayedLsn) {
+          replayedLsn = observedLsn;
+          progressNanos = System.nanoTime();
+        } else if (System.nanoTime() - progressNanos > TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS)) {
+          // Neither an unreachable primary nor a long crash recovery is cured by a restart.
+          if (!confirmWalAvailable() || state == ReplicaState.REBUILDING) {
+            progressNanos = System.nanoTime();
+          } else if (System.nanoTime() - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
+            server.stopImmediately();
+            throw new IOException("received no WAL for " + PROGRESS_TIMEOUT.toSeconds() + " s");
+          }
+          sleepUnlessStopped(POLL_MILLIS);
+        }
+      }
+    }
+    throw new IOException("the standby's PostgreSQL exited; see postgres.log");
+  }
+
+  /** Updates the state from the server and returns its replayed LSN, or zero if it is unknown. */
+  private long observeServer(AdminSession session, StandbyPlan plan) throws IOException {
+    try {
+      RecoveryProgress progress = RecoveryProgress.readProgress(session);
+      boolean streaming =
+          progress.streaming() && plan.source().slotName().equals(progress.slotName());
+      if (streaming && progress.replayedLsn() >= plan.flushedLsn()) {
+        server.getRebuilder().completeRewind();
+        caughtUp = true;
+        failedStartCount = 0;
+        setProblem(null);
+      } else if (!streaming && progress.receivedLsn() > 0) {
+        position = server.getWalDirectory().resolvePosition(progress.getEndLsn()).orElse(position);
+      }
+      state = streaming ? ReplicaState.STREAMING : ReplicaState.DISCONNECTED;
+      return progress.replayedLsn();
+    } catch (SQLException failure) {
+      state = AdminSession.isStartingUp(failure) ? ReplicaState.REBUILDING : ReplicaState.STARTING;
+      return 0;
+    }
+  }
+
+  /**
+   * Returns whether the primary is reachable; throws if it no longer has the WAL that is needed.
+   */
+  private boolean confirmWalAvailable() throws IOException {
+    StandbyPlan plan;
+    try {
+      plan = requestPlan(position);
+    } catch (RuntimeException failure) {
+      setProblem(failure.getMessage());
+      return false;
+    }
+    if (plan.action() != StandbyPlan.Action.FOLLOW) {
+      throw new IOException(primary + " no longer has the WAL at " + position);
+    }
+    return true;
+  }
+
+  @Override
+  boolean isCaughtUp() {
+    return caughtUp && server.isRunning();
+  }
+
+  @Override
+  ReplicaStatus getStatus() {
+    return new ReplicaStatus(
+        placement.shardId(),
+        placement.term(),
+        state,
+        server.hasData(),
+        null,
+        isCaughtUp(),
+        0,
+        0,
+        getProblem());
+  }
+}

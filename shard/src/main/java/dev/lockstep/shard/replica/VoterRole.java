@@ -1,0 +1,49 @@
+package dev.lockstep.shard.replica;
+
+import dev.lockstep.core.failover.ReplicaState;
+import dev.lockstep.core.failover.ReplicaStatus;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.WalPosition;
+import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Takes part in an election: detaches the local server and reports the end of its WAL. */
+final class VoterRole extends ReplicaRole {
+  private final boolean wasCaughtUp;
+  private volatile @Nullable WalPosition position;
+  private volatile boolean detached;
+
+  VoterRole(ReplicaEnvironment environment, ShardPlacement placement, boolean wasCaughtUp) {
+    super(environment, placement);
+    this.wasCaughtUp = wasCaughtUp;
+  }
+
+  @Override
+  void runAttempt() throws IOException, InterruptedException {
+    position = StandbyDetacher.detachServer(environment);
+    detached = true;
+    logEvent("detached at " + Objects.requireNonNullElse(position, "no position: no data"));
+    setProblem(null);
+  }
+
+  @Override
+  boolean isCaughtUp() {
+    return wasCaughtUp;
+  }
+
+  @Override
+  ReplicaStatus getStatus() {
+    ReplicaState state = detached ? ReplicaState.DETACHED : ReplicaState.STARTING;
+    return new ReplicaStatus(
+        placement.shardId(),
+        placement.term(),
+        state,
+        server.hasData(),
+        position,
+        wasCaughtUp,
+        0,
+        0,
+        getProblem());
+  }
+}
