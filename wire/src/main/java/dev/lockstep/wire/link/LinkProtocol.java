@@ -21,6 +21,9 @@ public final class LinkProtocol {
   public static final byte OPEN_SESSION = 'o';
   public static final byte OPEN_WRITES = 'w';
 
+  /** From the agent: the reply to the first message, unless that is a {@link #FAILURE}. */
+  public static final byte LINK_ACCEPTED = 'a';
+
   /** Cancels the running statement of the session link that has the same link id. */
   public static final byte CANCEL = 'k';
 

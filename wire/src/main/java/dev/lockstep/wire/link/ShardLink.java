@@ -5,6 +5,7 @@ import dev.lockstep.wire.Message;
 import dev.lockstep.wire.MessageReader;
 import dev.lockstep.wire.MessageWriter;
 import dev.lockstep.wire.Sockets;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -102,6 +103,8 @@ public final class ShardLink implements AutoCloseable {
       try {
         connection.socket().setSoTimeout(CONNECT_TIMEOUT_MILLIS);
         connection.reader().skipMessage();
+      } catch (EOFException expected) {
+        // The agent closes the link once PostgreSQL has received the cancel request.
       } finally {
         closeSocket(connection.socket());
       }
@@ -130,8 +133,13 @@ public final class ShardLink implements AutoCloseable {
           .writeLong(linkId)
           .endMessage();
       writer.flush();
-      return new LinkConnection(
-          linkId, socket, new MessageReader(tls.getInputStream()), tls.getOutputStream());
+      MessageReader reader = new MessageReader(tls.getInputStream());
+      Message reply = reader.readMessage();
+      if (reply.type() != LinkProtocol.LINK_ACCEPTED) {
+        throw new IOException(LinkException.decode(reply).getMessage());
+      }
+      socket.setSoTimeout(0);
+      return new LinkConnection(linkId, socket, reader, tls.getOutputStream());
     } catch (IOException failure) {
       closeSocket(socket);
       throw createFailure(LinkException.Kind.ABORTED, failure);
@@ -149,7 +157,6 @@ public final class ShardLink implements AutoCloseable {
     tls.setSSLParameters(parameters);
     socket.setSoTimeout(CONNECT_TIMEOUT_MILLIS);
     tls.startHandshake();
-    socket.setSoTimeout(0);
     return tls;
   }
 

@@ -1,0 +1,265 @@
+package dev.lockstep.shard.data;
+
+import dev.lockstep.postgres.server.PostgresLogin;
+import dev.lockstep.wire.BackendType;
+import dev.lockstep.wire.FrontendType;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.MessageReader;
+import dev.lockstep.wire.MessageWriter;
+import dev.lockstep.wire.PayloadWriter;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.Sockets;
+import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.StatementTemplate;
+import dev.lockstep.wire.link.Versions;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A protocol-level connection to the local PostgreSQL, with a cache of prepared statements. Only
+ * {@link #close} and {@link #cancelStatement} are thread-safe.
+ */
+final class BackendConnection implements AutoCloseable {
+  private static final int MAX_PREPARED_STATEMENTS = 256;
+  private static final int LOGIN_TIMEOUT_MILLIS = 10_000;
+
+  /** The versions are part of the key because a prepared statement cannot change its types. */
+  private record StatementKey(
+      String sql,
+      List<Integer> parameterTypes,
+      List<Versions.TableVersion> tables,
+      long ddlGeneration) {}
+
+  private final PostgresLogin login;
+  private final Socket socket;
+  private final MessageReader reader;
+  private final MessageWriter writer;
+  private final byte[] cancelKey;
+  private final BackendSettings settings = new BackendSettings();
+  private final LinkedHashMap<StatementKey, String> statementNames =
+      new LinkedHashMap<>(16, 0.75f, true);
+  private final Deque<StatementKey> unconfirmedStatements = new ArrayDeque<>();
+  private long statementCount;
+  private byte transactionStatus = 'I';
+  private boolean replicationWaitCancelled;
+
+  BackendConnection(PostgresLogin login) throws IOException {
+    this.login = login;
+    this.socket = openSocket(login);
+    try {
+      reader = new MessageReader(socket.getInputStream());
+      writer = new MessageWriter(socket.getOutputStream());
+      cancelKey = BackendStartup.logIn(login, reader, writer);
+      socket.setSoTimeout(0);
+    } catch (IOException failure) {
+      socket.close();
+      throw failure;
+    }
+  }
+
+  private static Socket openSocket(PostgresLogin login) throws IOException {
+    Socket socket = new Socket(InetAddress.getAllByName(login.host())[0], login.port());
+    Sockets.configureSocket(socket);
+    socket.setSoTimeout(LOGIN_TIMEOUT_MILLIS);
+    return socket;
+  }
+
+  boolean isInTransaction() {
+    return transactionStatus != 'I';
+  }
+
+  boolean isTransactionFailed() {
+    return transactionStatus == 'E';
+  }
+
+  boolean isClosed() {
+    return socket.isClosed();
+  }
+
+  /** Returns whether a commit since the last call became visible without having replicated. */
+  boolean pollUnreplicatedCommit() {
+    boolean cancelled = replicationWaitCancelled;
+    replicationWaitCancelled = false;
+    return cancelled;
+  }
+
+  void applySettings(Map<String, String> clientSettings, List<String> namespaces)
+      throws IOException {
+    String script =
+        isTransactionFailed() ? "" : settings.buildUpdateScript(clientSettings, namespaces);
+    if (!script.isEmpty()) {
+      runScript(script);
+    }
+  }
+
+  /** Removes the session state that a statement can leave behind, also through a function. */
+  void resetSession() throws IOException {
+    runScript(
+        "RESET ALL;CLOSE ALL;UNLISTEN *;DISCARD TEMP;DISCARD SEQUENCES;SELECT"
+            + " pg_catalog.pg_advisory_unlock_all();"
+            + settings.buildRestoreScript());
+  }
+
+  /** Runs {@code script}, discards its rows and throws {@link PostgresException} for its error. */
+  void runScript(String script) throws IOException {
+    sendQuery(script);
+    awaitReady();
+  }
+
+  /** Reads up to ReadyForQuery, then throws {@link PostgresException} if there was an error. */
+  void awaitReady() throws IOException {
+    Message error = null;
+    for (Message message = readMessage();
+        message.type() != BackendType.READY_FOR_QUERY;
+        message = readMessage()) {
+      error = message.type() == BackendType.ERROR_RESPONSE ? message : error;
+    }
+    if (error != null) {
+      throw PostgresException.decode(error);
+    }
+  }
+
+  /** Discards the pending responses and rolls back the implicit transaction of a pipeline. */
+  void rollBackPipeline() throws IOException {
+    BoundStatement rollback = BoundStatement.ofSql("ROLLBACK");
+    sendBind(rollback.template(), 0, "", rollback.bindings());
+    sendExecute("", 0);
+    sendSync();
+    while (readMessage().type() != BackendType.READY_FOR_QUERY) {
+      // An error also rolls the transaction back.
+    }
+  }
+
+  void sendQuery(String sql) {
+    writer.beginMessage(FrontendType.QUERY).writeString(sql).endMessage();
+  }
+
+  /** Sends Bind, preceded by Parse unless the statement is cached. */
+  void sendBind(
+      StatementTemplate template, long ddlGeneration, String portalName, byte[] bindings) {
+    String statementName = "";
+    if (template.reusable()) {
+      statementName = prepareStatement(template, ddlGeneration);
+    } else {
+      sendUnnamedParse(template);
+    }
+    writer.beginMessage(FrontendType.BIND).writeString(portalName).writeString(statementName);
+    writer.writeBytes(bindings).endMessage();
+  }
+
+  private String prepareStatement(StatementTemplate template, long ddlGeneration) {
+    StatementKey key =
+        new StatementKey(
+            template.sql(), template.parameterTypes(), template.versions().tables(), ddlGeneration);
+    String name = statementNames.get(key);
+    if (name == null) {
+      if (statementNames.size() == MAX_PREPARED_STATEMENTS) {
+        sendClose(FrontendType.TARGET_STATEMENT, statementNames.pollFirstEntry().getValue());
+      }
+      name = "s" + statementCount++;
+      statementNames.put(key, name);
+      sendParse(name, key);
+    }
+    return name;
+  }
+
+  void sendUnnamedParse(StatementTemplate template) {
+    sendParse("", new StatementKey(template.sql(), template.parameterTypes(), List.of(), -1));
+  }
+
+  private void sendParse(String name, StatementKey key) {
+    unconfirmedStatements.add(key);
+    writer.beginMessage(FrontendType.PARSE).writeString(name).writeString(key.sql());
+    writer.writeShort(key.parameterTypes().size());
+    key.parameterTypes().forEach(writer::writeInt);
+    writer.endMessage();
+  }
+
+  void sendDescribe(byte target, String name) {
+    writer.beginMessage(FrontendType.DESCRIBE).writeByte(target).writeString(name).endMessage();
+  }
+
+  void sendClose(byte target, String name) {
+    writer.beginMessage(FrontendType.CLOSE).writeByte(target).writeString(name).endMessage();
+  }
+
+  void sendExecute(String portalName, int rowLimit) {
+    writer
+        .beginMessage(FrontendType.EXECUTE)
+        .writeString(portalName)
+        .writeInt(rowLimit)
+        .endMessage();
+  }
+
+  void sendFlush() {
+    writer.writeEmptyMessage(FrontendType.FLUSH);
+  }
+
+  void sendSync() {
+    writer.writeEmptyMessage(FrontendType.SYNC);
+  }
+
+  void sendMessage(Message message) throws IOException {
+    writer.writeMessage(message);
+    writer.flushIfFull();
+  }
+
+  boolean hasAvailableInput() throws IOException {
+    return reader.hasAvailableInput();
+  }
+
+  /** Sends the buffered messages and reads one. A FATAL error is an IOException. */
+  Message readMessage() throws IOException {
+    writer.flush();
+    Message message = reader.readMessage();
+    switch (message.type()) {
+      case BackendType.READY_FOR_QUERY -> transactionStatus = message.body()[0];
+      case BackendType.PARSE_COMPLETE -> unconfirmedStatements.poll();
+      case BackendType.ERROR_RESPONSE -> recordError(PostgresException.decode(message));
+      case BackendType.NOTICE_RESPONSE ->
+          replicationWaitCancelled |=
+              "SyncRepWaitForLSN"
+                  .equals(
+                      PostgresException.decode(message).getField(PostgresException.ROUTINE_FIELD));
+      default -> {}
+    }
+    return message;
+  }
+
+  void recordRollback() {
+    settings.recordRollback();
+  }
+
+  private void recordError(PostgresException error) throws IOException {
+    if (error.isFatal()) {
+      throw new IOException(error.getMessage(), error);
+    }
+    // PostgreSQL skips every message between the error and Sync.
+    unconfirmedStatements.forEach(statementNames::remove);
+    unconfirmedStatements.clear();
+  }
+
+  /** Returns once PostgreSQL has signalled the backend. */
+  void cancelStatement() throws IOException {
+    try (Socket cancelSocket = openSocket(login)) {
+      new PayloadWriter(16)
+          .writeInt(2 * Integer.BYTES + cancelKey.length)
+          .writeInt(FrontendType.CANCEL_REQUEST_CODE)
+          .writeBytes(cancelKey)
+          .drainTo(cancelSocket.getOutputStream());
+      cancelSocket.getInputStream().transferTo(OutputStream.nullOutputStream());
+    }
+  }
+
+  @Override
+  public void close() {
+    Sockets.closeQuietly(socket);
+  }
+}

@@ -1,0 +1,89 @@
+package dev.lockstep.shard.data;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.sql.Lexer;
+import dev.lockstep.sql.Token;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Tracks the settings of one PostgreSQL connection and builds the SQL that changes them. */
+final class BackendSettings {
+  private static final String SEARCH_PATH = "search_path";
+  private static final String DEFAULT_SEARCH_PATH = "\"$user\", public";
+
+  /** Maps each name to the SQL text of its value. */
+  private Map<String, String> appliedValues = Map.of();
+
+  private final Set<String> modifiedNames = new HashSet<>();
+  private @Nullable Map<String, String> clientSettings;
+  private List<String> namespaces = List.of();
+  private boolean rolledBack;
+
+  /** Returns the SET statements that establish the given state; empty if it is in effect. */
+  String buildUpdateScript(Map<String, String> newSettings, List<String> newNamespaces) {
+    if (!rolledBack && newSettings.equals(clientSettings) && newNamespaces.equals(namespaces)) {
+      return "";
+    }
+    Map<String, String> values = new HashMap<>();
+    newSettings.forEach((name, value) -> values.put(name, Sql.quoteLiteral(value)));
+    values.put(
+        SEARCH_PATH,
+        formatSearchPath(
+            newSettings.getOrDefault(SEARCH_PATH, DEFAULT_SEARCH_PATH), newNamespaces));
+    Set<String> names = new HashSet<>(appliedValues.keySet());
+    names.addAll(values.keySet());
+    names.removeIf(name -> Objects.equals(values.get(name), appliedValues.get(name)));
+    modifiedNames.addAll(names);
+    appliedValues = values;
+    clientSettings = newSettings;
+    namespaces = newNamespaces;
+    String script = formatAssignments(rolledBack ? modifiedNames : names);
+    rolledBack = false;
+    return script;
+  }
+
+  /** Records a rollback, which may have reverted any setting modified since the last reset. */
+  void recordRollback() {
+    rolledBack = !modifiedNames.isEmpty();
+  }
+
+  /** Returns the statements that restore the tracked state after RESET ALL. */
+  String buildRestoreScript() {
+    modifiedNames.clear();
+    rolledBack = false;
+    return formatAssignments(appliedValues.keySet());
+  }
+
+  private String formatAssignments(Set<String> names) {
+    return names.stream()
+        .map(
+            name ->
+                "SET "
+                    + Sql.quoteIdentifier(name)
+                    + " TO "
+                    + appliedValues.getOrDefault(name, "DEFAULT")
+                    + ";")
+        .collect(Collectors.joining());
+  }
+
+  /** Clients see managed tables in schema public, so their namespaces follow it in the path. */
+  private static String formatSearchPath(String clientPath, List<String> namespaces) {
+    List<String> schemas = new ArrayList<>();
+    for (Token token : Lexer.tokenize(clientPath)) {
+      if (token.isIdentifier()) {
+        schemas.add(token.value());
+        schemas.addAll(token.value().equals("public") ? namespaces : List.of());
+      }
+    }
+    return schemas.isEmpty()
+        ? "''"
+        : schemas.stream().map(Sql::quoteLiteral).collect(Collectors.joining(","));
+  }
+}

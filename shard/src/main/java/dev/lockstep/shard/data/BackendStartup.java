@@ -1,0 +1,87 @@
+package dev.lockstep.shard.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lockstep.postgres.server.PostgresLogin;
+import dev.lockstep.wire.BackendType;
+import dev.lockstep.wire.FrontendType;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.MessageReader;
+import dev.lockstep.wire.MessageWriter;
+import dev.lockstep.wire.PayloadReader;
+import dev.lockstep.wire.PayloadWriter;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.ScramKeys;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.Base64;
+
+/** The client side of PostgreSQL's connection startup and SCRAM exchange. */
+final class BackendStartup {
+  private BackendStartup() {}
+
+  /** Logs in and returns the body of BackendKeyData. */
+  static byte[] logIn(PostgresLogin login, MessageReader reader, MessageWriter writer)
+      throws IOException {
+    PayloadWriter startup = new PayloadWriter(128).writeInt(FrontendType.PROTOCOL_3_0);
+    startup.writeString("user").writeString(login.user());
+    startup.writeString("database").writeString(login.database());
+    startup.writeString("client_encoding").writeString("UTF8").writeByte(0);
+    writer.writeInt(Integer.BYTES + startup.size()).writeBytes(startup.toByteArray());
+    writer.flush();
+    byte[] cancelKey = {};
+    for (Message message = readReply(reader);
+        message.type() != BackendType.READY_FOR_QUERY;
+        message = readReply(reader)) {
+      if (message.type() == BackendType.BACKEND_KEY_DATA) {
+        cancelKey = message.body();
+      } else if (message.type() == BackendType.AUTHENTICATION) {
+        int code = message.openPayload().readInt();
+        if (code == ScramKeys.SASL_START) {
+          exchangeScram(login.password(), reader, writer);
+        } else if (code != ScramKeys.AUTHENTICATION_OK) {
+          throw new ProtocolException(
+              login + " requires unsupported authentication method " + code);
+        }
+      }
+    }
+    return cancelKey;
+  }
+
+  private static void exchangeScram(String password, MessageReader reader, MessageWriter writer)
+      throws IOException {
+    String clientFirst = "n=,r=" + ScramKeys.generateNonce();
+    writer.beginMessage(FrontendType.SASL_RESPONSE).writeString(ScramKeys.MECHANISM);
+    writer.writeValue(("n,," + clientFirst).getBytes(UTF_8)).endMessage();
+    writer.flush();
+    String serverFirst = readSaslData(reader);
+    ScramKeys keys =
+        new ScramKeys(
+            password,
+            Base64.getDecoder().decode(ScramKeys.getAttribute(serverFirst, 's')),
+            Integer.parseInt(ScramKeys.getAttribute(serverFirst, 'i')));
+    String clientFinal = "c=biws,r=" + ScramKeys.getAttribute(serverFirst, 'r');
+    String transcript = String.join(",", clientFirst, serverFirst, clientFinal);
+    String response = clientFinal + ",p=" + keys.computeClientProof(transcript);
+    writer.writeMessage(new Message(FrontendType.SASL_RESPONSE, response.getBytes(UTF_8)));
+    writer.flush();
+    if (!readSaslData(reader).equals("v=" + keys.computeServerSignature(transcript))) {
+      throw new ProtocolException("invalid SCRAM server signature");
+    }
+  }
+
+  private static String readSaslData(MessageReader reader) throws IOException {
+    PayloadReader payload = readReply(reader).openPayload();
+    payload.readInt();
+    return new String(payload.readRemainder(), UTF_8);
+  }
+
+  private static Message readReply(MessageReader reader) throws IOException {
+    Message message = reader.readMessage();
+    if (message.type() == BackendType.ERROR_RESPONSE) {
+      throw new IOException(
+          "PostgreSQL refused the login: " + PostgresException.decode(message).getMessage());
+    }
+    return message;
+  }
+}

@@ -1,0 +1,88 @@
+package dev.lockstep.shard.data;
+
+import dev.lockstep.shard.PrimaryContext;
+import dev.lockstep.wire.link.LinkException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** A bounded LIFO pool of connections to the local PostgreSQL. Thread-safe. */
+final class ConnectionPool implements AutoCloseable {
+  private static final Duration ACQUIRE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+
+  private record IdleConnection(BackendConnection connection, long releaseNanos) {}
+
+  private final PrimaryContext primary;
+  private final int capacity;
+  private final Semaphore permits;
+  private final Set<BackendConnection> connections = ConcurrentHashMap.newKeySet();
+  private final Deque<IdleConnection> idleConnections = new ConcurrentLinkedDeque<>();
+  private volatile boolean closed;
+
+  ConnectionPool(PrimaryContext primary, int capacity) {
+    this.primary = primary;
+    this.capacity = capacity;
+    this.permits = new Semaphore(capacity, true);
+  }
+
+  BackendConnection acquireConnection() throws IOException, InterruptedException {
+    if (!permits.tryAcquire(ACQUIRE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+      throw new LinkException(
+          LinkException.Kind.OVERLOADED,
+          "all %d sessions of shard %d have been in use for %d s"
+              .formatted(capacity, primary.shardId(), ACQUIRE_TIMEOUT.toSeconds()));
+    }
+    IdleConnection idle = idleConnections.pollFirst();
+    if (idle != null) {
+      return idle.connection();
+    }
+    try {
+      BackendConnection connection = new BackendConnection(primary.applicationLogin());
+      connections.add(connection);
+      if (closed) {
+        connection.close();
+      }
+      return connection;
+    } catch (IOException | RuntimeException failure) {
+      permits.release();
+      throw failure;
+    }
+  }
+
+  /** Returns {@code connection} to the pool, or discards it if it is closed or in a transaction. */
+  void releaseConnection(BackendConnection connection) {
+    if (connection.isClosed() || connection.isInTransaction()) {
+      discardConnection(connection);
+    } else {
+      idleConnections.addFirst(new IdleConnection(connection, System.nanoTime()));
+    }
+    permits.release();
+  }
+
+  void closeIdleConnections() {
+    long now = System.nanoTime();
+    for (IdleConnection idle : List.copyOf(idleConnections)) {
+      if (now - idle.releaseNanos() > IDLE_TIMEOUT.toNanos() && idleConnections.remove(idle)) {
+        discardConnection(idle.connection());
+      }
+    }
+  }
+
+  private void discardConnection(BackendConnection connection) {
+    connections.remove(connection);
+    connection.close();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    connections.forEach(BackendConnection::close);
+  }
+}

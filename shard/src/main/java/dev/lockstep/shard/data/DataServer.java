@@ -1,0 +1,98 @@
+package dev.lockstep.shard.data;
+
+import dev.lockstep.postgres.change.WriteLatencyMonitor;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.RequestDeclinedException;
+import dev.lockstep.shard.PrimaryContext;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.MessageReader;
+import dev.lockstep.wire.MessageWriter;
+import dev.lockstep.wire.PayloadReader;
+import dev.lockstep.wire.SocketListener;
+import dev.lockstep.wire.Sockets;
+import dev.lockstep.wire.link.GlobalTransactionId;
+import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.LinkProtocol;
+import java.io.IOException;
+import java.net.Socket;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLSocket;
+
+/** A node's data port. It passes each gateway's link to the service of its shard. Thread-safe. */
+public final class DataServer implements AutoCloseable {
+  private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+
+  private final NodeContext node;
+  private final Map<Integer, DataService> services = new ConcurrentHashMap<>();
+  private final SocketListener listener;
+
+  public DataServer(NodeContext node) throws IOException {
+    this.node = node;
+    node.rpcServer()
+        .register(PreparedTransactionResolver.RESOLVE_TRANSACTION, this::resolveTransaction);
+    listener =
+        new SocketListener(
+            node.node().getBindAddress(node.node().getDataPort()), this::serveConnection);
+  }
+
+  /** Serves the shard of {@code primary} until the returned service is closed. */
+  public DataService startService(
+      PrimaryContext primary, ServingAuthority authority, WriteLatencyMonitor latencyMonitor)
+      throws SQLException {
+    DataService service = new DataService(node, primary, authority, latencyMonitor);
+    services.put(primary.shardId(), service);
+    return service;
+  }
+
+  private PreparedTransactionResolver.Resolution resolveTransaction(GlobalTransactionId globalId)
+      throws SQLException {
+    return new PreparedTransactionResolver.Resolution(
+        getService(globalId.decisionShardId()).getDecisions().resolveOutcome(globalId.tokenHash()));
+  }
+
+  private DataService getService(int shardId) {
+    DataService service = services.get(shardId);
+    if (service == null || service.isClosed()) {
+      throw new RequestDeclinedException(
+          "node " + node.node().name() + " is not the primary of shard " + shardId);
+    }
+    return service;
+  }
+
+  private void serveConnection(Socket socket) throws IOException {
+    socket.setSoTimeout(HANDSHAKE_TIMEOUT_MILLIS);
+    SSLSocket tls = Sockets.acceptTls(socket, node.credentials().getSslContext(), true);
+    MessageReader reader = new MessageReader(tls.getInputStream());
+    MessageWriter writer = new MessageWriter(tls.getOutputStream());
+    Message opening = reader.readMessage();
+    socket.setSoTimeout(0);
+    PayloadReader payload = opening.openPayload();
+    try {
+      int version = payload.readInt();
+      if (version != LinkProtocol.VERSION) {
+        throw new RequestDeclinedException(
+            "link protocol version %d is not supported; expected %d"
+                .formatted(version, LinkProtocol.VERSION));
+      }
+      DataService service = getService(payload.readInt());
+      writer.writeEmptyMessage(LinkProtocol.LINK_ACCEPTED);
+      writer.flush();
+      service.serveLink(opening.type(), payload.readLong(), socket, reader, tls.getOutputStream());
+    } catch (RequestDeclinedException refusal) {
+      writer.writeMessage(
+          new LinkException(LinkException.Kind.ABORTED, String.valueOf(refusal.getMessage()))
+              .toMessage());
+      writer.flush();
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  @Override
+  public void close() {
+    listener.close();
+    services.values().forEach(DataService::close);
+  }
+}

@@ -1,0 +1,185 @@
+package dev.lockstep.shard.data;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.SwapGate;
+import dev.lockstep.postgres.change.WriteLatencyMonitor;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.shard.PrimaryContext;
+import dev.lockstep.wire.MessageReader;
+import dev.lockstep.wire.MessageWriter;
+import dev.lockstep.wire.Sockets;
+import dev.lockstep.wire.link.LinkProtocol;
+import dev.lockstep.wire.link.SharedWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.ProtocolException;
+import java.net.Socket;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves client statements while a local replica is the primary of its shard. Thread-safe. */
+public final class DataService implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DataService.class);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
+
+  /** How long a swap waits for admitted write transactions before it aborts them. */
+  private static final Duration SWAP_GRACE = Duration.ofMillis(50);
+
+  /** The part of max_connections that is left to batches, schema changes and supervision. */
+  private static final int RESERVED_CONNECTIONS = 36;
+
+  private final int shardId;
+  private final WriteLatencyMonitor latencyMonitor;
+  private final Admission admission;
+  private final TableGate gate = new TableGate();
+  private final ConnectionPool sessionPool;
+  private final ConnectionPool batchPool;
+  private final WriteBatcher batcher;
+  private final DecisionStore decisions;
+  private final PreparedTransactionResolver resolver;
+  private final AtomicLong ddlGeneration = new AtomicLong();
+  private final Map<Long, GatedSession> sessionsByLinkId = new ConcurrentHashMap<>();
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private volatile boolean closed;
+
+  DataService(
+      NodeContext node,
+      PrimaryContext primary,
+      ServingAuthority authority,
+      WriteLatencyMonitor latencyMonitor)
+      throws SQLException {
+    int maxConnections;
+    try (Connection connection = primary.agentLogin().openConnection()) {
+      DecisionStore.createSchema(connection);
+      maxConnections = Jdbc.queryOne(connection, "SHOW max_connections", row -> row.getInt(1));
+    }
+    this.shardId = primary.shardId();
+    this.latencyMonitor = latencyMonitor;
+    admission = new Admission(primary, authority);
+    sessionPool =
+        new ConnectionPool(
+            primary, Math.max(maxConnections / 4, maxConnections - RESERVED_CONNECTIONS));
+    batchPool = new ConnectionPool(primary, WriteBatcher.MAX_CONCURRENT_BATCHES);
+    decisions = new DecisionStore(primary);
+    resolver = new PreparedTransactionResolver(node, primary);
+    batcher = new WriteBatcher(this, batchPool);
+    Thread.startVirtualThread(this::runMaintenance);
+  }
+
+  /** Returns the gate that a swap of the table must close. */
+  public SwapGate getSwapGate(long tableId) {
+    return new SwapGate() {
+      @Override
+      public void closeGate() throws InterruptedException {
+        gate.closeTable(tableId, SWAP_GRACE);
+      }
+
+      @Override
+      public void reopenGate() {
+        gate.reopenTable(tableId);
+      }
+    };
+  }
+
+  /** Serves one link until it closes. {@code socket} is the TCP socket below {@code output}. */
+  void serveLink(
+      byte linkType, long linkId, Socket socket, MessageReader reader, OutputStream output)
+      throws IOException, InterruptedException {
+    sockets.add(socket);
+    try {
+      if (closed) {
+        return;
+      }
+      switch (linkType) {
+        case LinkProtocol.OPEN_SESSION -> serveSessionLink(linkId, reader, output);
+        case LinkProtocol.OPEN_WRITES ->
+            WriteLinkHandler.serveRequests(batcher, reader, new SharedWriter(output, socket));
+        case LinkProtocol.CANCEL ->
+            Optional.ofNullable(sessionsByLinkId.get(linkId))
+                .ifPresent(GatedSession::cancelStatement);
+        default -> throw new ProtocolException("unknown link type " + linkType);
+      }
+    } finally {
+      sockets.remove(socket);
+    }
+  }
+
+  private void serveSessionLink(long linkId, MessageReader reader, OutputStream output)
+      throws IOException, InterruptedException {
+    try (GatedSession session = new GatedSession(this)) {
+      sessionsByLinkId.put(linkId, session);
+      new SessionLinkHandler(this, session, reader, new MessageWriter(output)).serveRequests();
+    } finally {
+      sessionsByLinkId.remove(linkId);
+    }
+  }
+
+  private void runMaintenance() {
+    while (!closed) {
+      sessionPool.closeIdleConnections();
+      batchPool.closeIdleConnections();
+      try {
+        resolver.resolveExpiredTransactions();
+        decisions.deleteObsoleteRecords();
+      } catch (SQLException | RuntimeException failure) {
+        LOG.warn("shard={} transaction maintenance failed: {}", shardId, failure.toString());
+      }
+      LockSupport.parkNanos(MAINTENANCE_INTERVAL.toNanos());
+    }
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  int getShardId() {
+    return shardId;
+  }
+
+  Admission getAdmission() {
+    return admission;
+  }
+
+  TableGate getGate() {
+    return gate;
+  }
+
+  ConnectionPool getSessionPool() {
+    return sessionPool;
+  }
+
+  DecisionStore getDecisions() {
+    return decisions;
+  }
+
+  PreparedTransactionResolver getResolver() {
+    return resolver;
+  }
+
+  WriteLatencyMonitor getLatencyMonitor() {
+    return latencyMonitor;
+  }
+
+  /** Returns the counter that DDL on unpartitioned tables raises to retire prepared statements. */
+  AtomicLong getDdlGeneration() {
+    return ddlGeneration;
+  }
+
+  /** Closes all links and PostgreSQL connections without waiting. */
+  @Override
+  public void close() {
+    closed = true;
+    sessionPool.close();
+    batchPool.close();
+    sockets.forEach(Sockets::closeQuietly);
+  }
+}

@@ -1,0 +1,181 @@
+package dev.lockstep.shard.data;
+
+import dev.lockstep.wire.BackendType;
+import dev.lockstep.wire.DataRows;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.StatementTemplate;
+import dev.lockstep.wire.link.Versions;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The PostgreSQL side of one session link: its connection lease and the tables that its transaction
+ * holds in the gate. Only {@link #cancelStatement} is thread-safe.
+ */
+final class GatedSession implements AutoCloseable {
+  private static final long NO_SNAPSHOT = Long.MAX_VALUE;
+
+  private final DataService service;
+  private final Set<Long> writtenTableIds = new HashSet<>();
+  private final Set<Long> bindingTableIds = new HashSet<>();
+  private volatile @Nullable ConnectionLease lease;
+  private long swapCountAtSnapshot = NO_SNAPSHOT;
+  private boolean pinned;
+
+  GatedSession(DataService service) {
+    this.service = service;
+  }
+
+  void pinConnection() {
+    pinned = true;
+  }
+
+  ConnectionLease acquireLease() throws IOException, InterruptedException {
+    ConnectionLease current = lease;
+    if (current == null) {
+      current = new ConnectionLease(service.getSessionPool(), service.getAdmission());
+      lease = current;
+    }
+    return current;
+  }
+
+  /** Admits a statement and returns the connection, with {@code settings} applied. */
+  BackendConnection admitStatement(StatementTemplate template, Map<String, String> settings)
+      throws IOException, InterruptedException {
+    Admission admission = service.getAdmission();
+    Versions versions = template.versions();
+    ConnectionLease holder = acquireLease();
+    if (versions.dependsOnCatalog()) {
+      admission.checkServing();
+      List<Long> tableIds = versions.tables().stream().map(Versions.TableVersion::tableId).toList();
+      do {
+        exitAfterBind();
+        admission.awaitVersions(versions);
+        service.getGate().enterTables(holder, tableIds);
+        bindingTableIds.addAll(tableIds);
+      } while (admission.checkVersions(versions) != ServingAuthority.Verdict.CURRENT);
+      checkSnapshot(holder.getConnection(), tableIds);
+      if (template.access() != Access.READ) {
+        writtenTableIds.addAll(tableIds);
+      }
+    }
+    holder.getConnection().applySettings(settings, admission.getLiveNamespaces());
+    return holder.getConnection();
+  }
+
+  /** A snapshot that predates a swap does not contain the rows copied to the new table. */
+  private void checkSnapshot(BackendConnection connection, List<Long> tableIds) throws IOException {
+    if (service.getGate().hasSwappedSince(tableIds, swapCountAtSnapshot)
+        && hasTransactionSnapshot(connection)) {
+      throw new LinkException(
+          LinkException.Kind.ABORTED,
+          "the snapshot of the transaction is older than a schema change");
+    }
+    swapCountAtSnapshot = Math.min(swapCountAtSnapshot, service.getGate().getSwapCount());
+  }
+
+  private static boolean hasTransactionSnapshot(BackendConnection connection) throws IOException {
+    connection.sendQuery("SHOW transaction_isolation");
+    boolean readCommitted = false;
+    for (Message message = connection.readMessage();
+        message.type() != BackendType.READY_FOR_QUERY;
+        message = connection.readMessage()) {
+      readCommitted |=
+          message.type() == BackendType.DATA_ROW
+              && "read committed".equals(DataRows.decodeText(message, 0));
+    }
+    return !readCommitted;
+  }
+
+  /** Releases the tables that the current statement only reads: its portal now pins them. */
+  void exitAfterBind() {
+    ConnectionLease holder = lease;
+    bindingTableIds.removeAll(writtenTableIds);
+    if (holder != null && !bindingTableIds.isEmpty()) {
+      service.getGate().exitTables(holder, bindingTableIds);
+      bindingTableIds.clear();
+    }
+  }
+
+  /** Releases the tables that the session no longer needs after a complete response. */
+  void exitAfterResponse() {
+    if (!isInTransaction()) {
+      endTransactionScope();
+    }
+    exitAfterBind();
+  }
+
+  private void endTransactionScope() {
+    bindingTableIds.addAll(writtenTableIds);
+    writtenTableIds.clear();
+    swapCountAtSnapshot = NO_SNAPSHOT;
+  }
+
+  boolean hasWrittenTables() {
+    return !writtenTableIds.isEmpty();
+  }
+
+  boolean isInTransaction() {
+    ConnectionLease holder = lease;
+    return holder != null && holder.getConnection().isInTransaction();
+  }
+
+  /** Classifies a failure of the PostgreSQL connection outside a commit. */
+  LinkException translateFailure(IOException failure) {
+    ConnectionLease holder = lease;
+    if (holder != null && holder.isAborted()) {
+      return new LinkException(
+          LinkException.Kind.ABORTED, "the transaction blocked a schema change");
+    }
+    return new LinkException(
+        holder == null || isInTransaction()
+            ? LinkException.Kind.ABORTED
+            : LinkException.Kind.OUTCOME_UNKNOWN,
+        "a PostgreSQL session of shard "
+            + service.getShardId()
+            + " ended: "
+            + failure.getMessage());
+  }
+
+  /** Returns the connection to the pool unless a transaction is open or the session is pinned. */
+  void releaseIdleConnection() {
+    ConnectionLease holder = lease;
+    if (holder != null && !pinned && !isInTransaction()) {
+      try {
+        holder.getConnection().resetSession();
+      } catch (IOException | PostgresException failure) {
+        holder.getConnection().close();
+      }
+      lease = null;
+      holder.close();
+    }
+  }
+
+  void cancelStatement() {
+    ConnectionLease holder = lease;
+    if (holder != null) {
+      holder.cancelStatement();
+    }
+  }
+
+  /** Discards the connection, which rolls back its transaction. */
+  @Override
+  public void close() {
+    ConnectionLease holder = lease;
+    if (holder != null) {
+      holder.abortTransaction();
+      holder.getConnection().close();
+      endTransactionScope();
+      exitAfterBind();
+      lease = null;
+      holder.close();
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package dev.lockstep.shard.data;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.RpcMethod;
+import dev.lockstep.shard.PrimaryContext;
+import dev.lockstep.wire.link.GlobalTransactionId;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finishes the prepared transactions that their gateway has not finished in time. It needs neither
+ * the gateway nor the metadata: it asks every replica of the deciding shard, and only a primary
+ * that can replicate answers.
+ */
+final class PreparedTransactionResolver {
+  static final RpcMethod<GlobalTransactionId, Resolution> RESOLVE_TRANSACTION =
+      new RpcMethod<>("ResolveTransaction", GlobalTransactionId.class, Resolution.class);
+
+  private static final Logger LOG = LoggerFactory.getLogger(PreparedTransactionResolver.class);
+  private static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration RPC_TIMEOUT = Duration.ofSeconds(4);
+
+  record Resolution(boolean committed) {}
+
+  private final NodeContext node;
+  private final PrimaryContext primary;
+  private final AtomicBoolean scanRequested = new AtomicBoolean(true);
+
+  /** When a scan first saw each prepared transaction. Used only by the scanning thread. */
+  private final Map<GlobalTransactionId, Long> firstSeenNanos = new HashMap<>();
+
+  PreparedTransactionResolver(NodeContext node, PrimaryContext primary) {
+    this.node = node;
+    this.primary = primary;
+  }
+
+  /** Thread-safe. */
+  void requestScan() {
+    scanRequested.set(true);
+  }
+
+  /** Called periodically by one thread; does nothing while no transaction can be prepared. */
+  void resolveExpiredTransactions() throws SQLException {
+    if (!scanRequested.getAndSet(false) && firstSeenNanos.isEmpty()) {
+      return;
+    }
+    try (Connection connection = primary.applicationLogin().openConnection()) {
+      Set<GlobalTransactionId> globalIds =
+          Jdbc.queryList(
+                  connection,
+                  "SELECT gid FROM pg_catalog.pg_prepared_xacts WHERE database ="
+                      + " current_database()",
+                  row -> GlobalTransactionId.parse(row.getString(1)))
+              .stream()
+              .flatMap(Optional::stream)
+              .collect(Collectors.toSet());
+      firstSeenNanos.keySet().retainAll(globalIds);
+      long now = System.nanoTime();
+      Map<GlobalTransactionId, CompletableFuture<Resolution>> outcomes = new HashMap<>();
+      for (GlobalTransactionId globalId : globalIds) {
+        if (now - firstSeenNanos.computeIfAbsent(globalId, _ -> now) > GATEWAY_TIMEOUT.toNanos()) {
+          outcomes.put(globalId, requestOutcome(globalId));
+        }
+      }
+      outcomes.forEach((globalId, outcome) -> finishTransaction(connection, globalId, outcome));
+    } catch (SQLException failure) {
+      requestScan();
+      throw failure;
+    }
+  }
+
+  /** Completes with the first answer, or fails once every replica has failed. */
+  private CompletableFuture<Resolution> requestOutcome(GlobalTransactionId globalId) {
+    CompletableFuture<Resolution> firstAnswer = new CompletableFuture<>();
+    CompletableFuture<?>[] calls =
+        node.cluster().getReplicas(globalId.decisionShardId()).stream()
+            .map(
+                replica ->
+                    node.rpcClient()
+                        .callAsync(replica.name(), RESOLVE_TRANSACTION, globalId, RPC_TIMEOUT)
+                        .thenAccept(firstAnswer::complete))
+            .toArray(CompletableFuture<?>[]::new);
+    return firstAnswer.applyToEither(
+        CompletableFuture.allOf(calls).thenCompose(_ -> firstAnswer), Function.identity());
+  }
+
+  private void finishTransaction(
+      Connection connection, GlobalTransactionId globalId, CompletableFuture<Resolution> outcome) {
+    try {
+      String command = outcome.join().committed() ? "COMMIT" : "ROLLBACK";
+      Jdbc.execute(connection, command + " PREPARED " + Sql.quoteLiteral(globalId.toString()));
+      LOG.info("shard={} resolved transaction {}: {}", primary.shardId(), globalId, command);
+    } catch (SQLException | CompletionException failure) {
+      LOG.warn(
+          "shard={} transaction {} is unresolved: {}",
+          primary.shardId(),
+          globalId,
+          failure.getMessage());
+    }
+  }
+}

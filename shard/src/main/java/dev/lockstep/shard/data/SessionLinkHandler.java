@@ -1,0 +1,297 @@
+package dev.lockstep.shard.data;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.wire.BackendType;
+import dev.lockstep.wire.Formats;
+import dev.lockstep.wire.FrontendType;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.MessageReader;
+import dev.lockstep.wire.MessageWriter;
+import dev.lockstep.wire.PayloadReader;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.GlobalTransactionId;
+import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.LinkProtocol;
+import dev.lockstep.wire.link.StatementTemplate;
+import dev.lockstep.wire.link.TransactionAction;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the requests of one session link, one at a time, on the calling thread. Within a request
+ * an IOException concerns PostgreSQL, and an UncheckedIOException the gateway.
+ */
+final class SessionLinkHandler {
+  private static final Pattern DDL_TAG = Pattern.compile("(ALTER|CREATE|DROP|DO|CALL)\\b.*");
+  private static final int MAX_COPY_NOTICE_BYTES = 32 << 10;
+
+  private final DataService service;
+  private final GatedSession session;
+  private final MessageReader reader;
+  private final MessageWriter writer;
+  private Map<String, String> settings = Map.of();
+  private @Nullable LinkException terminalFailure;
+  private boolean ddlExecuted;
+
+  SessionLinkHandler(
+      DataService service, GatedSession session, MessageReader reader, MessageWriter writer) {
+    this.service = service;
+    this.session = session;
+    this.reader = reader;
+    this.writer = writer;
+  }
+
+  /** Runs until the link fails or closes. */
+  void serveRequests() throws IOException, InterruptedException {
+    while (true) {
+      Message request = reader.readMessage();
+      switch (request.type()) {
+        case LinkProtocol.SETTINGS -> settings = LinkProtocol.decodeSettings(request.openPayload());
+        case LinkProtocol.PIN -> session.pinConnection();
+        case LinkProtocol.DELETE_DECISION ->
+            GlobalTransactionId.parse(request.openPayload().readString())
+                .ifPresent(service.getDecisions()::scheduleDeletion);
+        // The remainder of a COPY that has already failed.
+        case FrontendType.COPY_DATA, FrontendType.COPY_DONE, FrontendType.COPY_FAIL -> {}
+        default -> answerRequest(request);
+      }
+      if (!reader.hasBufferedInput()) {
+        writer.flush();
+      }
+      // A prepared transaction keeps the connection: statements that wait for its locks could
+      // otherwise occupy the whole pool and block its second phase.
+      if (!isPrepareRequest(request)) {
+        session.releaseIdleConnection();
+      }
+    }
+  }
+
+  private static boolean isPrepareRequest(Message request) {
+    return request.type() == LinkProtocol.END_TRANSACTION
+        && request.openPayload().readString().equals(TransactionAction.PREPARE.name());
+  }
+
+  private void answerRequest(Message request) throws InterruptedException {
+    LinkException failure = terminalFailure;
+    if (failure == null) {
+      try {
+        executeRequest(request);
+        writer
+            .beginMessage(BackendType.READY_FOR_QUERY)
+            .writeByte(session.isInTransaction() ? 'T' : 'I')
+            .endMessage();
+      } catch (IOException cause) {
+        failure = session.translateFailure(cause);
+      } catch (PostgresException | SqlException cause) {
+        failure =
+            new LinkException(
+                LinkException.Kind.ABORTED,
+                "applying the session settings failed: " + cause.getMessage());
+      } catch (LinkException cause) {
+        failure = cause;
+      }
+    }
+    if (failure != null) {
+      writer.writeMessage(failure.toMessage());
+      if (failure.getKind() != LinkException.Kind.STALE) {
+        terminalFailure = failure;
+        session.close();
+      }
+    }
+    session.exitAfterResponse();
+    if (ddlExecuted) {
+      service.getDdlGeneration().incrementAndGet();
+      ddlExecuted = session.isInTransaction() || isPrepareRequest(request);
+    }
+  }
+
+  private void executeRequest(Message request) throws IOException, InterruptedException {
+    PayloadReader payload = request.openPayload();
+    if (request.type() == LinkProtocol.END_TRANSACTION) {
+      endTransaction(TransactionAction.valueOf(payload.readString()), payload.readString());
+      return;
+    }
+    BackendConnection connection = session.acquireLease().getConnection();
+    switch (request.type()) {
+      case LinkProtocol.EXECUTE -> sendExecute(connection, admitTemplate(payload), payload);
+      case LinkProtocol.FETCH -> connection.sendExecute(payload.readString(), payload.readInt());
+      case LinkProtocol.CLOSE_PORTAL ->
+          connection.sendClose(FrontendType.TARGET_PORTAL, payload.readString());
+      case LinkProtocol.DESCRIBE -> {
+        connection.sendUnnamedParse(admitTemplate(payload));
+        connection.sendDescribe(FrontendType.TARGET_STATEMENT, "");
+      }
+      case LinkProtocol.COPY -> connection.sendQuery(admitTemplate(payload).sql());
+      default -> throw new IllegalStateException("unknown request type " + request.type());
+    }
+    if (request.type() != LinkProtocol.COPY) {
+      connection.sendSync();
+    }
+    relayResponse(connection);
+    service.getAdmission().checkReplicated(connection);
+  }
+
+  private StatementTemplate admitTemplate(PayloadReader payload)
+      throws IOException, InterruptedException {
+    StatementTemplate template = StatementTemplate.decode(payload);
+    session.admitStatement(template, settings);
+    return template;
+  }
+
+  private void sendExecute(
+      BackendConnection connection, StatementTemplate template, PayloadReader payload) {
+    String portalName = payload.readString();
+    int rowLimit = payload.readInt();
+    connection.sendBind(
+        template, service.getDdlGeneration().get(), portalName, payload.readRemainder());
+    connection.sendDescribe(FrontendType.TARGET_PORTAL, portalName);
+    if (template.access() == Access.READ && !template.versions().tables().isEmpty()) {
+      // BindComplete releases the gate, so it must not wait for the rows of a long query.
+      connection.sendFlush();
+    }
+    connection.sendExecute(portalName, rowLimit);
+  }
+
+  private void relayResponse(BackendConnection connection) throws IOException {
+    for (Message message = connection.readMessage();
+        message.type() != BackendType.READY_FOR_QUERY;
+        message = connection.readMessage()) {
+      switch (message.type()) {
+        case BackendType.BIND_COMPLETE -> session.exitAfterBind();
+        case BackendType.COPY_IN_RESPONSE -> relayCopyInput(connection, message);
+        case BackendType.COMMAND_COMPLETE -> {
+          String tag = message.openPayload().readString();
+          ddlExecuted |= DDL_TAG.matcher(tag).matches();
+          if (tag.equals("ROLLBACK")) {
+            connection.recordRollback();
+          }
+          relayMessage(message);
+        }
+        case BackendType.DATA_ROW,
+            BackendType.ROW_DESCRIPTION,
+            BackendType.PARAMETER_DESCRIPTION,
+            BackendType.PORTAL_SUSPENDED,
+            BackendType.ERROR_RESPONSE,
+            BackendType.NOTICE_RESPONSE,
+            BackendType.COPY_OUT_RESPONSE,
+            BackendType.COPY_DATA ->
+            relayMessage(message);
+        default -> {}
+      }
+    }
+  }
+
+  private void relayMessage(Message message) {
+    writer.writeMessage(message);
+    try {
+      writer.flushIfFull();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /**
+   * Forwards COPY data up to its end or PostgreSQL's error. The gateway does not read meanwhile.
+   */
+  private void relayCopyInput(BackendConnection connection, Message copyInResponse)
+      throws IOException {
+    writer.writeMessage(copyInResponse);
+    writer.flush();
+    while (true) {
+      Message input = reader.readMessage();
+      connection.sendMessage(input);
+      if (input.type() != FrontendType.COPY_DATA) {
+        return;
+      }
+      while (connection.hasAvailableInput()) {
+        Message output = connection.readMessage();
+        if (output.type() == BackendType.ERROR_RESPONSE) {
+          writer.writeMessage(output);
+          return;
+        } else if (output.type() == BackendType.NOTICE_RESPONSE
+            && writer.size() < MAX_COPY_NOTICE_BYTES) {
+          writer.writeMessage(output);
+        }
+      }
+    }
+  }
+
+  private void endTransaction(TransactionAction action, String argument)
+      throws IOException, InterruptedException {
+    ConnectionLease lease = session.acquireLease();
+    String literal = Sql.quoteLiteral(argument);
+    try {
+      switch (action) {
+        case ROLLBACK -> {
+          lease.getConnection().runScript("ROLLBACK");
+          lease.getConnection().recordRollback();
+        }
+        case COMMIT -> commitTransaction(lease, "COMMIT");
+        case PREPARE -> {
+          service.getResolver().requestScan();
+          try {
+            commitTransaction(lease, "PREPARE TRANSACTION " + literal);
+          } finally {
+            service.getResolver().requestScan();
+          }
+        }
+        case COMMIT_WITH_DECISION -> {
+          lease
+              .getConnection()
+              .sendBind(
+                  DecisionStore.RECORD_COMMIT,
+                  0,
+                  "",
+                  BoundStatement.encodeBindings(List.of(Parameter.ofText(argument)), Formats.TEXT));
+          lease.getConnection().sendExecute("", 0);
+          commitTransaction(lease, "COMMIT");
+        }
+        case COMMIT_PREPARED -> finishPrepared(lease, "COMMIT PREPARED " + literal);
+        case ROLLBACK_PREPARED -> finishPrepared(lease, "ROLLBACK PREPARED " + literal);
+      }
+    } catch (PostgresException error) {
+      lease.getConnection().recordRollback();
+      writer.writeMessage(error.toMessage(BackendType.ERROR_RESPONSE));
+    }
+  }
+
+  private void commitTransaction(ConnectionLease lease, String command) throws IOException {
+    long startNanos = System.nanoTime();
+    BackendConnection connection = lease.getConnection();
+    // This round trip reports a backend that was terminated while idle as a rollback, not as a
+    // commit of unknown outcome.
+    connection.sendSync();
+    connection.awaitReady();
+    if (!connection.isInTransaction() || connection.isTransactionFailed()) {
+      throw new LinkException(
+          LinkException.Kind.ABORTED,
+          "the transaction on shard " + service.getShardId() + " has failed");
+    }
+    lease.runCommit(() -> connection.runScript(command));
+    if (session.hasWrittenTables()) {
+      service.getLatencyMonitor().recordWrite(System.nanoTime() - startNanos);
+    }
+  }
+
+  private void finishPrepared(ConnectionLease lease, String command) throws IOException {
+    try {
+      lease.runCommit(() -> lease.getConnection().runScript(command));
+    } catch (PostgresException error) {
+      if (!error.getSqlState().equals("42704")) {
+        throw new LinkException(
+            LinkException.Kind.ABORTED, command + " failed: " + error.getMessage());
+      }
+      // The resolver has finished the transaction, possibly without replication so far.
+      service.getAdmission().recordUnreplicatedCommit();
+      service.getAdmission().checkServing();
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package dev.lockstep.shard.data;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Excludes client statements from a table during its swap. A reader holds the gate until it has
+ * bound its portal, a writer until its transaction has ended. Thread-safe.
+ */
+final class TableGate {
+  private static final class TableState {
+    final Set<ConnectionLease> holders = new HashSet<>();
+    int closeCount;
+    long lastSwapNumber;
+  }
+
+  private final Map<Long, TableState> tables = new HashMap<>();
+  private long swapCount;
+
+  /** Waits until every table is open or already held by {@code holder}, then holds them all. */
+  synchronized void enterTables(ConnectionLease holder, Collection<Long> tableIds)
+      throws InterruptedException {
+    while (isAnyClosed(holder, tableIds)) {
+      wait();
+    }
+    tableIds.forEach(tableId -> getState(tableId).holders.add(holder));
+  }
+
+  private boolean isAnyClosed(ConnectionLease holder, Collection<Long> tableIds) {
+    for (long tableId : tableIds) {
+      TableState state = getState(tableId);
+      if (state.closeCount > 0 && !state.holders.contains(holder)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  synchronized void exitTables(ConnectionLease holder, Collection<Long> tableIds) {
+    for (long tableId : tableIds) {
+      TableState state = getState(tableId);
+      if (state.holders.remove(holder) && state.closeCount > 0 && state.holders.isEmpty()) {
+        notifyAll();
+      }
+    }
+  }
+
+  /** Returns the number of swap attempts that have ended, on any table. */
+  synchronized long getSwapCount() {
+    return swapCount;
+  }
+
+  synchronized boolean hasSwappedSince(Collection<Long> tableIds, long earlierSwapCount) {
+    return swapCount > earlierSwapCount
+        && tableIds.stream()
+            .anyMatch(tableId -> getState(tableId).lastSwapNumber > earlierSwapCount);
+  }
+
+  /** Stops admission, waits up to {@code grace} for the holders, and aborts those that remain. */
+  synchronized void closeTable(long tableId, Duration grace) throws InterruptedException {
+    TableState state = getState(tableId);
+    state.closeCount++;
+    long deadline = System.nanoTime() + grace.toNanos();
+    try {
+      while (!state.holders.isEmpty() && deadline - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+      }
+    } catch (InterruptedException interruption) {
+      reopenTable(tableId);
+      throw interruption;
+    }
+    state.holders.forEach(ConnectionLease::abortTransaction);
+  }
+
+  synchronized void reopenTable(long tableId) {
+    TableState state = getState(tableId);
+    state.closeCount--;
+    state.lastSwapNumber = ++swapCount;
+    notifyAll();
+  }
+
+  private TableState getState(long tableId) {
+    return tables.computeIfAbsent(tableId, _ -> new TableState());
+  }
+}
