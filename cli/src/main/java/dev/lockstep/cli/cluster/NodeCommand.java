@@ -2,6 +2,9 @@ package dev.lockstep.cli.cluster;
 
 import dev.lockstep.cli.ClusterOption;
 import dev.lockstep.cluster.LocalNode;
+import dev.lockstep.coordinator.CoordinatorNode;
+import dev.lockstep.coordinator.RpcTransport;
+import dev.lockstep.metadata.MetadataNode;
 import dev.lockstep.rpc.ClusterConfig;
 import dev.lockstep.rpc.MonitoringServer;
 import dev.lockstep.rpc.NodeConfig;
@@ -45,9 +48,9 @@ public final class NodeCommand {
 
   private static AutoCloseable startRole(NodeContext context) throws Exception {
     return switch (context.node().role()) {
-      case METADATA -> context;
+      case METADATA -> MetadataNode.start(context);
 
-      case COORDINATOR -> context;
+      case COORDINATOR -> CoordinatorNode.start(context, new RpcTransport(context));
 
       case SHARD -> context;
 

@@ -1,0 +1,93 @@
+package dev.lockstep.acceptance.metadata;
+
+import static dev.lockstep.acceptance.metadata.MetadataGroup.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.CoordinatorLease;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MetadataGroupTest {
+  @Test
+  void writesSurviveTheLossOfTwoLeadersAndARestartFromSnapshots() throws Exception {
+    try (MetadataGroup group = new MetadataGroup()) {
+      for (String key : List.of("a", "b")) {
+        group.writeKey(key);
+        IntStream.range(0, 5)
+            .filter(index -> group.getReplica(index).findProcess().isPresent())
+            .forEach(index -> group.assertReplicaContainsKey(index, key));
+        group.killReplicas(group.waitForLeader());
+      }
+      group.writeKey("c");
+      group.getCluster().stop();
+      group.startReplicas(0, 1, 2, 3, 4);
+      for (int index = 0; index < 5; index++) {
+        for (String key : List.of("a", "b", "c")) {
+          group.assertReplicaContainsKey(index, key);
+        }
+      }
+    }
+  }
+
+  @Test
+  void deposedLeaderServesNoStaleRead() throws Exception {
+    try (MetadataGroup group = new MetadataGroup()) {
+      group.writeKey("key-0");
+      for (int round = 1; round <= 3; round++) {
+        int leader = group.waitForLeader();
+        group.assertReplicaContainsKey(leader, "key-" + (round - 1));
+        group.getReplica(leader).pause();
+        String key = "key-" + round;
+        group.writeKey(key);
+        List<CompletableFuture<Boolean>> staleReads =
+            IntStream.range(0, 20)
+                .mapToObj(
+                    _ ->
+                        group
+                            .queryReplica(leader, key)
+                            .handle((found, failure) -> failure == null && !found))
+                .toList();
+        group.getReplica(leader).resume();
+        assertThat(staleReads).noneMatch(CompletableFuture::join);
+      }
+    }
+  }
+
+  @Test
+  void candidateTakesTheLeaseOverWithAHigherEpoch() throws Exception {
+    try (MetadataGroup group = new MetadataGroup()) {
+      ClusterConnection connection = group.getCluster().connection();
+      group
+          .getCluster()
+          .startNodes(
+              IntStream.range(0, 3)
+                  .mapToObj(index -> connection.getLocalNode("coordinator-" + index))
+                  .toList());
+      CoordinatorLease lease = waitForOtherHolder(connection, null);
+      for (int round = 0; round < 2; round++) {
+        long startNanos = System.nanoTime();
+        connection.getLocalNode(lease.holder()).kill();
+        CoordinatorLease next = waitForOtherHolder(connection, lease.holder());
+        System.out.printf("takeover: %d ms%n", (System.nanoTime() - startNanos) / 1_000_000);
+        assertThat(next.epoch()).isGreaterThan(lease.epoch());
+        lease = next;
+      }
+    }
+  }
+
+  private static CoordinatorLease waitForOtherHolder(ClusterConnection connection, String holder) {
+    return await()
+        .atMost(TIMEOUT)
+        .pollInterval(Duration.ofMillis(20))
+        .until(
+            () -> connection.metadata().query(new Query.GetSummary(), TIMEOUT).lease(),
+            lease -> !Objects.equals(lease.holder(), holder));
+  }
+}

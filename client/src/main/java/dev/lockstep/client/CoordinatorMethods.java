@@ -1,0 +1,16 @@
+package dev.lockstep.client;
+
+import dev.lockstep.core.model.ChangeProgress;
+import dev.lockstep.rpc.RpcMethod;
+
+/** The methods of the coordinator that holds the lease. Any other candidate declines them. */
+public final class CoordinatorMethods {
+  /** Declined for a change that has finished or that the holder has not read yet. */
+  public static final RpcMethod<ProgressRequest, ChangeProgress> GET_PROGRESS =
+      new RpcMethod<>("GetProgress", ProgressRequest.class, ChangeProgress.class);
+
+  private CoordinatorMethods() {}
+
+  /** With {@code includeShards}, the response carries the phase of every partition. */
+  public record ProgressRequest(String changeId, boolean includeShards) {}
+}

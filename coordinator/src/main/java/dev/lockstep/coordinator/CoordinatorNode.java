@@ -1,0 +1,102 @@
+package dev.lockstep.coordinator;
+
+import dev.lockstep.client.CoordinatorMethods;
+import dev.lockstep.core.coordinator.Coordinator;
+import dev.lockstep.core.model.ChangeProgress;
+import dev.lockstep.rpc.LeaderCandidate;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.RequestDeclinedException;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import java.util.List;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A coordinator process: runs a {@link Coordinator} on one thread. It has no disk state.
+ * Thread-safe.
+ */
+public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
+  private static final long TIMER_INTERVAL_MILLIS = 20;
+
+  private final ThreadedEnvironment environment;
+  private final Coordinator coordinator;
+  private final Thread thread =
+      Thread.ofPlatform().name("coordinator").unstarted(this::runEventLoop);
+  private volatile long heldEpoch;
+
+  private CoordinatorNode(NodeContext context, CoordinatorTransport transport) {
+    environment = new ThreadedEnvironment(transport);
+    coordinator =
+        new Coordinator(
+            context.node().name(), UUID.randomUUID().getLeastSignificantBits(), environment);
+  }
+
+  /** Starts a candidate and registers {@link CoordinatorMethods}. */
+  public static CoordinatorNode start(NodeContext context, CoordinatorTransport transport) {
+    CoordinatorNode node = new CoordinatorNode(context, transport);
+    context.rpcServer().register(CoordinatorMethods.GET_PROGRESS, node::getProgress);
+    GaugeWithCallback.builder()
+        .name("lockstep_coordinator_epoch")
+        .help("The epoch of the lease that this node holds, or 0")
+        .callback(callback -> callback.call((double) node.heldEpoch))
+        .register(context.metrics());
+    node.thread.start();
+    return node;
+  }
+
+  @Override
+  public boolean isLeader() {
+    return heldEpoch != 0;
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private synchronized ChangeProgress getProgress(CoordinatorMethods.ProgressRequest request) {
+    return coordinator
+        .findProgress(request.changeId(), request.includeShards())
+        .orElseThrow(
+            () ->
+                new RequestDeclinedException(
+                    "this coordinator is not running change " + request.changeId()));
+  }
+
+  private void runEventLoop() {
+    try {
+      while (true) {
+        runIteration(environment.takeCallbacks(TIMER_INTERVAL_MILLIS));
+      }
+    } catch (InterruptedException _) {
+      LOG.info("epoch={} stopped", heldEpoch);
+    } finally {
+      updateEpoch(0);
+    }
+  }
+
+  private void runIteration(List<Runnable> callbacks) {
+    long epoch;
+    synchronized (this) {
+      callbacks.forEach(Runnable::run);
+      coordinator.sendDueRequests();
+      epoch = coordinator.getHeldEpoch();
+    }
+    updateEpoch(epoch);
+  }
+
+  private void updateEpoch(long epoch) {
+    if (epoch == heldEpoch) {
+      return;
+    }
+    if (heldEpoch != 0) {
+      LOG.info("epoch={} lease lost", heldEpoch);
+    }
+    heldEpoch = epoch;
+    if (epoch != 0) {
+      LOG.info("epoch={} lease acquired", epoch);
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package dev.lockstep.coordinator;
+
+import dev.lockstep.core.metadata.Command;
+import dev.lockstep.core.metadata.CommandResult;
+import dev.lockstep.core.metadata.CoordinatorView;
+import dev.lockstep.core.model.ShardReport;
+import dev.lockstep.core.model.Step;
+import dev.lockstep.core.model.StepResult;
+
+/** The blocking remote calls of a coordinator. A failed call throws. Thread-safe. */
+public interface CoordinatorTransport {
+  CoordinatorView readView();
+
+  CommandResult executeCommand(Command command);
+
+  StepResult sendStep(int shardId, Step step);
+
+  ShardReport requestReport(int shardId, String changeId);
+}

@@ -1,0 +1,122 @@
+package dev.lockstep.metadata;
+
+import dev.lockstep.client.SharedRead;
+import dev.lockstep.rpc.NodeConfig;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.NodeRole;
+import dev.lockstep.rpc.RequestDeclinedException;
+import dev.lockstep.rpc.RpcException;
+import dev.lockstep.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+
+/**
+ * Raft's ReadIndex protocol. The leader notes its commit index and then confirms with a majority
+ * that its term is current; any replica may answer once it has applied that index.
+ *
+ * <p>The LINEARIZABLE option of Ratis 3.3.1 is not used: it skips the majority check for a commit
+ * index that was confirmed once, so a deposed leader answers with stale state until it steps down.
+ *
+ * <p>Thread-safe. Concurrent reads share one round of messages.
+ */
+final class ReadBarrier {
+  private static final RpcMethod<String, Long> GET_TERM =
+      new RpcMethod<>("GetRaftTerm", String.class, Long.class);
+  private static final RpcMethod<String, Long> GET_READ_INDEX =
+      new RpcMethod<>("GetReadIndex", String.class, Long.class);
+  private static final Duration TIMEOUT = Duration.ofMillis(600);
+  private static final long APPLY_POLL_NANOS = 500_000;
+
+  private final NodeContext context;
+  private final RaftServer.Division division;
+  private final List<String> peerNames;
+  private final SharedRead<Long> leaderRead = new SharedRead<>(this::confirmCommitIndex);
+  private final SharedRead<Long> followerRead = new SharedRead<>(this::requestReadIndex);
+
+  ReadBarrier(NodeContext context, RaftServer.Division division) {
+    this.context = context;
+    this.division = division;
+    this.peerNames =
+        context.cluster().getNodes(NodeRole.METADATA).stream()
+            .map(NodeConfig::name)
+            .filter(name -> !name.equals(context.node().name()))
+            .toList();
+    context.rpcServer().register(GET_TERM, _ -> division.getInfo().getCurrentTerm());
+    context.rpcServer().register(GET_READ_INDEX, _ -> leaderRead.read());
+  }
+
+  /**
+   * Returns when the local state contains every command that committed before this call.
+   *
+   * @throws RequestDeclinedException if there is no leader with a majority, or this replica lags
+   */
+  void waitUntilCurrent() {
+    long readIndex = (division.getInfo().isLeader() ? leaderRead : followerRead).read();
+    long deadline = System.nanoTime() + TIMEOUT.toNanos();
+    while (division.getInfo().getLastAppliedIndex() < readIndex) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new RequestDeclinedException("this replica has not applied index " + readIndex);
+      }
+      LockSupport.parkNanos(APPLY_POLL_NANOS);
+    }
+  }
+
+  private long requestReadIndex() {
+    RaftPeerId leader = division.getInfo().getLeaderId();
+    if (leader == null) {
+      throw new RequestDeclinedException("the metadata group has no leader");
+    }
+    try {
+      return context
+          .rpcClient()
+          .call(leader.toString(), GET_READ_INDEX, context.node().name(), TIMEOUT);
+    } catch (RpcException failure) {
+      throw new RequestDeclinedException(String.valueOf(failure.getMessage()));
+    }
+  }
+
+  private long confirmCommitIndex() {
+    long term = division.getInfo().getCurrentTerm();
+    if (!division.getInfo().isLeaderReady()) {
+      throw new RequestDeclinedException("this replica is not the leader of term " + term);
+    }
+    long commitIndex = division.getRaftLog().getLastCommittedIndex();
+    if (!isTermConfirmed(term) || division.getInfo().getCurrentTerm() != term) {
+      throw new RequestDeclinedException("no majority confirmed term " + term);
+    }
+    return commitIndex;
+  }
+
+  private boolean isTermConfirmed(long term) {
+    if (peerNames.isEmpty()) {
+      return true;
+    }
+    int requiredCount = (peerNames.size() + 1) / 2;
+    AtomicInteger confirmationCount = new AtomicInteger();
+    AtomicInteger replyCount = new AtomicInteger();
+    CompletableFuture<Boolean> confirmed = new CompletableFuture<>();
+    for (String peerName : peerNames) {
+      var _ =
+          context
+              .rpcClient()
+              .callAsync(peerName, GET_TERM, context.node().name(), TIMEOUT)
+              .whenComplete(
+                  (peerTerm, failure) -> {
+                    if (failure == null
+                        && peerTerm == term
+                        && confirmationCount.incrementAndGet() >= requiredCount) {
+                      confirmed.complete(true);
+                    }
+                    if (replyCount.incrementAndGet() == peerNames.size()) {
+                      confirmed.complete(false);
+                    }
+                  });
+    }
+    return confirmed.join();
+  }
+}
