@@ -1,5 +1,10 @@
 package dev.lockstep.cli;
 
+import dev.lockstep.cli.change.AlterCommand;
+import dev.lockstep.cli.change.ControlCommand;
+import dev.lockstep.cli.change.HistoryCommand;
+import dev.lockstep.cli.change.StatusCommand;
+import dev.lockstep.cli.change.WaitCommand;
 import dev.lockstep.cli.cluster.ClusterCommand;
 import dev.lockstep.cli.cluster.NodeCommand;
 import dev.lockstep.rpc.RpcException;
@@ -21,6 +26,15 @@ import picocli.CommandLine.ScopeType;
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      AlterCommand.class,
+      StatusCommand.class,
+      WaitCommand.class,
+      HistoryCommand.class,
+      ControlCommand.Pause.class,
+      ControlCommand.Resume.class,
+      ControlCommand.Cancel.class,
+      ControlCommand.Cutover.class,
+      ControlCommand.Throttle.class,
       ClusterCommand.class,
       NodeCommand.class,
     })

@@ -1,0 +1,106 @@
+package dev.lockstep.cli.change;
+
+import static dev.lockstep.cli.change.StatusText.printField;
+
+import dev.lockstep.client.ChangePreview;
+import dev.lockstep.client.ChangePreview.NodeDisk;
+import dev.lockstep.core.model.ShardEstimate;
+import dev.lockstep.core.model.Strategy;
+import dev.lockstep.core.model.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** The output of {@code alter --dry-run}. */
+record DryRunReport(
+    String table,
+    Strategy strategy,
+    String strategyReason,
+    TableSchema resultingSchema,
+    long rows,
+    long bytes,
+    long estimatedSeconds,
+    List<NodeDisk> nodes,
+    List<String> blockers) {
+  /** The per-shard rates and the fixed cost that the time estimate assumes. */
+  private static final long ASSUMED_ROWS_PER_SECOND = 200_000;
+
+  private static final long ASSUMED_BYTES_PER_SECOND = 50L << 20;
+  private static final long FIXED_COST_SECONDS = 3;
+
+  static DryRunReport of(ChangePreview preview, long maxRowsPerSecond) {
+    List<ShardEstimate> estimates = preview.estimates();
+    long rowRate =
+        maxRowsPerSecond == 0
+            ? ASSUMED_ROWS_PER_SECOND
+            : Math.min(maxRowsPerSecond, ASSUMED_ROWS_PER_SECOND);
+    long slowestShardSeconds =
+        estimates.stream()
+            .filter(shard -> shard.extraBytes() > 0)
+            .mapToLong(
+                shard ->
+                    Math.max(
+                        shard.rowCount() / rowRate, shard.extraBytes() / ASSUMED_BYTES_PER_SECOND))
+            .max()
+            .orElse(0);
+    return new DryRunReport(
+        preview.table().name(),
+        preview.plan().strategy(),
+        preview.plan().strategyReason(),
+        preview.plan().resultingSchema(),
+        estimates.stream().mapToLong(ShardEstimate::rowCount).sum(),
+        estimates.stream().mapToLong(ShardEstimate::tableBytes).sum(),
+        FIXED_COST_SECONDS + slowestShardSeconds,
+        preview.nodes(),
+        listBlockers(preview));
+  }
+
+  private static List<String> listBlockers(ChangePreview preview) {
+    List<String> blockers = new ArrayList<>();
+    preview.nodes().stream()
+        .filter(node -> !node.isSufficient())
+        .forEach(node -> blockers.add(node.describeShortage()));
+    preview.unreachableShardIds().forEach(id -> blockers.add("shard " + id + " is unreachable"));
+    for (ShardEstimate shard : preview.estimates()) {
+      shard.blockers().forEach(text -> blockers.add("shard " + shard.shardId() + ": " + text));
+    }
+    return blockers;
+  }
+
+  void printText() {
+    printField("table", table);
+    printField("strategy", StatusText.formatStrategy(strategy) + ": " + strategyReason);
+    resultingSchema.columns().forEach(column -> printField("column", formatColumn(column)));
+    resultingSchema.indexes().forEach(index -> printField("index", index.definition()));
+    printField("size", String.format(Locale.ROOT, "about %,d rows, %s", rows, formatBytes(bytes)));
+    for (NodeDisk node : nodes) {
+      printField(
+          "disk",
+          "%s: %s extra, %s free"
+              .formatted(
+                  node.node(), formatBytes(node.extraBytes()), formatBytes(node.freeBytes())));
+    }
+    printField("time", "about " + StatusText.formatSeconds(estimatedSeconds) + " (estimate)");
+    blockers.forEach(blocker -> printField("blocker", blocker));
+    System.out.println("Dry run: nothing was changed.");
+  }
+
+  private static String formatColumn(TableSchema.Column column) {
+    String expression = column.defaultExpression();
+    String keyword = column.generated() ? " GENERATED AS " : " DEFAULT ";
+    return column.name()
+        + " "
+        + column.type()
+        + (column.notNull() ? " NOT NULL" : "")
+        + (expression == null ? "" : keyword + expression);
+  }
+
+  private static String formatBytes(long byteCount) {
+    int exponent = Math.max(1, (63 - Long.numberOfLeadingZeros(byteCount)) / 10);
+    return String.format(
+        Locale.ROOT,
+        "%.1f %ciB",
+        byteCount / Math.pow(1024, exponent),
+        "KMGTPE".charAt(exponent - 1));
+  }
+}

@@ -1,0 +1,33 @@
+package dev.lockstep.cli.change;
+
+import dev.lockstep.client.ChangeClient;
+import dev.lockstep.client.ChangeStatus;
+import dev.lockstep.core.model.ChangeState;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** The {@code status} command. */
+@Command(
+    name = "status",
+    description = {
+      "Shows the state and progress of a change.",
+      "An id that was never submitted is recorded as ABORTED. Exit code: 3 for UNKNOWN."
+    })
+public final class StatusCommand extends ChangeClientCommand {
+  @Parameters(paramLabel = "ID", arity = "0..1", description = "The newest change by default.")
+  @Nullable String changeId;
+
+  @Override
+  @Nullable String getChangeId() {
+    return changeId;
+  }
+
+  @Override
+  int runCommand(ChangeClient client) throws IOException, InterruptedException {
+    ChangeStatus status = client.getStatus(resolveChangeId(client));
+    output.printReport(status, StatusText::printDetails);
+    return status.state() == ChangeState.UNKNOWN ? EXIT_UNKNOWN : 0;
+  }
+}

@@ -1,0 +1,108 @@
+package dev.lockstep.cli.change;
+
+import dev.lockstep.client.ChangeStatus;
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangeProgress;
+import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.Strategy;
+import dev.lockstep.core.model.TimelineEvent;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Formats the status of a change for a terminal. */
+final class StatusText {
+  private StatusText() {}
+
+  static void printOutcome(ChangeStatus status) {
+    String detail =
+        status.state() == ChangeState.RUNNING ? formatProgress(status) : status.reason();
+    System.out.println(status.state() + (detail == null ? "" : ": " + toSingleLine(detail)));
+  }
+
+  static void printDetails(ChangeStatus status) {
+    printField("id", status.id());
+    printField("table", status.table());
+    printField("state", status.state().name());
+    printField("reason", status.reason());
+    status.statements().forEach(sql -> printField("statement", sql));
+    printField("strategy", status.strategy() == null ? null : formatStrategy(status.strategy()));
+    if (status.state() == ChangeState.RUNNING) {
+      printField("progress", formatProgress(status));
+      printField("controls", formatControls(Objects.requireNonNull(status.controls())));
+    }
+    if (status.progress() != null) {
+      printShards(status.progress());
+    }
+    for (TimelineEvent event : status.events()) {
+      Instant time = Instant.ofEpochMilli(event.timestampMillis());
+      printField(
+          "event",
+          "%s epoch %d %s %s".formatted(time, event.epoch(), event.kind(), event.detail()));
+    }
+  }
+
+  private static void printShards(ChangeProgress progress) {
+    printField(
+        "rows",
+        String.format(Locale.ROOT, "%,d of %,d", progress.copiedRows(), progress.totalRows()));
+    printField("shards", progress.shardCounts().toString());
+    for (ChangeProgress.SlowShard shard : progress.slowestShards()) {
+      printField(
+          "slowest",
+          String.format(Locale.ROOT, "shard %d at %.1f%%", shard.shardId(), shard.percent())
+              + formatWait(shard.waitingFor()));
+    }
+  }
+
+  static String formatProgress(ChangeStatus status) {
+    StringBuilder text =
+        new StringBuilder(
+            String.format(
+                Locale.ROOT,
+                "%.1f%% %s, epoch %d",
+                status.percent(),
+                status.phase(),
+                status.epoch()));
+    ChangeProgress progress = status.progress();
+    if (progress != null && progress.rowsPerSecond() >= 1) {
+      text.append(String.format(Locale.ROOT, ", %,.0f rows/s", progress.rowsPerSecond()));
+    }
+    if (progress != null && progress.etaSeconds() != null) {
+      text.append(", ETA ").append(formatSeconds(progress.etaSeconds()));
+    }
+    return toSingleLine(text + formatWait(status.waitingFor()));
+  }
+
+  private static String formatWait(@Nullable String waitingFor) {
+    return waitingFor == null ? "" : ", waiting for " + waitingFor;
+  }
+
+  private static String formatControls(ChangeControls controls) {
+    long rate = controls.maxRowsPerSecond();
+    return (rate == 0 ? "adaptive throttle" : "at most " + rate + " rows/s per shard")
+        + (controls.paused() ? ", paused" : "")
+        + (controls.postponed() ? ", cutover postponed" : "");
+  }
+
+  static String formatStrategy(Strategy strategy) {
+    return strategy.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  static String formatSeconds(long seconds) {
+    return Duration.ofSeconds(seconds).toString().substring(2).toLowerCase(Locale.ROOT);
+  }
+
+  static void printField(String label, @Nullable String value) {
+    if (value != null) {
+      System.out.printf("%-10s %s%n", label, toSingleLine(value));
+    }
+  }
+
+  /** Statements and abort reasons contain users' text, which must not control the terminal. */
+  static String toSingleLine(String text) {
+    return text.replaceAll("\\p{Cc}[\\p{Cc} ]*", " ").strip();
+  }
+}

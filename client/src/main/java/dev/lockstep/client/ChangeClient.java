@@ -1,0 +1,229 @@
+package dev.lockstep.client;
+
+import dev.lockstep.core.metadata.ChangeCommand;
+import dev.lockstep.core.metadata.CommandResult;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.metadata.RejectionCode;
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.ChangeProgress;
+import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.Outcome;
+import dev.lockstep.core.model.ProtocolTimeouts;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.rpc.RpcClient;
+import dev.lockstep.rpc.RpcException;
+import dev.lockstep.sql.SqlException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Submits, observes and controls schema changes for the command line and the gateways. A refusal is
+ * a {@link SqlException} and has no effect. After a {@link MetadataUnavailableException} the
+ * outcome is UNKNOWN, and {@link #getStatus} resolves it. Thread-safe.
+ */
+public final class ChangeClient {
+  /** How long a waiting client tolerates the absence of a metadata quorum. */
+  public static final Duration DEFAULT_QUORUM_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(2);
+  private static final long MIN_POLL_MILLIS = 20;
+  private static final long MAX_POLL_MILLIS = 250;
+
+  private final MetadataClient metadata;
+  private final RpcClient rpc;
+  private final CatalogCache cache;
+  private final ChangePreflight preflight;
+
+  public ChangeClient(MetadataClient metadata, RpcClient rpc, CatalogCache cache) {
+    this.metadata = metadata;
+    this.rpc = rpc;
+    this.cache = cache;
+    this.preflight = new ChangePreflight(cache, new ShardClient(rpc, cache));
+  }
+
+  /** Validates a change and runs its preflight checks, without submitting it. */
+  public ChangePreview previewChange(ChangeRequest request) throws InterruptedException {
+    Table table = request.resolveTable(cache.refreshCatalog());
+    for (var active : metadata.query(new Query.GetCoordinatorView()).changes()) {
+      Change change = active.change();
+      if (change.tableId() == table.tableId() && change.state() == ChangeState.RUNNING) {
+        throw new SqlException(
+            RejectionCode.CHANGE_IN_PROGRESS.getSqlState(),
+            "change %s is running on table \"%s\"".formatted(change.changeId(), table.name()),
+            "Wait for it to end, or cancel it.");
+      }
+    }
+    return preflight.previewChange(table, request);
+  }
+
+  /**
+   * Submits a change, or returns the existing one if the same request was submitted before.
+   *
+   * @param beforeSubmit runs after validation. Announce a generated id here and not earlier,
+   *     because a status request for an id that is not submitted yet aborts that id.
+   */
+  public Change submitChange(ChangeRequest request, Runnable beforeSubmit)
+      throws InterruptedException {
+    Optional<ChangeCommand.Submit> repeated = findRepeatedSubmission(request);
+    ChangeCommand.Submit submission;
+    try {
+      submission = repeated.isPresent() ? repeated.get() : prepareSubmission(request);
+    } catch (SqlException refusal) {
+      // A concurrent request with the same id can be the cause of the refusal.
+      submission = findRepeatedSubmission(request).orElseThrow(() -> refusal);
+    }
+    beforeSubmit.run();
+    return executeCommand(submission, DEFAULT_QUORUM_TIMEOUT);
+  }
+
+  private Optional<ChangeCommand.Submit> findRepeatedSubmission(ChangeRequest request) {
+    return metadata
+        .query(new Query.GetChange(request.changeId()), DEFAULT_QUORUM_TIMEOUT)
+        .findFirst()
+        .map(
+            change -> {
+              if (change.tableId() != 0
+                  && !change.plan().statements().equals(request.statements())) {
+                throw new SqlException(
+                    RejectionCode.DUPLICATE_CHANGE_ID.getSqlState(),
+                    "change id " + request.changeId() + " was already used for other statements",
+                    null);
+              }
+              return createSubmission(
+                  request, change.tableId(), change.sourceVersion(), change.plan());
+            });
+  }
+
+  private ChangeCommand.Submit prepareSubmission(ChangeRequest request)
+      throws InterruptedException {
+    ChangePreview preview = previewChange(request);
+    for (ChangePreview.NodeDisk node : preview.nodes()) {
+      if (!node.isSufficient()) {
+        throw new SqlException("53100", node.describeShortage(), null);
+      }
+    }
+    Table table = preview.table();
+    return createSubmission(request, table.tableId(), table.schemaVersion(), preview.plan());
+  }
+
+  private static ChangeCommand.Submit createSubmission(
+      ChangeRequest request, long tableId, long sourceVersion, ChangePlan plan) {
+    return new ChangeCommand.Submit(
+        request.changeId(),
+        tableId,
+        sourceVersion,
+        plan,
+        request.options(),
+        System.currentTimeMillis());
+  }
+
+  /** Applies a control command and returns the resulting status. */
+  public ChangeStatus applyControl(ChangeCommand command) {
+    return describeChange(executeCommand(command, MetadataClient.DEFAULT_TIMEOUT));
+  }
+
+  /**
+   * Returns the status, which is UNKNOWN without a quorum and final for every decided change. An id
+   * that was never submitted is recorded as ABORTED.
+   */
+  public ChangeStatus getStatus(String changeId) throws InterruptedException {
+    return readStatus(changeId, MetadataClient.DEFAULT_TIMEOUT);
+  }
+
+  /** Returns the newest {@code limit} changes, newest first. */
+  public List<ChangeStatus> listChanges(int limit) throws InterruptedException {
+    List<ChangeStatus> statuses = new ArrayList<>();
+    for (Change change : metadata.query(new Query.ListChanges(limit)).changes()) {
+      statuses.add(describeChange(finishCommit(change, MetadataClient.DEFAULT_TIMEOUT)));
+    }
+    return statuses;
+  }
+
+  /**
+   * Waits until a change is COMMITTED or ABORTED, or until no quorum has answered for {@code
+   * quorumTimeout}, which gives UNKNOWN.
+   *
+   * @param observer receives each RUNNING status; an exception from it ends the wait
+   */
+  public ChangeStatus awaitOutcome(
+      String changeId, Duration quorumTimeout, Consumer<ChangeStatus> observer)
+      throws InterruptedException {
+    for (long pollMillis = MIN_POLL_MILLIS;
+        ;
+        pollMillis = Math.min(pollMillis + 2, MAX_POLL_MILLIS)) {
+      ChangeStatus status = readStatus(changeId, quorumTimeout);
+      if (status.state() != ChangeState.RUNNING) {
+        return status;
+      }
+      observer.accept(status);
+      Thread.sleep(pollMillis);
+    }
+  }
+
+  private ChangeStatus readStatus(String changeId, Duration timeout) throws InterruptedException {
+    try {
+      var resolve = new ChangeCommand.ResolveStatus(changeId, System.currentTimeMillis());
+      Change change =
+          metadata
+              .query(new Query.GetChange(changeId), timeout)
+              .findFirst()
+              .orElseGet(() -> executeCommand(resolve, timeout));
+      return describeChange(finishCommit(change, timeout));
+    } catch (MetadataUnavailableException failure) {
+      return ChangeStatus.ofUnknown(changeId, failure);
+    }
+  }
+
+  /**
+   * Waits for a coordinator to finish a change whose decision is COMMIT. Once every serving lease
+   * from before the decision has expired, the client finishes it.
+   */
+  private Change finishCommit(Change decided, Duration timeout) throws InterruptedException {
+    long deadline =
+        System.nanoTime()
+            + Duration.ofMillis(ProtocolTimeouts.SERVING_LEASE_EXPIRY_MILLIS).toNanos();
+    Change change = decided;
+    while (change.state() == ChangeState.RUNNING && change.hasOutcome(Outcome.COMMIT)) {
+      if (System.nanoTime() - deadline >= 0) {
+        return executeCommand(
+            new ChangeCommand.Finish(change.changeId(), System.currentTimeMillis()), timeout);
+      }
+      Thread.sleep(MIN_POLL_MILLIS);
+      change =
+          metadata.query(new Query.GetChange(change.changeId()), timeout).findFirst().orElseThrow();
+    }
+    return change;
+  }
+
+  private ChangeStatus describeChange(Change change) {
+    return ChangeStatus.of(
+        change, change.state() == ChangeState.RUNNING ? readProgress(change.changeId()) : null);
+  }
+
+  private @Nullable ChangeProgress readProgress(String changeId) {
+    try {
+      String holder = metadata.query(new Query.GetSummary(), PROGRESS_TIMEOUT).lease().holder();
+      var request = new CoordinatorMethods.ProgressRequest(changeId, false);
+      return holder == null
+          ? null
+          : rpc.call(holder, CoordinatorMethods.GET_PROGRESS, request, PROGRESS_TIMEOUT);
+    } catch (RpcException | MetadataUnavailableException _) {
+      return null;
+    }
+  }
+
+  private Change executeCommand(ChangeCommand command, Duration timeout) {
+    CommandResult result = metadata.execute(command, timeout);
+    return switch (result) {
+      case CommandResult.ChangeResult(Change change) -> change;
+      case CommandResult.Rejected(RejectionCode code, String message) ->
+          throw new SqlException(code.getSqlState(), message, null);
+      default -> throw new IllegalStateException("unexpected result " + result + " of " + command);
+    };
+  }
+}

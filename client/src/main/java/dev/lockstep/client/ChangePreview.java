@@ -1,0 +1,31 @@
+package dev.lockstep.client;
+
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.ShardEstimate;
+import dev.lockstep.core.model.Table;
+import java.util.List;
+
+/**
+ * A validated change with the results of its preflight checks.
+ *
+ * @param estimates one for each shard that answered
+ * @param unreachableShardIds shards that must return within the shard timeout
+ */
+public record ChangePreview(
+    Table table,
+    ChangePlan plan,
+    List<ShardEstimate> estimates,
+    List<Integer> unreachableShardIds,
+    List<NodeDisk> nodes) {
+  /** The additional space for all replicas on a node, and the node's free space. */
+  public record NodeDisk(String node, long extraBytes, long freeBytes) {
+    public boolean isSufficient() {
+      return extraBytes <= freeBytes;
+    }
+
+    public String describeShortage() {
+      return "node %s needs %d bytes of additional disk space and has %d bytes free"
+          .formatted(node, extraBytes, freeBytes);
+    }
+  }
+}

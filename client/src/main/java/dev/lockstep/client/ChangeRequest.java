@@ -1,0 +1,91 @@
+package dev.lockstep.client;
+
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.sql.Analyzer;
+import dev.lockstep.sql.QualifiedName;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * DDL statements to run as one change.
+ *
+ * @param changeId the idempotency key
+ * @param settings the session settings under which the statements are evaluated
+ */
+public record ChangeRequest(
+    String changeId, List<String> statements, Map<String, String> settings, ChangeOptions options) {
+  /** The statements are replicated in the plan and in the intent of every shard. */
+  public static final int MAX_CHARACTER_COUNT = 64 << 10;
+
+  public ChangeRequest {
+    long characterCount = statements.stream().mapToLong(String::length).sum();
+    if (statements.isEmpty()) {
+      throw SqlException.createSyntaxError("a change requires at least one statement");
+    } else if (characterCount > MAX_CHARACTER_COUNT) {
+      throw new SqlException(
+          "54000",
+          "the statements have %d characters; the limit for one change is %d"
+              .formatted(characterCount, MAX_CHARACTER_COUNT),
+          null);
+    }
+  }
+
+  public static String generateId() {
+    return UUID.randomUUID().toString();
+  }
+
+  /** Returns the one managed table that the statements modify. */
+  Table resolveTable(Catalog catalog) {
+    List<Table> tables = new ArrayList<>();
+    List<QualifiedName> indexes = new ArrayList<>();
+    for (String sql : statements) {
+      switch (Analyzer.analyzeStatement(sql)) {
+        case Statement.AlterTable alter -> tables.add(getTable(catalog, alter.table()));
+        case Statement.CreateIndex create -> tables.add(getTable(catalog, create.table()));
+        case Statement.AlterIndex alter -> indexes.add(alter.index());
+        case Statement.DropIndex drop -> indexes.addAll(drop.indexes());
+        default ->
+            throw SqlException.createUnsupported(
+                "statement \"%.60s\" cannot be part of a schema change".formatted(sql),
+                "A change consists of ALTER TABLE, CREATE INDEX, ALTER INDEX and DROP INDEX.");
+      }
+    }
+    // An unknown index may be created by an earlier statement; PostgreSQL checks that.
+    indexes.stream()
+        .filter(QualifiedName::isInPublicSchema)
+        .forEach(index -> catalog.findTableByIndex(index.name()).ifPresent(tables::add));
+    List<String> names = tables.stream().map(Table::name).distinct().toList();
+    if (names.isEmpty()) {
+      throw new SqlException(
+          "42704", "index \"" + indexes.getFirst() + "\" does not exist on a sharded table", null);
+    } else if (names.size() > 1) {
+      throw SqlException.createUnsupported(
+          "a change modifies one table, but the statements modify " + names,
+          "Submit one change per table.");
+    }
+    return tables.getFirst();
+  }
+
+  private static Table getTable(Catalog catalog, QualifiedName name) {
+    if (name.isInPublicSchema() && catalog.findTableByPartition(name.name()).isPresent()) {
+      throw SqlException.createUnsupported(
+          "partition \"" + name + "\" cannot be changed individually",
+          "Run the statement on the partitioned table.");
+    }
+    return catalog
+        .findTable(name.name())
+        .filter(_ -> name.isInPublicSchema())
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    "42P01",
+                    "relation \"" + name + "\" does not exist",
+                    "Only partitioned tables have changes; alter other tables through a gateway."));
+  }
+}

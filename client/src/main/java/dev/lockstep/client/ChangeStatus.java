@@ -1,0 +1,86 @@
+package dev.lockstep.client;
+
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangeProgress;
+import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.Decision;
+import dev.lockstep.core.model.Outcome;
+import dev.lockstep.core.model.Strategy;
+import dev.lockstep.core.model.TimelineEvent;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a client is told about a change. In state UNKNOWN, only the id and the reason are known.
+ *
+ * @param reason the cause of the state ABORTED or UNKNOWN
+ * @param waitingFor what a running change needs for its next transition
+ * @param submittedAt an ISO 8601 instant, as is {@code decidedAt}
+ * @param progress null unless the change is running and a coordinator answered
+ */
+public record ChangeStatus(
+    @Nullable String id,
+    @Nullable String table,
+    ChangeState state,
+    String phase,
+    double percent,
+    long epoch,
+    @Nullable String reason,
+    @Nullable String waitingFor,
+    @Nullable Strategy strategy,
+    List<String> statements,
+    @Nullable String submittedAt,
+    @Nullable String decidedAt,
+    @Nullable ChangeControls controls,
+    @Nullable ChangeProgress progress,
+    List<TimelineEvent> events) {
+
+  /** Returns the status UNKNOWN; {@code changeId} is null if the newest change was requested. */
+  public static ChangeStatus ofUnknown(
+      @Nullable String changeId, MetadataUnavailableException cause) {
+    return new ChangeStatus(
+        changeId,
+        null,
+        ChangeState.UNKNOWN,
+        "UNKNOWN",
+        0,
+        0,
+        cause.getMessage(),
+        "a metadata quorum",
+        null,
+        List.of(),
+        null,
+        null,
+        null,
+        null,
+        List.of());
+  }
+
+  public static ChangeStatus of(Change change, @Nullable ChangeProgress progress) {
+    Decision decision = change.decision();
+    boolean isTombstone = change.tableId() == 0;
+    String waitingFor = progress == null ? "a coordinator" : progress.waitingFor();
+    return new ChangeStatus(
+        change.changeId(),
+        isTombstone ? null : change.tableName(),
+        change.state(),
+        change.phase().name(),
+        change.hasOutcome(Outcome.COMMIT) ? 100 : progress == null ? 0 : progress.percent(),
+        change.epoch(),
+        change.reason(),
+        change.state() == ChangeState.RUNNING ? waitingFor : null,
+        isTombstone ? null : change.plan().strategy(),
+        change.plan().statements(),
+        Instant.ofEpochMilli(change.events().getFirst().timestampMillis()).toString(),
+        decision == null ? null : Instant.ofEpochMilli(decision.timestampMillis()).toString(),
+        change.controls(),
+        progress,
+        change.events());
+  }
+
+  public boolean isFinal() {
+    return state == ChangeState.COMMITTED || state == ChangeState.ABORTED;
+  }
+}
