@@ -1,0 +1,114 @@
+package dev.lockstep.coordinator.failover;
+
+import dev.lockstep.client.ReplicaMethods;
+import org.slf4j.Logger;
+import java.util.List;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import dev.lockstep.client.MetadataUnavailableException;
+import java.util.concurrent.BlockingQueue;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.RpcException;
+import dev.lockstep.client.MetadataClient;
+import dev.lockstep.rpc.RpcClient;
+import org.slf4j.LoggerFactory;
+import dev.lockstep.core.model.Topology;
+import dev.lockstep.core.failover.ReplicaProbe;
+import dev.lockstep.core.metadata.Query;
+import java.util.concurrent.TimeUnit;
+import dev.lockstep.core.metadata.PlacementCommand;
+import dev.lockstep.core.failover.FailoverPlanner;
+/**
+ * Runs a {@link FailoverPlanner} while this coordinator holds the lease. The planner is confined to
+ * one thread that never blocks on the network: replies reach it through a queue.
+ */
+public final class FailoverDriver implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FailoverDriver.class);
+  private static final long TICK_MILLIS = 25;
+  private static final long REFRESH_INTERVAL_MILLIS = 1_000;
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
+
+  private final RpcClient rpc;
+  private final MetadataClient metadata;
+  private final long epoch;
+  private final FailoverPlanner planner;
+  private final BlockingQueue<Runnable> replies = new LinkedBlockingQueue<>();
+  private final Thread thread = Thread.ofPlatform().daemon().name("failover").unstarted(this::runPlanner);
+  private boolean metadataCallPending;
+  private long nextRefreshMillis = Long.MIN_VALUE;
+
+  private FailoverDriver(RpcClient rpc, MetadataClient metadata, long epoch) {
+    this.rpc = rpc;
+    this.metadata = metadata;
+    this.epoch = epoch;
+    this.planner = new FailoverPlanner(epoch);
+  }
+
+  /** Starts supervising all shards under {@code epoch}. */
+  public static FailoverDriver start(NodeContext context, MetadataClient metadata, long epoch) {
+    FailoverDriver driver = new FailoverDriver(context.rpcClient(), metadata, epoch);
+    driver.thread.start();
+    return driver;
+  }
+
+  @Override
+  public void close() { thread.interrupt(); }
+
+  private void runPlanner() {
+    try {
+      while (true) {
+        while (!replies.isEmpty()) { replies.remove().run(); }
+        long nowMillis = readClockMillis();
+        planner.planProbes(nowMillis).forEach(task -> Thread.startVirtualThread(() -> sendProbe(task)));
+        if (!metadataCallPending) { startMetadataCall(nowMillis); }
+        Thread.sleep(TICK_MILLIS);
+      }
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void sendProbe(FailoverPlanner.ProbeTask task) {
+    try {
+      ReplicaProbe.Response response = rpc.call(task.nodeName(), ReplicaMethods.PROBE, task.request(), PROBE_TIMEOUT);
+      replies.add(() -> planner.recordResponse(task.nodeName(), response, readClockMillis()));
+    } catch (RpcException failure) {
+      boolean refused = failure.getKind() == RpcException.Kind.NOT_EXECUTED;
+      replies.add(() -> planner.recordFailure(task.nodeName(), refused, readClockMillis()));
+    }
+  }
+
+  private void startMetadataCall(long nowMillis) {
+    List<PlacementCommand> commands = new ArrayList<>(planner.planElections(nowMillis, System.currentTimeMillis()));
+    commands.forEach(command -> LOG.info("epoch={} {}", epoch, command));
+    if (nowMillis >= nextRefreshMillis) {
+      nextRefreshMillis = nowMillis + REFRESH_INTERVAL_MILLIS;
+      List<PlacementCommand.ReplicatedPosition> positions = planner.collectAdvancedPositions(nowMillis);
+      if (!positions.isEmpty()) { commands.addFirst(new PlacementCommand.RecordPositions(positions)); }
+    } else if (commands.isEmpty()) {
+      return;
+    }
+    metadataCallPending = true;
+    Thread.startVirtualThread(() -> executeAndRefresh(commands));
+  }
+
+  private void executeAndRefresh(List<PlacementCommand> commands) {
+    try {
+      commands.forEach(metadata::execute);
+      Topology topology = metadata.query(new Query.GetTopology());
+      replies.add(() -> planner.updateTopology(topology));
+      // A switch of primaries discards running index builds, so it waits until no change runs.
+      boolean rebalanceAllowed = topology.shards().stream().anyMatch(shard -> !shard.replicas().getFirst().equals(shard.primary()))
+          && metadata.query(new Query.GetShardView(0, List.of())).changes().isEmpty();
+      replies.add(() -> planner.setRebalanceAllowed(rebalanceAllowed));
+    } catch (MetadataUnavailableException failure) {
+      LOG.warn("epoch={} cannot supervise shards: {}", epoch, failure.getMessage());
+      replies.add(() -> planner.setRebalanceAllowed(false));
+    } finally {
+      replies.add(() -> metadataCallPending = false);
+    }
+  }
+
+  private static long readClockMillis() { return TimeUnit.NANOSECONDS.toMillis(System.nanoTime()); }
+}

@@ -1,0 +1,150 @@
+package dev.lockstep.shard.replica;
+
+import static org.awaitility.Awaitility.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.Files;
+import dev.lockstep.postgres.server.PostgresRole;
+import java.time.Duration;
+import java.util.List;
+import dev.lockstep.shard.PrimaryContext;
+import dev.lockstep.postgres.Jdbc;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import dev.lockstep.shard.Replication;
+import org.junit.jupiter.api.Test;
+import java.sql.SQLException;
+import java.sql.Connection;
+import org.junit.jupiter.api.AfterEach;
+import java.util.concurrent.FutureTask;
+
+class ShardReplicaTest {
+  private static final String FIRST = "shard-0";
+  private static final String SECOND = "shard-1";
+  private static final String THIRD = "shard-2";
+
+  @TempDir Path directory;
+  private ReplicaSetFixture shard;
+
+  @BeforeEach
+  void startShard() throws Exception {
+    shard = new ReplicaSetFixture(directory);
+    shard.startNodes(FIRST, SECOND, THIRD);
+    executeOnPrimary("CREATE TABLE events (id int)");
+    shard.awaitCaughtUp();
+  }
+
+  @AfterEach
+  void stopShard() throws IOException { shard.close(); }
+
+  @Test
+  void confirmsReplicationOnlyWhileAStandbyAcknowledges() throws Exception {
+    Replication replication = shard.awaitPrimary().replication();
+    shard.stopNodes(SECOND, THIRD);
+    assertThat(replication.confirmReplication(Duration.ofSeconds(1))).isFalse();
+    assertThat(replication.getStandbyLagBytes()).isEqualTo(Long.MAX_VALUE);
+
+    shard.startNodes(THIRD);
+    assertThat(replication.confirmReplication(ReplicaSetFixture.TIMEOUT)).isTrue();
+    assertThat(replication.getStandbyLagBytes()).isLessThan(Long.MAX_VALUE);
+  }
+
+  @Test
+  void electsTheRestartedStandbyThatHoldsAnAcknowledgedWrite() throws Exception {
+    shard.stopNodes(SECOND);
+    try (Connection connection = shard.getServer(THIRD).getLogin(PostgresRole.ADMIN).openConnection()) {
+      Jdbc.execute(connection, "SELECT pg_wal_replay_pause()");
+    }
+    executeOnPrimary("INSERT INTO events VALUES (1)");
+    shard.stopNodes(FIRST, THIRD);
+    shard.startNodes(SECOND, THIRD);
+
+    assertThat(shard.runElection()).contains(THIRD);
+    shard.startNodes(FIRST);
+    assertAllReplicasContain(1);
+  }
+
+  @Test
+  void discardsTheUnreplicatedCommitOfAnAbandonedPromotion() throws Exception {
+    executeOnPrimary("INSERT INTO events VALUES (1)");
+    assertAllReplicasContain(1);
+    shard.stopNodes(FIRST);
+    String abandoned = shard.runElection().orElseThrow();
+    String other = abandoned.equals(SECOND) ? THIRD : SECOND;
+    shard.stopNodes(other);
+    shard.awaitStatus(abandoned, status -> status.commitDelayMillis() > 0);
+    commitLocally(abandoned, "INSERT INTO events VALUES (-1)");
+    shard.stopNodes(abandoned);
+
+    shard.startNodes(FIRST, other);
+    assertThat(shard.runElection()).isPresent();
+    executeOnPrimary("INSERT INTO events VALUES (2)");
+    shard.startNodes(abandoned);
+    assertAllReplicasContain(1, 2);
+  }
+
+  @Test
+  void rewindsADivergedPrimaryWithoutCloning() throws Exception {
+    shard.stopNodes(SECOND, THIRD);
+    commitLocally(FIRST, "INSERT INTO events VALUES (-1)");
+    shard.stopNodes(FIRST);
+    Object inode = readDataInode(FIRST);
+    shard.startNodes(SECOND, THIRD);
+    assertThat(shard.runElection()).isPresent();
+    executeOnPrimary("INSERT INTO events VALUES (1)");
+
+    shard.startNodes(FIRST);
+    assertAllReplicasContain(1);
+    assertThat(readDataInode(FIRST)).isEqualTo(inode);
+  }
+
+  @Test
+  void clonesAStandbyThatExceededTheWalRetentionLimit() throws Exception {
+    shard.stopNodes(THIRD);
+    Object inode = readDataInode(THIRD);
+    executeOnPrimary("CREATE TABLE filler AS SELECT repeat('x', 1000) FROM generate_series(1, 40000)");
+    executeOnPrimary("INSERT INTO events VALUES (1)");
+    executeOnPrimary("CHECKPOINT");
+
+    shard.startNodes(THIRD);
+    assertAllReplicasContain(1);
+    assertThat(readDataInode(THIRD)).isNotEqualTo(inode);
+  }
+
+  @Test
+  void deposedPrimaryCannotReplicateACommit() throws Exception {
+    PrimaryContext deposed = shard.awaitPrimary();
+    shard.isolateAgent(FIRST);
+    assertThat(shard.runElection()).isPresent();
+    executeOnPrimary("INSERT INTO events VALUES (1)");
+
+    assertThat(shard.getServer(FIRST).isRunning()).isTrue();
+    assertThat(deposed.replication().confirmReplication(Duration.ofSeconds(2))).isFalse();
+  }
+
+  private Object readDataInode(String nodeName) throws IOException {
+    return Files.getAttribute(shard.getServer(nodeName).getDataDirectory(), "unix:ino");
+  }
+
+  private void executeOnPrimary(String sql) throws SQLException {
+    try (Connection connection = shard.awaitPrimary().agentLogin().openConnection()) { Jdbc.execute(connection, sql); }
+  }
+
+  private void commitLocally(String nodeName, String sql) throws SQLException {
+    try (Connection connection = shard.getServer(nodeName).getLogin(PostgresRole.AGENT).openConnection()) {
+      Jdbc.execute(connection, "SET synchronous_commit = local; " + sql);
+    }
+  }
+
+  private void assertAllReplicasContain(Integer... expectedIds) {
+    shard.awaitCaughtUp();
+    for (String nodeName : List.of(FIRST, SECOND, THIRD)) {
+      await().atMost(ReplicaSetFixture.TIMEOUT).untilAsserted(() -> {
+        try (Connection connection = shard.getServer(nodeName).getLogin(PostgresRole.AGENT).openConnection()) {
+          assertThat(Jdbc.queryList(connection, "TABLE events", row -> row.getInt(1))).as(nodeName).containsExactlyInAnyOrder(expectedIds);
+        }
+      });
+    }
+  }
+}
