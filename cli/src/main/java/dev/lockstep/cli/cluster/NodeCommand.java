@@ -9,6 +9,7 @@ import dev.lockstep.rpc.ClusterConfig;
 import dev.lockstep.rpc.MonitoringServer;
 import dev.lockstep.rpc.NodeConfig;
 import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.shard.ShardNode;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,7 @@ public final class NodeCommand {
 
       case COORDINATOR -> CoordinatorNode.start(context, new RpcTransport(context));
 
-      case SHARD -> context;
+      case SHARD -> ShardNode.start(context);
 
       case GATEWAY -> context;
     };

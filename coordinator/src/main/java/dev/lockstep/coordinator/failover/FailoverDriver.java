@@ -1,24 +1,25 @@
 package dev.lockstep.coordinator.failover;
 
+import dev.lockstep.client.MetadataClient;
+import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.client.ReplicaMethods;
-import org.slf4j.Logger;
-import java.util.List;
+import dev.lockstep.core.failover.FailoverPlanner;
+import dev.lockstep.core.failover.ReplicaProbe;
+import dev.lockstep.core.metadata.PlacementCommand;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Topology;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.RpcClient;
+import dev.lockstep.rpc.RpcException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.concurrent.LinkedBlockingQueue;
-import dev.lockstep.client.MetadataUnavailableException;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
-import dev.lockstep.rpc.NodeContext;
-import dev.lockstep.rpc.RpcException;
-import dev.lockstep.client.MetadataClient;
-import dev.lockstep.rpc.RpcClient;
-import org.slf4j.LoggerFactory;
-import dev.lockstep.core.model.Topology;
-import dev.lockstep.core.failover.ReplicaProbe;
-import dev.lockstep.core.metadata.Query;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import dev.lockstep.core.metadata.PlacementCommand;
-import dev.lockstep.core.failover.FailoverPlanner;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Runs a {@link FailoverPlanner} while this coordinator holds the lease. The planner is confined to
  * one thread that never blocks on the network: replies reach it through a queue.
@@ -34,7 +35,8 @@ public final class FailoverDriver implements AutoCloseable {
   private final long epoch;
   private final FailoverPlanner planner;
   private final BlockingQueue<Runnable> replies = new LinkedBlockingQueue<>();
-  private final Thread thread = Thread.ofPlatform().daemon().name("failover").unstarted(this::runPlanner);
+  private final Thread thread =
+      Thread.ofPlatform().daemon().name("failover").unstarted(this::runPlanner);
   private boolean metadataCallPending;
   private long nextRefreshMillis = Long.MIN_VALUE;
 
@@ -53,15 +55,23 @@ public final class FailoverDriver implements AutoCloseable {
   }
 
   @Override
-  public void close() { thread.interrupt(); }
+  public void close() {
+    thread.interrupt();
+  }
 
   private void runPlanner() {
     try {
       while (true) {
-        while (!replies.isEmpty()) { replies.remove().run(); }
+        while (!replies.isEmpty()) {
+          replies.remove().run();
+        }
         long nowMillis = readClockMillis();
-        planner.planProbes(nowMillis).forEach(task -> Thread.startVirtualThread(() -> sendProbe(task)));
-        if (!metadataCallPending) { startMetadataCall(nowMillis); }
+        planner
+            .planProbes(nowMillis)
+            .forEach(task -> Thread.startVirtualThread(() -> sendProbe(task)));
+        if (!metadataCallPending) {
+          startMetadataCall(nowMillis);
+        }
         Thread.sleep(TICK_MILLIS);
       }
     } catch (InterruptedException interrupt) {
@@ -71,7 +81,8 @@ public final class FailoverDriver implements AutoCloseable {
 
   private void sendProbe(FailoverPlanner.ProbeTask task) {
     try {
-      ReplicaProbe.Response response = rpc.call(task.nodeName(), ReplicaMethods.PROBE, task.request(), PROBE_TIMEOUT);
+      ReplicaProbe.Response response =
+          rpc.call(task.nodeName(), ReplicaMethods.PROBE, task.request(), PROBE_TIMEOUT);
       replies.add(() -> planner.recordResponse(task.nodeName(), response, readClockMillis()));
     } catch (RpcException failure) {
       boolean refused = failure.getKind() == RpcException.Kind.NOT_EXECUTED;
@@ -80,12 +91,16 @@ public final class FailoverDriver implements AutoCloseable {
   }
 
   private void startMetadataCall(long nowMillis) {
-    List<PlacementCommand> commands = new ArrayList<>(planner.planElections(nowMillis, System.currentTimeMillis()));
+    List<PlacementCommand> commands =
+        new ArrayList<>(planner.planElections(nowMillis, System.currentTimeMillis()));
     commands.forEach(command -> LOG.info("epoch={} {}", epoch, command));
     if (nowMillis >= nextRefreshMillis) {
       nextRefreshMillis = nowMillis + REFRESH_INTERVAL_MILLIS;
-      List<PlacementCommand.ReplicatedPosition> positions = planner.collectAdvancedPositions(nowMillis);
-      if (!positions.isEmpty()) { commands.addFirst(new PlacementCommand.RecordPositions(positions)); }
+      List<PlacementCommand.ReplicatedPosition> positions =
+          planner.collectAdvancedPositions(nowMillis);
+      if (!positions.isEmpty()) {
+        commands.addFirst(new PlacementCommand.RecordPositions(positions));
+      }
     } else if (commands.isEmpty()) {
       return;
     }
@@ -99,8 +114,10 @@ public final class FailoverDriver implements AutoCloseable {
       Topology topology = metadata.query(new Query.GetTopology());
       replies.add(() -> planner.updateTopology(topology));
       // A switch of primaries discards running index builds, so it waits until no change runs.
-      boolean rebalanceAllowed = topology.shards().stream().anyMatch(shard -> !shard.replicas().getFirst().equals(shard.primary()))
-          && metadata.query(new Query.GetShardView(0, List.of())).changes().isEmpty();
+      boolean rebalanceAllowed =
+          topology.shards().stream()
+                  .anyMatch(shard -> !shard.replicas().getFirst().equals(shard.primary()))
+              && metadata.query(new Query.GetShardView(0, List.of())).changes().isEmpty();
       replies.add(() -> planner.setRebalanceAllowed(rebalanceAllowed));
     } catch (MetadataUnavailableException failure) {
       LOG.warn("epoch={} cannot supervise shards: {}", epoch, failure.getMessage());
@@ -110,5 +127,7 @@ public final class FailoverDriver implements AutoCloseable {
     }
   }
 
-  private static long readClockMillis() { return TimeUnit.NANOSECONDS.toMillis(System.nanoTime()); }
+  private static long readClockMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
 }

@@ -1,17 +1,18 @@
 package dev.lockstep.shard.replica;
 
-import dev.lockstep.rpc.RpcMethod;
-import dev.lockstep.core.model.ShardPlacement;
-import dev.lockstep.client.ReplicaMethods;
-import java.util.List;
-import java.time.Duration;
-import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.client.MetadataClient;
-import java.util.concurrent.CompletableFuture;
-import dev.lockstep.rpc.RpcClient;
+import dev.lockstep.client.ReplicaMethods;
 import dev.lockstep.core.failover.ReplicaProbe;
-import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.metadata.PlacementCommand;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.WalPosition;
+import dev.lockstep.rpc.RpcClient;
+import dev.lockstep.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /** Reaches the metadata group and other shard nodes by RPC. */
 record RpcClusterAccess(RpcClient rpc, MetadataClient metadata) implements ClusterAccess {
   static final RpcMethod<StandbyRequest, StandbyPlan> PREPARE_STANDBY =
@@ -21,14 +22,19 @@ record RpcClusterAccess(RpcClient rpc, MetadataClient metadata) implements Clust
 
   @Override
   public ShardPlacement readPlacement(int shardId) {
-    ShardPlacement placement = metadata.query(new Query.GetShardView(shardId, List.of())).placement();
-    if (placement == null) { throw new IllegalStateException("no coordinator has initialized the topology yet"); }
+    ShardPlacement placement =
+        metadata.query(new Query.GetShardView(shardId, List.of())).placement();
+    if (placement == null) {
+      throw new IllegalStateException("no coordinator has initialized the topology yet");
+    }
     return placement;
   }
 
   @Override
   public void recordPosition(int shardId, WalPosition position) {
-    metadata.execute(new PlacementCommand.RecordPositions(List.of(new PlacementCommand.ReplicatedPosition(shardId, position))));
+    metadata.execute(
+        new PlacementCommand.RecordPositions(
+            List.of(new PlacementCommand.ReplicatedPosition(shardId, position))));
   }
 
   @Override

@@ -1,47 +1,47 @@
 package dev.lockstep.shard.replica;
 
 import static java.util.Objects.requireNonNull;
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import dev.lockstep.cluster.ClusterInitializer;
-import dev.lockstep.core.model.ShardPlacement;
-import dev.lockstep.rpc.ClusterConfig;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.lockstep.core.failover.Election;
-import java.time.Duration;
-import java.util.List;
-import dev.lockstep.shard.PrimaryContext;
-import dev.lockstep.rpc.Credentials;
-import java.util.function.Predicate;
-import dev.lockstep.core.model.WalPosition;
-import dev.lockstep.rpc.NodeConfig;
-import dev.lockstep.core.metadata.CommandResult;
-import java.nio.file.Path;
-import dev.lockstep.core.failover.ReplicaState;
-import java.util.Optional;
-import java.util.Map;
 import dev.lockstep.cluster.ClusterLayout;
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import java.sql.SQLException;
-import dev.lockstep.core.failover.ReplicaStatus;
-import java.util.HashMap;
-import dev.lockstep.core.failover.ReplicaProbe;
-import dev.lockstep.core.metadata.Query;
 import dev.lockstep.cluster.PortReservation;
-import dev.lockstep.shard.PrimaryLifecycle;
-import dev.lockstep.core.metadata.PlacementCommand;
-import dev.lockstep.postgres.server.PostgresInstallation;
+import dev.lockstep.core.failover.Election;
+import dev.lockstep.core.failover.ReplicaProbe;
+import dev.lockstep.core.failover.ReplicaState;
+import dev.lockstep.core.failover.ReplicaStatus;
+import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.MetadataStateMachine;
-import dev.lockstep.postgres.server.PostgresServer;
-import dev.lockstep.core.metadata.PlacementCommand.InitializeTopology;
-import dev.lockstep.core.metadata.PlacementCommand.StartElections;
-import dev.lockstep.core.metadata.PlacementCommand.ElectionStart;
-import dev.lockstep.core.metadata.PlacementCommand.ElectionResult;
+import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.metadata.PlacementCommand.CompleteElections;
+import dev.lockstep.core.metadata.PlacementCommand.ElectionResult;
+import dev.lockstep.core.metadata.PlacementCommand.ElectionStart;
+import dev.lockstep.core.metadata.PlacementCommand.InitializeTopology;
 import dev.lockstep.core.metadata.PlacementCommand.RecordPositions;
 import dev.lockstep.core.metadata.PlacementCommand.ReplicatedPosition;
-
+import dev.lockstep.core.metadata.PlacementCommand.StartElections;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.WalPosition;
+import dev.lockstep.postgres.server.PostgresInstallation;
+import dev.lockstep.postgres.server.PostgresServer;
+import dev.lockstep.rpc.ClusterConfig;
+import dev.lockstep.rpc.Credentials;
+import dev.lockstep.rpc.NodeConfig;
+import dev.lockstep.shard.PrimaryContext;
+import dev.lockstep.shard.PrimaryLifecycle;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * One shard on three real PostgreSQL servers, supervised in this process. The test plays the
@@ -57,49 +57,89 @@ final class ReplicaSetFixture implements AutoCloseable {
   private final Map<String, ShardReplica> replicas = new ConcurrentHashMap<>();
   private final Map<String, PostgresServer> servers = new HashMap<>();
   private final Map<String, ShardReplica> isolatedReplicas = new ConcurrentHashMap<>();
-private volatile PrimaryContext primary;
+  private volatile PrimaryContext primary;
   private long logIndex;
 
   ReplicaSetFixture(Path directory) throws Exception {
     this.directory = directory;
-    ClusterInitializer.initializeCluster(directory, ClusterLayout.ofLocalNodes(1, 3, 1, 1, 1).withBasePort(ports.getBasePort()));
+    ClusterInitializer.initializeCluster(
+        directory, ClusterLayout.ofLocalNodes(1, 3, 1, 1, 1).withBasePort(ports.getBasePort()));
     config = ClusterConfig.readFile(directory);
-    applyCommand(new InitializeTopology(List.of(config.getReplicas(0).stream().map(NodeConfig::name).toList())));
+    applyCommand(
+        new InitializeTopology(
+            List.of(config.getReplicas(0).stream().map(NodeConfig::name).toList())));
   }
 
   void startNodes(String... nodeNames) throws IOException {
     for (String nodeName : nodeNames) {
-      PostgresServer server = new PostgresServer(PostgresInstallation.findInstallation(), directory.resolve(nodeName), config.getNode(nodeName).getPostgresPort(0), role -> role + config.clusterId());
+      PostgresServer server =
+          new PostgresServer(
+              PostgresInstallation.findInstallation(),
+              directory.resolve(nodeName),
+              config.getNode(nodeName).getPostgresPort(0),
+              role -> role + config.clusterId());
       Credentials credentials = new Credentials(ClusterConfig.resolveFile(directory), nodeName);
-      server.installCredentials(credentials.getCaCertificateFile(), credentials.getCertificateFile(), credentials.getPrivateKeyFile());
+      server.installCredentials(
+          credentials.getCaCertificateFile(),
+          credentials.getCertificateFile(),
+          credentials.getPrivateKeyFile());
       // A small disk keeps the WAL retention limit within reach of a test.
-      PostgresTuning tuning = PostgresTuning.computeTuning(new PostgresTuning.Machine(1L << 30, 200L << 20, 3), 1, "127.0.0.1");
-      PrimaryLifecycle lifecycle = context -> { primary = context; return () -> {}; };
+      PostgresTuning tuning =
+          PostgresTuning.computeTuning(
+              new PostgresTuning.Machine(1L << 30, 200L << 20, 3), 1, "127.0.0.1");
+      PrimaryLifecycle lifecycle =
+          context -> {
+            primary = context;
+            return () -> {};
+          };
       servers.put(nodeName, server);
-      replicas.put(nodeName, ShardReplica.start(new ReplicaEnvironment(nodeName, "127.0.0.1", 0, server, tuning, new DirectAccess(nodeName), lifecycle)));
+      replicas.put(
+          nodeName,
+          ShardReplica.start(
+              new ReplicaEnvironment(
+                  nodeName,
+                  "127.0.0.1",
+                  0,
+                  server,
+                  tuning,
+                  new DirectAccess(nodeName),
+                  lifecycle)));
     }
   }
 
   void stopNodes(String... nodeNames) throws IOException {
-    for (String nodeName : nodeNames) { replicas.remove(nodeName).close(); }
+    for (String nodeName : nodeNames) {
+      replicas.remove(nodeName).close();
+    }
   }
 
   /** Hides later terms from a node, whose PostgreSQL stays reachable. */
-void isolateAgent(String nodeName) { isolatedReplicas.put(nodeName, replicas.remove(nodeName)); }
+  void isolateAgent(String nodeName) {
+    isolatedReplicas.put(nodeName, replicas.remove(nodeName));
+  }
 
-PostgresServer getServer(String nodeName) { return servers.get(nodeName); }
+  PostgresServer getServer(String nodeName) {
+    return servers.get(nodeName);
+  }
 
-  PrimaryContext awaitPrimary() { replicas.keySet().forEach(nodeName -> awaitStatus(nodeName, _ -> true));
+  PrimaryContext awaitPrimary() {
+    replicas.keySet().forEach(nodeName -> awaitStatus(nodeName, _ -> true));
     await().atMost(TIMEOUT).until(() -> primary != null && primary.term() == getPlacement().term());
     return primary;
   }
 
   ReplicaStatus awaitStatus(String nodeName, Predicate<ReplicaStatus> condition) {
     ReplicaProbe probe = new ReplicaProbe(List.of(getPlacement()), List.of());
-    return await().atMost(TIMEOUT).until(() -> replicas.get(nodeName).handleProbe(probe), status -> status.term() == getPlacement().term() && condition.test(status));
+    return await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> replicas.get(nodeName).handleProbe(probe),
+            status -> status.term() == getPlacement().term() && condition.test(status));
   }
 
-  void awaitCaughtUp() { replicas.keySet().forEach(nodeName -> awaitStatus(nodeName, ReplicaStatus::caughtUp)); }
+  void awaitCaughtUp() {
+    replicas.keySet().forEach(nodeName -> awaitStatus(nodeName, ReplicaStatus::caughtUp));
+  }
 
   /** Opens a term, collects the votes of the running nodes and returns the winner, if any. */
   Optional<String> runElection() {
@@ -109,7 +149,8 @@ PostgresServer getServer(String nodeName) { return servers.get(nodeName); }
     for (String nodeName : replicas.keySet()) {
       votes.put(nodeName, awaitStatus(nodeName, status -> status.state() == ReplicaState.DETACHED));
     }
-    Optional<ElectionResult> result = Election.chooseWinner(getPlacement(), votes, Election.RESTARTED_VOTER_DELAY_MILLIS);
+    Optional<ElectionResult> result =
+        Election.chooseWinner(getPlacement(), votes, Election.RESTARTED_VOTER_DELAY_MILLIS);
     applyCommand(new CompleteElections(0, result.stream().toList()));
     return result.map(ElectionResult::primary);
   }
@@ -118,41 +159,54 @@ PostgresServer getServer(String nodeName) { return servers.get(nodeName); }
     assertThat(metadata.apply(++logIndex, command)).isInstanceOf(CommandResult.Accepted.class);
   }
 
-  private synchronized ShardPlacement getPlacement() { return metadata.query(new Query.GetTopology()).getShard(0); }
-
-private final class DirectAccess implements ClusterAccess {
-private final String caller;
-
-DirectAccess(String caller) { this.caller = caller; }
-
-@Override public ShardPlacement readPlacement(int shardId) { if (isolatedReplicas.containsKey(caller)) { throw new IllegalStateException(caller + " is isolated"); } return getPlacement(); }
-
-  @Override
-  public void recordPosition(int shardId, WalPosition position) {
-    applyCommand(new RecordPositions(List.of(new ReplicatedPosition(shardId, position))));
+  private synchronized ShardPlacement getPlacement() {
+    return metadata.query(new Query.GetTopology()).getShard(0);
   }
 
-  @Override
-  public CompletableFuture<ReplicaProbe.Response> probeNode(String nodeName, ReplicaProbe probe) {
-    return CompletableFuture.supplyAsync(() -> new ReplicaProbe.Response(List.of(getReplica(nodeName).handleProbe(probe))));
-  }
+  private final class DirectAccess implements ClusterAccess {
+    private final String caller;
 
-  @Override
-  public StandbyPlan prepareStandby(String nodeName, StandbyRequest request) {
-    try {
-      return getReplica(nodeName).prepareStandby(request);
-    } catch (IOException | SQLException failure) {
-      throw new IllegalStateException(failure);
+    DirectAccess(String caller) {
+      this.caller = caller;
+    }
+
+    @Override
+    public ShardPlacement readPlacement(int shardId) {
+      if (isolatedReplicas.containsKey(caller)) {
+        throw new IllegalStateException(caller + " is isolated");
+      }
+      return getPlacement();
+    }
+
+    @Override
+    public void recordPosition(int shardId, WalPosition position) {
+      applyCommand(new RecordPositions(List.of(new ReplicatedPosition(shardId, position))));
+    }
+
+    @Override
+    public CompletableFuture<ReplicaProbe.Response> probeNode(String nodeName, ReplicaProbe probe) {
+      return CompletableFuture.supplyAsync(
+          () -> new ReplicaProbe.Response(List.of(getReplica(nodeName).handleProbe(probe))));
+    }
+
+    @Override
+    public StandbyPlan prepareStandby(String nodeName, StandbyRequest request) {
+      try {
+        return getReplica(nodeName).prepareStandby(request);
+      } catch (IOException | SQLException failure) {
+        throw new IllegalStateException(failure);
+      }
     }
   }
 
+  private ShardReplica getReplica(String nodeName) {
+    return requireNonNull(replicas.get(nodeName), nodeName + " is down");
   }
-
-private ShardReplica getReplica(String nodeName) { return requireNonNull(replicas.get(nodeName), nodeName + " is down"); }
 
   @Override
   public void close() throws IOException {
-    replicas.putAll(isolatedReplicas); stopNodes(replicas.keySet().toArray(String[]::new));
+    replicas.putAll(isolatedReplicas);
+    stopNodes(replicas.keySet().toArray(String[]::new));
     ports.close();
   }
 }

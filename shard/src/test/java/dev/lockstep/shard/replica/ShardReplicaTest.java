@@ -1,23 +1,23 @@
 package dev.lockstep.shard.replica;
 
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Files;
+import static org.awaitility.Awaitility.await;
+
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.PostgresRole;
+import dev.lockstep.shard.PrimaryContext;
+import dev.lockstep.shard.Replication;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import dev.lockstep.shard.PrimaryContext;
-import dev.lockstep.postgres.Jdbc;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import java.io.IOException;
-import org.junit.jupiter.api.BeforeEach;
-import dev.lockstep.shard.Replication;
-import org.junit.jupiter.api.Test;
-import java.sql.SQLException;
-import java.sql.Connection;
 import org.junit.jupiter.api.AfterEach;
-import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ShardReplicaTest {
   private static final String FIRST = "shard-0";
@@ -36,7 +36,9 @@ class ShardReplicaTest {
   }
 
   @AfterEach
-  void stopShard() throws IOException { shard.close(); }
+  void stopShard() throws IOException {
+    shard.close();
+  }
 
   @Test
   void confirmsReplicationOnlyWhileAStandbyAcknowledges() throws Exception {
@@ -53,7 +55,8 @@ class ShardReplicaTest {
   @Test
   void electsTheRestartedStandbyThatHoldsAnAcknowledgedWrite() throws Exception {
     shard.stopNodes(SECOND);
-    try (Connection connection = shard.getServer(THIRD).getLogin(PostgresRole.ADMIN).openConnection()) {
+    try (Connection connection =
+        shard.getServer(THIRD).getLogin(PostgresRole.ADMIN).openConnection()) {
       Jdbc.execute(connection, "SELECT pg_wal_replay_pause()");
     }
     executeOnPrimary("INSERT INTO events VALUES (1)");
@@ -103,7 +106,8 @@ class ShardReplicaTest {
   void clonesAStandbyThatExceededTheWalRetentionLimit() throws Exception {
     shard.stopNodes(THIRD);
     Object inode = readDataInode(THIRD);
-    executeOnPrimary("CREATE TABLE filler AS SELECT repeat('x', 1000) FROM generate_series(1, 40000)");
+    executeOnPrimary(
+        "CREATE TABLE filler AS SELECT repeat('x', 1000) FROM generate_series(1, 40000)");
     executeOnPrimary("INSERT INTO events VALUES (1)");
     executeOnPrimary("CHECKPOINT");
 
@@ -128,11 +132,14 @@ class ShardReplicaTest {
   }
 
   private void executeOnPrimary(String sql) throws SQLException {
-    try (Connection connection = shard.awaitPrimary().agentLogin().openConnection()) { Jdbc.execute(connection, sql); }
+    try (Connection connection = shard.awaitPrimary().agentLogin().openConnection()) {
+      Jdbc.execute(connection, sql);
+    }
   }
 
   private void commitLocally(String nodeName, String sql) throws SQLException {
-    try (Connection connection = shard.getServer(nodeName).getLogin(PostgresRole.AGENT).openConnection()) {
+    try (Connection connection =
+        shard.getServer(nodeName).getLogin(PostgresRole.AGENT).openConnection()) {
       Jdbc.execute(connection, "SET synchronous_commit = local; " + sql);
     }
   }
@@ -140,11 +147,17 @@ class ShardReplicaTest {
   private void assertAllReplicasContain(Integer... expectedIds) {
     shard.awaitCaughtUp();
     for (String nodeName : List.of(FIRST, SECOND, THIRD)) {
-      await().atMost(ReplicaSetFixture.TIMEOUT).untilAsserted(() -> {
-        try (Connection connection = shard.getServer(nodeName).getLogin(PostgresRole.AGENT).openConnection()) {
-          assertThat(Jdbc.queryList(connection, "TABLE events", row -> row.getInt(1))).as(nodeName).containsExactlyInAnyOrder(expectedIds);
-        }
-      });
+      await()
+          .atMost(ReplicaSetFixture.TIMEOUT)
+          .untilAsserted(
+              () -> {
+                try (Connection connection =
+                    shard.getServer(nodeName).getLogin(PostgresRole.AGENT).openConnection()) {
+                  assertThat(Jdbc.queryList(connection, "TABLE events", row -> row.getInt(1)))
+                      .as(nodeName)
+                      .containsExactlyInAnyOrder(expectedIds);
+                }
+              });
     }
   }
 }

@@ -1,0 +1,121 @@
+package dev.lockstep.core.failover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.core.metadata.CommandResult;
+import dev.lockstep.core.metadata.MetadataStateMachine;
+import dev.lockstep.core.metadata.PlacementCommand;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.WalPosition;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Runs the planner against the metadata state machine and scripted nodes, on a virtual clock. */
+class FailoverPlannerTest {
+  private static final long TICK_MILLIS = 25;
+  private static final long UNREACHABLE = 1_000_000;
+  private static final WalPosition POSITION = new WalPosition(1, 100);
+
+  private final MetadataStateMachine metadata = new MetadataStateMachine();
+  private final FailoverPlanner planner = new FailoverPlanner(0);
+  private final Map<String, Long> latencyMillis = new HashMap<>();
+  private final Map<FailoverPlanner.ProbeTask, Long> sentAtMillis = new HashMap<>();
+  private long nowMillis;
+  private long logIndex;
+
+  @BeforeEach
+  void initializeShard() {
+    metadata.apply(
+        ++logIndex, new PlacementCommand.InitializeTopology(List.of(List.of("a", "b", "c"))));
+    metadata.apply(
+        ++logIndex,
+        new PlacementCommand.RecordPositions(
+            List.of(new PlacementCommand.ReplicatedPosition(0, POSITION))));
+    advanceClock(2_000);
+  }
+
+  @Test
+  void replacesAnUnresponsivePrimary() {
+    latencyMillis.put("a", UNREACHABLE);
+    advanceClock(FailureDetector.MIN_TIMEOUT_MILLIS + 2 * FailoverPlanner.PROBE_INTERVAL_MILLIS);
+    assertThat(getPlacement().primary()).isEqualTo("b");
+    assertThat(getPlacement().term()).isEqualTo(2);
+  }
+
+  @Test
+  void keepsThePrimaryWhenTheCoordinatorReachesNoMajority() {
+    latencyMillis.putAll(Map.of("a", UNREACHABLE, "b", UNREACHABLE));
+    advanceClock(60_000);
+    assertThat(getPlacement().term()).isEqualTo(1);
+  }
+
+  @Test
+  void toleratesASlowPrimaryWhileOtherNodesAreSlowToo() {
+    latencyMillis.putAll(Map.of("b", 900L, "c", 900L));
+    advanceClock(2_000);
+    latencyMillis.put("a", 3_000L);
+    advanceClock(60_000);
+    assertThat(getPlacement().term()).isEqualTo(1);
+  }
+
+  @Test
+  void returnsToThePreferredPrimaryOnlyWhenAllowed() {
+    latencyMillis.put("a", UNREACHABLE);
+    advanceClock(5_000);
+    latencyMillis.clear();
+    advanceClock(3 * FailoverPlanner.REBALANCE_DELAY_MILLIS);
+    assertThat(getPlacement().primary()).isEqualTo("b");
+
+    planner.setRebalanceAllowed(true);
+    advanceClock(3 * FailoverPlanner.REBALANCE_DELAY_MILLIS);
+    assertThat(getPlacement().primary()).isEqualTo("a");
+    assertThat(getPlacement().term()).isEqualTo(3);
+  }
+
+  @Test
+  void metadataRejectsAnElectionFromAnotherEpoch() {
+    var start = new PlacementCommand.ElectionStart(0, 1, 2, "test");
+    assertThat(
+            metadata.apply(++logIndex, new PlacementCommand.StartElections(7, 0, List.of(start))))
+        .isInstanceOf(CommandResult.Rejected.class);
+    assertThat(getPlacement().term()).isEqualTo(1);
+  }
+
+  private void advanceClock(long durationMillis) {
+    for (long endMillis = nowMillis + durationMillis;
+        nowMillis < endMillis;
+        nowMillis += TICK_MILLIS) {
+      planner.updateTopology(metadata.query(new Query.GetTopology()));
+      planner.planProbes(nowMillis).forEach(task -> sentAtMillis.put(task, nowMillis));
+      for (FailoverPlanner.ProbeTask task : List.copyOf(sentAtMillis.keySet())) {
+        if (nowMillis - sentAtMillis.get(task) >= latencyMillis.getOrDefault(task.nodeName(), 0L)) {
+          sentAtMillis.remove(task);
+          planner.recordResponse(task.nodeName(), answerProbe(task), nowMillis);
+        }
+      }
+      planner.planElections(nowMillis, 0).forEach(command -> metadata.apply(++logIndex, command));
+    }
+  }
+
+  private static ReplicaProbe.Response answerProbe(FailoverPlanner.ProbeTask task) {
+    ShardPlacement placement = task.request().placements().getFirst();
+    ReplicaState state =
+        placement.primary() == null ? ReplicaState.DETACHED : ReplicaState.STREAMING;
+    if (task.nodeName().equals(placement.primary())) {
+      state =
+          task.request().resigningShardIds().isEmpty()
+              ? ReplicaState.PRIMARY
+              : ReplicaState.RESIGNED;
+    }
+    return new ReplicaProbe.Response(
+        List.of(new ReplicaStatus(0, placement.term(), state, true, POSITION, true, 0, 0, null)));
+  }
+
+  private ShardPlacement getPlacement() {
+    return metadata.query(new Query.GetTopology()).getShard(0);
+  }
+}
