@@ -1,7 +1,10 @@
 package dev.lockstep.cluster;
 
 import dev.lockstep.client.MetadataClient;
+import dev.lockstep.client.ReplicaMethods;
 import dev.lockstep.client.ShardMethods;
+import dev.lockstep.core.failover.ReplicaProbe;
+import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.postgres.server.PostgresRole;
 import dev.lockstep.rpc.ClusterConfig;
@@ -51,6 +54,19 @@ public record ClusterConnection(
   public Optional<NodeHealth> probeNode(String name) {
     try {
       return Optional.of(rpcClient.call(name, NodeHealth.METHOD, name, PROBE_TIMEOUT));
+    } catch (RpcException _) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Returns the status of a node's replica of {@code shardId}, or nothing if it does not answer.
+   */
+  public Optional<ReplicaStatus> probeReplica(String nodeName, int shardId) {
+    try {
+      return rpcClient
+          .call(nodeName, ReplicaMethods.PROBE, ReplicaProbe.STATUS_ONLY, PROBE_TIMEOUT)
+          .findReplica(shardId);
     } catch (RpcException _) {
       return Optional.empty();
     }

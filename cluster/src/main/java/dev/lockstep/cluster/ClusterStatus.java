@@ -1,6 +1,7 @@
 package dev.lockstep.cluster;
 
 import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.rpc.NodeConfig;
@@ -10,6 +11,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,16 +33,22 @@ public record ClusterStatus(
       String dataDirectory) {}
 
   /** A shard; its primary is null during a failover and without a metadata quorum. */
-  public record Shard(int id, @Nullable String primary, @Nullable String postgresUrl) {}
+  public record Shard(
+      int id, @Nullable String primary, @Nullable String postgresUrl, List<Replica> replicas) {}
+
+  /** One copy of a shard; its status is null if its node does not answer. */
+  public record Replica(String node, @Nullable ReplicaStatus status) {}
 
   /** Probes every node and reads the topology. */
   public static ClusterStatus readStatus(ClusterConnection connection, boolean includePasswords)
       throws IOException, InterruptedException {
+    List<Node> nodes =
+        Parallel.map(connection.config().nodes(), node -> readNode(connection, node));
     return new ClusterStatus(
         formatUrls(connection.getOperatorEndpoints(), includePasswords),
         formatUrls(connection.getApplicationEndpoints(), includePasswords),
-        Parallel.map(connection.config().nodes(), node -> readNode(connection, node)),
-        readShards(connection, includePasswords));
+        nodes,
+        readShards(connection, nodes, includePasswords));
   }
 
   private static List<String> formatUrls(List<SqlEndpoint> endpoints, boolean includePasswords) {
@@ -61,27 +70,45 @@ public record ClusterStatus(
         health.map(NodeHealth::dataDirectory).orElse(local.getDataDirectory().toString()));
   }
 
-  private static List<Shard> readShards(ClusterConnection connection, boolean includePasswords) {
+  private static List<Shard> readShards(
+      ClusterConnection connection, List<Node> nodes, boolean includePasswords)
+      throws IOException, InterruptedException {
+    List<ShardPlacement> placements = readPlacements(connection);
+    Set<String> upNames =
+        nodes.stream().filter(Node::up).map(Node::name).collect(Collectors.toSet());
+    return Parallel.map(
+        IntStream.range(0, connection.config().shardCount()).boxed().toList(),
+        shardId -> {
+          String primary = placements.isEmpty() ? null : placements.get(shardId).primary();
+          return new Shard(
+              shardId,
+              primary,
+              primary == null
+                  ? null
+                  : connection.getReplicaEndpoint(primary, shardId).formatUrl(includePasswords),
+              readReplicas(connection, shardId, upNames));
+        });
+  }
+
+  private static List<ShardPlacement> readPlacements(ClusterConnection connection) {
     try {
-      return connection.metadata().query(new Query.GetTopology()).shards().stream()
-          .map(placement -> describeShard(connection, placement, includePasswords))
-          .toList();
+      return connection.metadata().query(new Query.GetTopology()).shards();
     } catch (MetadataUnavailableException _) {
-      return IntStream.range(0, connection.config().shardCount())
-          .mapToObj(shardId -> new Shard(shardId, null, null))
-          .toList();
+      return List.of();
     }
   }
 
-  private static Shard describeShard(
-      ClusterConnection connection, ShardPlacement placement, boolean includePasswords) {
-    String primary = placement.primary();
-    int shardId = placement.shardId();
-    return new Shard(
-        shardId,
-        primary,
-        primary == null
-            ? null
-            : connection.getReplicaEndpoint(primary, shardId).formatUrl(includePasswords));
+  private static List<Replica> readReplicas(
+      ClusterConnection connection, int shardId, Set<String> upNames) {
+    return connection.config().getReplicas(shardId).stream()
+        .map(NodeConfig::name)
+        .map(
+            name ->
+                new Replica(
+                    name,
+                    upNames.contains(name)
+                        ? connection.probeReplica(name, shardId).orElse(null)
+                        : null))
+        .toList();
   }
 }

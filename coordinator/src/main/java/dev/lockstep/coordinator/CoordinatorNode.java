@@ -1,6 +1,7 @@
 package dev.lockstep.coordinator;
 
 import dev.lockstep.client.CoordinatorMethods;
+import dev.lockstep.coordinator.failover.FailoverDriver;
 import dev.lockstep.core.coordinator.Coordinator;
 import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.rpc.LeaderCandidate;
@@ -9,6 +10,7 @@ import dev.lockstep.rpc.RequestDeclinedException;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,9 +26,12 @@ public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
   private final Coordinator coordinator;
   private final Thread thread =
       Thread.ofPlatform().name("coordinator").unstarted(this::runEventLoop);
+  private final NodeContext context;
+  private @Nullable FailoverDriver failover;
   private volatile long heldEpoch;
 
   private CoordinatorNode(NodeContext context, CoordinatorTransport transport) {
+    this.context = context;
     environment = new ThreadedEnvironment(transport);
     coordinator =
         new Coordinator(
@@ -91,12 +96,15 @@ public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
     if (epoch == heldEpoch) {
       return;
     }
-    if (heldEpoch != 0) {
+    if (failover != null) {
       LOG.info("epoch={} lease lost", heldEpoch);
+      failover.close();
+      failover = null;
     }
     heldEpoch = epoch;
     if (epoch != 0) {
       LOG.info("epoch={} lease acquired", epoch);
+      failover = FailoverDriver.start(context, epoch);
     }
   }
 }

@@ -4,6 +4,8 @@ import dev.lockstep.cli.ClusterOption;
 import dev.lockstep.cli.JsonOption;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.ClusterStatus;
+import dev.lockstep.core.failover.ReplicaState;
+import dev.lockstep.core.failover.ReplicaStatus;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -44,6 +46,21 @@ final class ClusterStatusCommand implements Callable<Integer> {
           shard.id(),
           Objects.toString(shard.primary(), "unknown"),
           Objects.toString(shard.postgresUrl(), ""));
+      shard.replicas().forEach(ClusterStatusCommand::printUnhealthyReplica);
+    }
+  }
+
+  private static void printUnhealthyReplica(ClusterStatus.Replica replica) {
+    ReplicaStatus status = replica.status();
+    if (status == null) {
+      System.out.printf("  %-13s down%n", replica.node());
+    } else if (status.state() != ReplicaState.PRIMARY && status.state() != ReplicaState.STREAMING) {
+      System.out.printf(
+          "  %-13s %s in term %d%s%n",
+          replica.node(),
+          status.state(),
+          status.term(),
+          status.problem() == null ? "" : ": " + status.problem());
     }
   }
 }

@@ -48,7 +48,8 @@ public final class FailoverDriver implements AutoCloseable {
   }
 
   /** Starts supervising all shards under {@code epoch}. */
-  public static FailoverDriver start(NodeContext context, MetadataClient metadata, long epoch) {
+  public static FailoverDriver start(NodeContext context, long epoch) {
+    MetadataClient metadata = new MetadataClient(context.cluster(), context.rpcClient());
     FailoverDriver driver = new FailoverDriver(context.rpcClient(), metadata, epoch);
     driver.thread.start();
     return driver;
