@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of a change's background work on one shard.
  *
- * @param ready whether {@link ShardChange#prepare} may be called
+ * @param ready whether {@link ChangeExecution#prepare} may be called
  * @param failure if not null, the reason why the change cannot commit; it never reverts to null
  * @param waitingFor the condition that currently delays the work
  * @param partitions the progress of each partition, by name

@@ -4,12 +4,15 @@ import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Strategy;
+import dev.lockstep.postgres.change.copy.CopyAndSwapChange;
+import dev.lockstep.postgres.change.copy.NamespaceSwap;
+import dev.lockstep.postgres.change.plan.ChangeEstimator;
+import dev.lockstep.postgres.change.plan.ChangePlanner;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 
 /** Plans schema changes and opens them on one shard. Stateless and thread-safe. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class ChangeEngine {
   private final ShardEnvironment environment;
 
@@ -28,17 +31,19 @@ public final class ChangeEngine {
   public ChangePlan planChange(
       TableLayout layout, List<String> statements, Map<String, String> settings, Strategy strategy)
       throws SQLException {
-    throw new UnsupportedOperationException("not implemented: " + environment);
+    return new ChangePlanner(environment).planChange(layout, statements, settings, strategy);
   }
 
   /** Returns the size of the work on this shard, and the sessions that would delay it. */
   public ShardEstimate estimateChange(int shardId, TableLayout layout, ChangePlan plan)
       throws SQLException {
-    throw new UnsupportedOperationException("not implemented");
+    return ChangeEstimator.estimateChange(environment, shardId, layout, plan);
   }
 
   /** Returns the change that {@code intent} describes, without accessing the database. */
-  public ShardChange openChange(Intent intent) {
-    throw new UnsupportedOperationException("not implemented");
+  public ChangeExecution openChange(Intent intent) {
+    TableLayout layout =
+        TableLayout.ofManagedTable(intent.tableId(), intent.tableName(), intent.targetVersion());
+    return new CopyAndSwapChange(environment, intent, layout, new NamespaceSwap());
   }
 }

@@ -18,4 +18,9 @@ public interface ShardEnvironment extends ConnectionSource {
    * @param sequence the quoted, qualified name of an unused sequence
    */
   void restrictSequence(Connection connection, String sequence) throws SQLException;
+
+  /** Returns the largest number of backends that may do bulk work at once. */
+  default int getMaxWorkerCount() {
+    return 8;
+  }
 }

@@ -17,6 +17,9 @@ public record TableLayout(
     String shadowNamespace,
     String retiredNamespace,
     String workNamespace) {
+  /** Matches the names that {@link #getTemporaryName} returns, for any change. */
+  public static final String TEMPORARY_NAME_PATTERN = "^lockstep_t[0-9]+_w[0-9]+_";
+
   /** Returns the layout of a table that is alone in its namespace. */
   public static TableLayout ofManagedTable(long tableId, String tableName, long targetVersion) {
     return new TableLayout(
@@ -47,5 +50,13 @@ public record TableLayout(
   /** Returns the quoted, qualified name of the shadow parent table. */
   public String getShadowTable() {
     return qualifyShadow(tableName);
+  }
+
+  /**
+   * Returns the name of a trigger or index that the change keeps on a client's table until its
+   * cleanup.
+   */
+  public String getTemporaryName(String suffix) {
+    return workNamespace + "_" + suffix;
   }
 }

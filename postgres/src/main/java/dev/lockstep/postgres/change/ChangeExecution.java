@@ -19,7 +19,7 @@ import java.sql.SQLException;
  * <p>Steps commit locally, so that no lock is held while a standby is slow. The caller must confirm
  * replication before it reports a step.
  */
-public interface ShardChange extends AutoCloseable {
+public interface ChangeExecution extends AutoCloseable {
   /** Creates the change's objects for the partitions that the live table has now. */
   void begin(TransactionHook hook) throws SQLException, InterruptedException;
 

@@ -1,0 +1,75 @@
+package dev.lockstep.postgres.change;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Runs database tasks concurrently on virtual threads. */
+public final class ParallelTasks {
+  /** One of several tasks, identified by its index. */
+  @FunctionalInterface
+  public interface Task {
+    void run(int index) throws SQLException, InterruptedException;
+  }
+
+  private ParallelTasks() {}
+
+  /**
+   * Runs {@code task} once for each index below {@code taskCount}. The first failure interrupts the
+   * other tasks and is thrown after they have ended.
+   */
+  public static void runTasks(int taskCount, Task task) throws SQLException, InterruptedException {
+    if (taskCount == 1) {
+      task.run(0);
+      return;
+    }
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      CompletionService<Boolean> completions = new ExecutorCompletionService<>(executor);
+      try {
+        for (int index = 0; index < taskCount; index++) {
+          int taskIndex = index;
+          var _ =
+              completions.submit(
+                  () -> {
+                    task.run(taskIndex);
+                    return true;
+                  });
+        }
+        for (int index = 0; index < taskCount; index++) {
+          completions.take().get();
+        }
+      } catch (ExecutionException failure) {
+        if (failure.getCause() instanceof SQLException cause) {
+          throw cause;
+        }
+        throw new IllegalStateException("a parallel task failed", failure);
+      } finally {
+        executor.shutdownNow();
+      }
+    }
+  }
+
+  /**
+   * Interrupts {@code threads} and waits until they have ended, even if the caller is interrupted.
+   */
+  public static void stopThreads(List<Thread> threads) {
+    threads.forEach(Thread::interrupt);
+    boolean interrupted = false;
+    for (Thread thread : threads) {
+      while (thread.isAlive()) {
+        try {
+          thread.join();
+        } catch (InterruptedException deferred) {
+          interrupted = true;
+        }
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,227 @@
+package dev.lockstep.postgres.change;
+
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.postgres.Jdbc;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits the bulk tasks of one change: copy chunks, index builds and verification scans. It obeys
+ * the operator's controls, client write latency and standby lag. Thread-safe; tasks are admitted in
+ * arrival order.
+ */
+public final class Throttle {
+  /** A task that may keep {@code workerCount} processors busy. */
+  @FunctionalInterface
+  public interface BulkTask<T> {
+    T call(int workerCount) throws SQLException, InterruptedException;
+  }
+
+  /** The free space that a change leaves to client writes and WAL. */
+  public static final long DISK_RESERVE_BYTES = 512L << 20;
+
+  private static final long MAX_STANDBY_LAG_BYTES = 256L << 20;
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(2);
+
+  /** Commits and failover depend on the most advanced standby only. */
+  private static final String QUERY_STANDBY_LAG =
+      "SELECT coalesce(min(pg_current_wal_lsn() - replay_lsn), 0)::bigint FROM pg_stat_replication"
+          + " WHERE state = 'streaming'";
+
+  private final ShardEnvironment environment;
+  private final ChangeConnections connections;
+  private final int maxWorkerCount;
+  private final ReentrantLock admissionQueue = new ReentrantLock(true);
+  private final ReentrantLock rateQueue = new ReentrantLock(true);
+  private final ReentrantLock stateLock = new ReentrantLock();
+  private final Condition taskEnded = stateLock.newCondition();
+  private final WorkerAllowance allowance;
+  private final AtomicLong unchargedRowCount = new AtomicLong();
+  private volatile ChangeControls controls = ChangeControls.DEFAULT;
+  private volatile @Nullable String waitReason;
+
+  // Guarded by stateLock.
+  private int busyWorkerCount;
+  private long idleUntilNanos = System.nanoTime();
+
+  // Guarded by admissionQueue.
+  private long lastSampleNanos = System.nanoTime();
+  private long standbyLagBytes;
+
+  // Guarded by rateQueue.
+  private double rowCredit;
+  private long lastCreditNanos = System.nanoTime();
+
+  public Throttle(ShardEnvironment environment, ChangeConnections connections) {
+    this.environment = environment;
+    this.connections = connections;
+    this.maxWorkerCount = environment.getMaxWorkerCount();
+    this.allowance =
+        new WorkerAllowance(
+            maxWorkerCount,
+            environment.getWriteLatencyMonitor().getP99Micros(Duration.ofSeconds(15)));
+  }
+
+  public void setControls(ChangeControls controls) {
+    this.controls = controls;
+  }
+
+  public int getMaxWorkerCount() {
+    return maxWorkerCount;
+  }
+
+  /** Returns the number of rows that the rate limit permits in {@code duration}. */
+  public double getRowBudget(Duration duration) {
+    long rate = controls.maxRowsPerSecond();
+    return rate == 0 ? Double.POSITIVE_INFINITY : rate * (duration.toNanos() / 1e9);
+  }
+
+  /** Describes why no task is being admitted. */
+  public Optional<String> findWait() {
+    return Optional.ofNullable(waitReason);
+  }
+
+  /**
+   * Checks that the disk keeps its reserve after {@code requiredBytes} more are written.
+   *
+   * @throws SQLException with state 53100 otherwise
+   */
+  public void checkFreeDisk(long requiredBytes) throws SQLException {
+    long freeBytes = environment.getFreeDiskBytes();
+    if (freeBytes - requiredBytes < DISK_RESERVE_BYTES) {
+      throw new SQLException(
+          "not enough disk space: %d MiB are free, the change requires %d MiB more, and %d MiB are reserved for client writes"
+              .formatted(freeBytes >> 20, requiredBytes >> 20, DISK_RESERVE_BYTES >> 20),
+          SqlStates.DISK_FULL);
+    }
+  }
+
+  /** Waits until the change is not paused and the rate limit permits {@code rowCount} more rows. */
+  public void awaitRowBudget(long rowCount) throws InterruptedException {
+    rateQueue.lockInterruptibly();
+    try {
+      rowCredit = Math.min(rowCredit + collectRowCredit(), getRowBudget(SAMPLE_INTERVAL));
+      rowCredit -= (double) (rowCount + unchargedRowCount.getAndSet(0));
+      while (rowCredit < 0 || controls.paused()) {
+        Thread.sleep(POLL_INTERVAL);
+        rowCredit += collectRowCredit();
+      }
+    } finally {
+      rateQueue.unlock();
+    }
+  }
+
+  /** Charges the difference between a task's actual and estimated row count to the next task. */
+  public void correctRowBudget(long rowCountDifference) {
+    unchargedRowCount.addAndGet(rowCountDifference);
+  }
+
+  /**
+   * Waits for a free worker and runs {@code task}. The task receives further workers, up to {@code
+   * usableWorkerCount}, if no other task is waiting for them.
+   */
+  public <T> T runTask(int usableWorkerCount, BulkTask<T> task)
+      throws SQLException, InterruptedException {
+    int workerCount = acquireWorkers(usableWorkerCount);
+    long startNanos = System.nanoTime();
+    try {
+      return task.call(workerCount);
+    } finally {
+      releaseWorkers(workerCount, System.nanoTime() - startNanos);
+    }
+  }
+
+  private double collectRowCredit() {
+    Duration elapsed = Duration.ofNanos(System.nanoTime() - lastCreditNanos);
+    lastCreditNanos += elapsed.toNanos();
+    return controls.paused() ? 0 : getRowBudget(elapsed);
+  }
+
+  private int acquireWorkers(int usableWorkerCount) throws SQLException, InterruptedException {
+    admissionQueue.lockInterruptibly();
+    try {
+      int workerCount = 0;
+      while (workerCount == 0) {
+        sampleLoad();
+        workerCount =
+            pollWorkers(admissionQueue.hasQueuedThreads() ? 1 : Math.max(1, usableWorkerCount));
+      }
+      return workerCount;
+    } finally {
+      waitReason = null;
+      admissionQueue.unlock();
+    }
+  }
+
+  /** Takes free workers, or else waits briefly and returns 0. */
+  @SuppressWarnings("WaitNotInLoop") // The loop is in acquireWorkers.
+  private int pollWorkers(int requestedCount) throws InterruptedException {
+    stateLock.lock();
+    try {
+      waitReason = findDelay();
+      int freeCount =
+          (isAdaptive() ? allowance.getWorkerCount() : maxWorkerCount) - busyWorkerCount;
+      if (waitReason != null || freeCount <= 0) {
+        taskEnded.awaitNanos(POLL_INTERVAL.toNanos());
+        return 0;
+      }
+      int workerCount = Math.min(freeCount, requestedCount);
+      busyWorkerCount += workerCount;
+      return workerCount;
+    } finally {
+      stateLock.unlock();
+    }
+  }
+
+  private void releaseWorkers(int workerCount, long busyNanos) {
+    stateLock.lock();
+    try {
+      busyWorkerCount -= workerCount;
+      idleUntilNanos =
+          System.nanoTime() + Math.min(allowance.getIdleNanos(busyNanos), MAX_IDLE_TIME.toNanos());
+      taskEnded.signal();
+    } finally {
+      stateLock.unlock();
+    }
+  }
+
+  private boolean isAdaptive() {
+    return controls.maxRowsPerSecond() == 0;
+  }
+
+  private @Nullable String findDelay() {
+    if (controls.paused()) {
+      return "the operator to resume the change";
+    }
+    if (standbyLagBytes > MAX_STANDBY_LAG_BYTES) {
+      return "a standby to replay " + (standbyLagBytes >> 20) + " MiB of WAL";
+    }
+    return isAdaptive() && System.nanoTime() - idleUntilNanos < 0
+        ? "client write latency to decrease"
+        : null;
+  }
+
+  private void sampleLoad() throws SQLException, InterruptedException {
+    Duration elapsed = Duration.ofNanos(System.nanoTime() - lastSampleNanos);
+    if (elapsed.compareTo(SAMPLE_INTERVAL) < 0) {
+      return;
+    }
+    lastSampleNanos += elapsed.toNanos();
+    standbyLagBytes =
+        connections.callWithConnection(
+            connection -> Jdbc.queryOne(connection, QUERY_STANDBY_LAG, row -> row.getLong(1)));
+    stateLock.lock();
+    try {
+      allowance.recordLatency(environment.getWriteLatencyMonitor().getP99Micros(elapsed));
+    } finally {
+      stateLock.unlock();
+    }
+  }
+}

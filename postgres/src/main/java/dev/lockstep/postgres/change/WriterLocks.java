@@ -1,0 +1,231 @@
+package dev.lockstep.postgres.change;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.TransactionHook;
+import dev.lockstep.postgres.change.ChangeConnections.Action;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.postgresql.PGConnection;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs transactions that need a table lock which blocks writers. Thread-safe.
+ *
+ * <p>Each attempt is a new transaction. It first takes SHARE UPDATE EXCLUSIVE, which displaces
+ * autovacuum and blocks no client, and then upgrades with a short timeout. After a timeout, the
+ * next attempt waits outside the lock queue until the blocking transactions have ended.
+ */
+public final class WriterLocks {
+  /**
+   * A transaction with a locked section.
+   *
+   * @param table the quoted, qualified table; its partitions are locked too
+   * @param mode a lock mode in the syntax of LOCK TABLE
+   * @param hook runs first
+   * @param beforeLock runs under SHARE UPDATE EXCLUSIVE, while writers continue
+   * @param underLock runs while writers wait
+   */
+  public record LockedTransaction(
+      String table,
+      String mode,
+      Durability durability,
+      TransactionHook hook,
+      Action beforeLock,
+      Action underLock) {}
+
+  /**
+   * Sets the timeout of lock requests that block no client. It exceeds the default
+   * deadlock_timeout.
+   */
+  public static final String SET_LONG_LOCK_TIMEOUT = "SET LOCAL lock_timeout = '2s'";
+
+  private static final Logger LOG = LoggerFactory.getLogger(WriterLocks.class);
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(40);
+  private static final Duration MAX_TIMEOUT = Duration.ofMillis(640);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
+  private static final int ATTEMPTS_PER_TIMEOUT = 4;
+
+  private static final String FIND_WRITERS =
+      """
+      SELECT DISTINCT virtualtransaction, coalesce(pid, 0) FROM pg_locks
+      WHERE granted AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'ShareUpdateExclusiveLock', 'SIReadLock')
+        AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+        AND relation IN (SELECT relid FROM pg_partition_tree(?::regclass))
+      """;
+
+  /** A backend that waits for a standby has committed; ending it would expose that commit. */
+  private static final String TERMINATE_BLOCKERS =
+      """
+      SELECT pid, pg_terminate_backend(pid) FROM pg_stat_activity
+      WHERE pid = ANY (pg_blocking_pids(?)) AND backend_type = 'client backend'
+        AND wait_event IS DISTINCT FROM 'SyncRep'
+      """;
+
+  private record Writer(String transactionId, int pid) {}
+
+  private final ChangeConnections connections;
+  private final Map<String, String> waitsByTable = new ConcurrentHashMap<>();
+
+  public WriterLocks(ChangeConnections connections) {
+    this.connections = connections;
+  }
+
+  /** Describes a lock that a caller is waiting for. */
+  public Optional<String> findWait() {
+    return waitsByTable.values().stream().findFirst();
+  }
+
+  /** Repeats {@code transaction} with growing timeouts until it commits. Ends no other session. */
+  public void runWhenUnblocked(LockedTransaction transaction)
+      throws SQLException, InterruptedException {
+    try {
+      Duration timeout = SHORT_TIMEOUT;
+      for (int attempt = 1; !tryTransaction(transaction, timeout); attempt++) {
+        awaitWriters(transaction.table(), () -> false);
+        // Writers run unblocked for at least 80% of the time.
+        Thread.sleep(timeout.multipliedBy(4));
+        if (attempt % ATTEMPTS_PER_TIMEOUT == 0 && timeout.compareTo(MAX_TIMEOUT) < 0) {
+          timeout = timeout.multipliedBy(2);
+        }
+      }
+    } finally {
+      waitsByTable.remove(transaction.table());
+    }
+  }
+
+  /**
+   * Repeats {@code transaction} during {@code grace}, and then makes one attempt that terminates
+   * the sessions which block the lock.
+   *
+   * @throws SQLException with state 55P03 if that attempt times out too
+   */
+  public void runWithGrace(LockedTransaction transaction, Duration grace)
+      throws SQLException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + grace.toNanos();
+    BooleanSupplier expired = () -> System.nanoTime() - deadlineNanos >= 0;
+    try {
+      while (!expired.getAsBoolean()) {
+        if (tryTransaction(transaction, SHORT_TIMEOUT)) {
+          return;
+        }
+        awaitWriters(transaction.table(), expired);
+        Thread.sleep(SHORT_TIMEOUT.multipliedBy(2));
+      }
+      runTransaction(transaction, connection -> lockAndTerminateBlockers(connection, transaction));
+    } finally {
+      waitsByTable.remove(transaction.table());
+    }
+  }
+
+  private boolean tryTransaction(LockedTransaction transaction, Duration timeout)
+      throws SQLException, InterruptedException {
+    try {
+      runTransaction(transaction, connection -> lockTable(connection, transaction, timeout));
+      return true;
+    } catch (SQLException failure) {
+      if (!SqlStates.isLockFailure(failure)) {
+        throw failure;
+      }
+      waitsByTable.put(transaction.table(), "a lock on " + transaction.table());
+      return false;
+    }
+  }
+
+  private void runTransaction(LockedTransaction transaction, Action lock)
+      throws SQLException, InterruptedException {
+    connections.runInTransaction(
+        transaction.durability(),
+        connection -> {
+          transaction.hook().run(connection);
+          Jdbc.execute(
+              connection,
+              SET_LONG_LOCK_TIMEOUT
+                  + "; LOCK TABLE "
+                  + transaction.table()
+                  + " IN SHARE UPDATE EXCLUSIVE MODE");
+          transaction.beforeLock().run(connection);
+          lock.run(connection);
+          transaction.underLock().run(connection);
+        });
+  }
+
+  private static void lockTable(
+      Connection connection, LockedTransaction transaction, Duration timeout) throws SQLException {
+    Jdbc.execute(
+        connection,
+        "SET LOCAL lock_timeout = %d; LOCK TABLE %s IN %s MODE"
+            .formatted(timeout.toMillis(), transaction.table(), transaction.mode()));
+  }
+
+  /** Stays in the lock queue while it terminates blockers, so that no new blocker is admitted. */
+  private void lockAndTerminateBlockers(Connection connection, LockedTransaction transaction)
+      throws SQLException {
+    int pid = connection.unwrap(PGConnection.class).getBackendPID();
+    CountDownLatch lockRequestEnded = new CountDownLatch(1);
+    Thread.ofVirtual()
+        .name("lock-blocker-terminator")
+        .start(
+            () -> {
+              try {
+                while (!lockRequestEnded.await(SHORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+                  connections
+                      .callWithConnection(
+                          other ->
+                              Jdbc.queryList(other, TERMINATE_BLOCKERS, row -> row.getInt(1), pid))
+                      .forEach(
+                          blocker ->
+                              LOG.warn(
+                                  "terminated backend {}, which blocked a lock on {}",
+                                  blocker,
+                                  transaction.table()));
+                }
+              } catch (SQLException | InterruptedException failure) {
+                LOG.warn(
+                    "cannot terminate the sessions that block a lock on {}",
+                    transaction.table(),
+                    failure);
+              }
+            });
+    try {
+      lockTable(connection, transaction, MAX_TIMEOUT);
+    } finally {
+      lockRequestEnded.countDown();
+    }
+  }
+
+  /** Waits until the transactions that are writing to {@code table} now have ended. */
+  private void awaitWriters(String table, BooleanSupplier expired)
+      throws SQLException, InterruptedException {
+    Set<Writer> writers = findWriters(table);
+    while (!writers.isEmpty() && !expired.getAsBoolean()) {
+      waitsByTable.put(
+          table,
+          "open write transactions on %s (backend pids %s)"
+              .formatted(table, writers.stream().map(Writer::pid).limit(5).toList()));
+      Thread.sleep(POLL_INTERVAL);
+      writers.retainAll(findWriters(table));
+    }
+  }
+
+  private Set<Writer> findWriters(String table) throws SQLException, InterruptedException {
+    return connections.callWithConnection(
+        connection ->
+            new HashSet<>(
+                Jdbc.queryList(
+                    connection,
+                    FIND_WRITERS,
+                    row -> new Writer(row.getString(1), row.getInt(2)),
+                    table)));
+  }
+}

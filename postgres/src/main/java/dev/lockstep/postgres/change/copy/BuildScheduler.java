@@ -1,0 +1,261 @@
+package dev.lockstep.postgres.change.copy;
+
+import dev.lockstep.core.model.PartitionPhase;
+import dev.lockstep.postgres.change.BuildProgress.PartitionState;
+import dev.lockstep.postgres.change.ParallelTasks;
+import dev.lockstep.postgres.change.copy.BuildFailures.ResumableWork;
+import dev.lockstep.postgres.change.copy.Checkpoints.PartitionCheckpoint;
+import dev.lockstep.postgres.change.plan.ChangeEstimator;
+import dev.lockstep.postgres.change.plan.ChangeEstimator.PartitionSize;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
+
+/**
+ * Builds the partitions of one change, least written first, and keeps the finished ones caught up.
+ *
+ * <p>One thread runs {@link #runUntilInterrupted}; each running build has its own virtual thread.
+ * The other methods may be called from any thread.
+ */
+final class BuildScheduler {
+  private static final Duration REPLAY_INTERVAL = Duration.ofMillis(200);
+  private static final Duration WRITE_RATE_WINDOW = Duration.ofSeconds(1);
+
+  private final BuildContext context;
+  private final BuildFailures failures;
+  private final Map<String, PartitionBuild> builds = new ConcurrentHashMap<>();
+  private final Semaphore buildEnded = new Semaphore(0);
+  private final ReentrantLock roundLock = new ReentrantLock(true);
+  private volatile boolean loaded;
+
+  // Guarded by roundLock.
+  private final Map<PartitionBuild, Thread> threads = new HashMap<>();
+  private final Map<Long, PartitionSize> sizes = new HashMap<>();
+  private final Map<Long, Long> recentWriteCounts = new HashMap<>();
+  private boolean partitionsChanged = true;
+  private long lastSizeSampleNanos;
+  private long lastReplayNanos = System.nanoTime();
+
+  BuildScheduler(BuildContext context, BuildFailures failures) {
+    this.context = context;
+    this.failures = failures;
+  }
+
+  BuildContext getContext() {
+    return context;
+  }
+
+  boolean isReady() {
+    return loaded && builds.values().stream().allMatch(PartitionBuild::isReady);
+  }
+
+  Map<String, PartitionState> getPartitionStates() {
+    return builds.entrySet().stream()
+        .collect(
+            Collectors.toUnmodifiableMap(Map.Entry::getKey, entry -> entry.getValue().getState()));
+  }
+
+  List<PartitionBuild> getReadyBuilds() {
+    return builds.values().stream().filter(PartitionBuild::isReady).toList();
+  }
+
+  /** Runs until an interrupt or a permanent failure, and stops every build before it returns. */
+  void runUntilInterrupted() {
+    failures.runWithRetries(
+        () -> {
+          while (failures.getPermanentFailure() == null) {
+            runExclusively(this::runRound);
+            long remainingNanos = lastReplayNanos + REPLAY_INTERVAL.toNanos() - System.nanoTime();
+            var _ = buildEnded.tryAcquire(remainingNanos, TimeUnit.NANOSECONDS);
+          }
+        });
+    roundLock.lock();
+    try {
+      stopBuilds(List.copyOf(threads.keySet()));
+    } finally {
+      roundLock.unlock();
+    }
+  }
+
+  /** Runs {@code work} while no build starts and no finished partition is replayed. */
+  void runExclusively(ResumableWork work) throws SQLException, InterruptedException {
+    roundLock.lockInterruptibly();
+    try {
+      if (partitionsChanged) {
+        loadPartitions();
+      }
+      work.run();
+    } finally {
+      roundLock.unlock();
+    }
+  }
+
+  /**
+   * Stops the build of {@code partitionName}, and runs {@code work}, which adds or drops that
+   * partition.
+   */
+  void modifyPartition(String partitionName, ResumableWork work)
+      throws SQLException, InterruptedException {
+    runExclusively(
+        () -> {
+          partitionsChanged = true;
+          stopBuilds(
+              threads.keySet().stream()
+                  .filter(build -> build.getTables().name().equals(partitionName))
+                  .toList());
+          work.run();
+          loadPartitions();
+        });
+  }
+
+  /**
+   * Replays the logs of the finished partitions once, and returns the number of entries. Requires
+   * {@link #runExclusively}.
+   */
+  long replayFinishedPartitions() throws SQLException, InterruptedException {
+    Queue<PartitionBuild> pending =
+        new ConcurrentLinkedQueue<>(
+            context.connections().callWithConnection(this::findBuildsWithBacklog));
+    AtomicLong entryCount = new AtomicLong();
+    ParallelTasks.runTasks(
+        Math.min(pending.size(), 2),
+        _ -> {
+          for (PartitionBuild build = pending.poll(); build != null; build = pending.poll()) {
+            try {
+              entryCount.addAndGet(build.getReplayer().replayBacklog());
+            } catch (SQLException failure) {
+              throw BuildFailures.addPartitionName(build.getTables(), failure);
+            }
+          }
+        });
+    return entryCount.get();
+  }
+
+  List<PartitionBuild> findBuildsWithBacklog(Connection connection) throws SQLException {
+    List<PartitionBuild> ready = getReadyBuilds();
+    return LogReplayer.findPendingLogs(
+            connection, ready.stream().map(PartitionBuild::getTables).toList())
+        .stream()
+        .map(ready::get)
+        .toList();
+  }
+
+  private void runRound() throws SQLException, InterruptedException {
+    context.throttle().checkFreeDisk(0);
+    threads.keySet().removeIf(PartitionBuild::isReady);
+    startBuilds();
+    if (System.nanoTime() - lastReplayNanos >= REPLAY_INTERVAL.toNanos()) {
+      lastReplayNanos = System.nanoTime();
+      replayFinishedPartitions();
+    }
+  }
+
+  private void loadPartitions() throws SQLException, InterruptedException {
+    List<PartitionCheckpoint> checkpoints =
+        context.connections().callWithConnection(context.checkpoints()::readPartitions);
+    sampleSizes();
+    if (!loaded) {
+      context
+          .throttle()
+          .checkFreeDisk(
+              checkpoints.stream()
+                  .filter(checkpoint -> checkpoint.phase() == PartitionPhase.PENDING)
+                  .mapToLong(checkpoint -> getSize(checkpoint.tables()).totalBytes())
+                  .sum());
+    }
+    Set<PartitionTables> current =
+        checkpoints.stream().map(PartitionCheckpoint::tables).collect(Collectors.toSet());
+    builds.values().removeIf(build -> !current.contains(build.getTables()));
+    for (PartitionCheckpoint checkpoint : checkpoints) {
+      builds.computeIfAbsent(
+          checkpoint.tables().name(),
+          _ -> new PartitionBuild(context, checkpoint, getSize(checkpoint.tables()).rowCount()));
+    }
+    partitionsChanged = false;
+    loaded = true;
+  }
+
+  private void sampleSizes() throws SQLException, InterruptedException {
+    lastSizeSampleNanos = System.nanoTime();
+    for (PartitionSize size :
+        context
+            .connections()
+            .callWithConnection(
+                connection -> ChangeEstimator.readPartitionSizes(connection, context.layout()))) {
+      PartitionSize previous = sizes.put(size.oid(), size);
+      long writeCount = previous == null ? 0 : size.writeCount() - previous.writeCount();
+      recentWriteCounts.merge(size.oid(), writeCount, (older, newer) -> older / 2 + newer);
+    }
+  }
+
+  private void startBuilds() throws SQLException, InterruptedException {
+    List<PartitionBuild> waiting =
+        builds.values().stream()
+            .filter(build -> !build.isReady() && !threads.containsKey(build))
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (waiting.isEmpty() || !hasFreeCapacity()) {
+      return;
+    }
+    if (System.nanoTime() - lastSizeSampleNanos > WRITE_RATE_WINDOW.toNanos()) {
+      sampleSizes();
+    }
+    waiting.sort(
+        Comparator.comparing(
+                (PartitionBuild build) -> build.getState().phase() == PartitionPhase.PENDING)
+            .thenComparingLong(build -> recentWriteCounts.getOrDefault(build.getTables().oid(), 0L))
+            .thenComparingLong(build -> build.getTables().oid()));
+    for (PartitionBuild build : waiting) {
+      // Small partitions run one at a time: a new backend costs more than one of them does.
+      if (hasFreeCapacity()
+          && !(isSmall(build) && threads.keySet().stream().anyMatch(this::isSmall))) {
+        threads.put(
+            build,
+            Thread.ofVirtual()
+                .name("build-" + build.getTables().name())
+                .start(() -> runBuild(build)));
+      }
+    }
+  }
+
+  private boolean hasFreeCapacity() {
+    return threads.size() < context.throttle().getMaxWorkerCount();
+  }
+
+  private boolean isSmall(PartitionBuild build) {
+    return getSize(build.getTables()).totalBytes() <= PartitionBuild.SMALL_PARTITION_BYTES;
+  }
+
+  private PartitionSize getSize(PartitionTables partition) {
+    return sizes.getOrDefault(partition.oid(), new PartitionSize(partition.oid(), 0, 0, 0));
+  }
+
+  private void runBuild(PartitionBuild build) {
+    failures.runWithRetries(
+        () -> {
+          try {
+            build.buildPartition();
+          } catch (SQLException failure) {
+            throw BuildFailures.addPartitionName(build.getTables(), failure);
+          }
+        });
+    buildEnded.release();
+  }
+
+  private void stopBuilds(List<PartitionBuild> stopped) {
+    ParallelTasks.stopThreads(stopped.stream().map(threads::remove).toList());
+  }
+}

@@ -1,0 +1,145 @@
+package dev.lockstep.postgres.change.copy;
+
+import static dev.lockstep.core.Sql.quoteIdentifier;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.WriterLocks;
+import dev.lockstep.postgres.change.copy.Checkpoints.Stage;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Drops the objects of an ended change. Nothing cascades, so an unexpected dependent object causes
+ * an error instead of being lost. The work namespace goes last: its absence marks completion.
+ */
+final class ChangeCleanup {
+  private static final String SET_SHORT_LOCK_TIMEOUT = "SET LOCAL lock_timeout = '40ms'";
+
+  /**
+   * DROP TRIGGER queues behind readers and blocks every client meanwhile, so it skips busy tables.
+   */
+  private static final String QUERY_TRIGGERS =
+      """
+      SELECT string_agg(format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass), ';'),
+        tgrelid IN (SELECT relation FROM pg_locks l LEFT JOIN pg_stat_activity a ON a.pid = l.pid
+                    WHERE relation IS NOT NULL AND (l.pid IS NULL OR backend_type = 'client backend'
+                      AND xact_start < clock_timestamp() - interval '1 second')),
+        tgrelid::regclass::text
+      FROM pg_trigger WHERE starts_with(tgname, ?) GROUP BY tgrelid ORDER BY 2
+      """;
+
+  private static final String QUERY_LOCATOR_INDEXES =
+      "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'i' AND starts_with(relname, ?)";
+
+  private static final String QUERY_TABLES =
+      """
+      SELECT c.oid::regclass::text FROM pg_depend d JOIN pg_class c ON c.oid = d.objid
+      WHERE d.refclassid = 'pg_namespace'::regclass AND d.refobjid = to_regnamespace(?)
+        AND d.classid = 'pg_class'::regclass AND c.relkind IN ('r', 'p') AND NOT c.relispartition
+      """;
+
+  private record TriggerRemoval(String script, boolean blocked, String table) {}
+
+  private final TableLayout layout;
+  private final ChangeConnections connections;
+  private final Checkpoints checkpoints;
+
+  ChangeCleanup(TableLayout layout, ChangeConnections connections, Checkpoints checkpoints) {
+    this.layout = layout;
+    this.connections = connections;
+    this.checkpoints = checkpoints;
+  }
+
+  void dropObjects() throws SQLException, InterruptedException {
+    if (connections.callWithConnection(checkpoints::findStage).isEmpty()) {
+      return;
+    }
+    Stage stage =
+        connections.callWithConnection(
+            connection -> checkpoints.lockStage(connection, Set.of(Stage.SWAPPED, Stage.ABORTED)));
+    // The copy goes first, because it holds the disk space and no reader delays it.
+    dropNamespace(layout.shadowNamespace());
+    if (stage == Stage.ABORTED) {
+      dropTriggers();
+    } else {
+      dropNamespace(layout.retiredNamespace());
+      dropLocatorIndexes();
+    }
+    dropNamespace(layout.workNamespace());
+  }
+
+  private void dropTriggers() throws SQLException, InterruptedException {
+    List<TriggerRemoval> removals =
+        connections.callWithConnection(
+            connection ->
+                Jdbc.queryList(
+                    connection,
+                    QUERY_TRIGGERS,
+                    row ->
+                        new TriggerRemoval(row.getString(1), row.getBoolean(2), row.getString(3)),
+                    layout.getTemporaryName("")));
+    for (TriggerRemoval removal : removals) {
+      if (removal.blocked()) {
+        throw new SQLException(
+            "an open transaction uses " + removal.table(), SqlStates.LOCK_NOT_AVAILABLE);
+      }
+      connections.runInTransaction(
+          Durability.ASYNCHRONOUS,
+          connection ->
+              VerbatimSql.executeAll(
+                  connection,
+                  List.of(
+                      WriterLocks.SET_LONG_LOCK_TIMEOUT,
+                      "LOCK TABLE " + removal.table() + " IN SHARE UPDATE EXCLUSIVE MODE",
+                      SET_SHORT_LOCK_TIMEOUT,
+                      removal.script())));
+    }
+  }
+
+  private void dropLocatorIndexes() throws SQLException, InterruptedException {
+    connections.callWithConnection(
+        connection -> {
+          for (String index :
+              Jdbc.queryList(
+                  connection,
+                  QUERY_LOCATOR_INDEXES,
+                  row -> row.getString(1),
+                  layout.getTemporaryName(""))) {
+            Jdbc.execute(connection, "SET lock_timeout = '2s'");
+            try {
+              Jdbc.execute(connection, "DROP INDEX CONCURRENTLY IF EXISTS " + index);
+            } finally {
+              Jdbc.execute(connection, "SET lock_timeout = 0");
+            }
+          }
+          return true;
+        });
+  }
+
+  private void dropNamespace(String namespace) throws SQLException, InterruptedException {
+    connections.runInTransaction(
+        Durability.LOCAL,
+        connection -> {
+          List<String> statements = new ArrayList<>(List.of(WriterLocks.SET_LONG_LOCK_TIMEOUT));
+          List<String> tables =
+              Jdbc.queryList(
+                  connection, QUERY_TABLES, row -> row.getString(1), quoteIdentifier(namespace));
+          if (!tables.isEmpty()) {
+            statements.add("DROP TABLE " + String.join(", ", tables));
+          }
+          if (namespace.equals(layout.workNamespace())) {
+            CaptureTriggers.readFunctions(connection, layout)
+                .forEach(function -> statements.add("DROP FUNCTION " + function));
+          }
+          statements.add("DROP SCHEMA IF EXISTS " + quoteIdentifier(namespace));
+          VerbatimSql.executeAll(connection, statements);
+        });
+  }
+}

@@ -1,0 +1,328 @@
+package dev.lockstep.postgres.change.copy;
+
+import static dev.lockstep.core.Sql.quoteIdentifier;
+
+import dev.lockstep.core.model.PartitionPhase;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.plan.Projection;
+import dev.lockstep.postgres.change.plan.RelationDefinition;
+import dev.lockstep.postgres.change.plan.RowMapping;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The durable state of a copy-and-swap change: three tables in its work namespace. Every method
+ * runs in the caller's transaction, so a checkpoint commits with the work that it describes.
+ */
+@SuppressWarnings("InlineFormatString") // The SQL templates are too long to inline.
+final class Checkpoints {
+  /** The last step that took effect. */
+  enum Stage {
+    BUILDING,
+    PREPARED,
+    SWAPPED,
+    ABORTED
+  }
+
+  /**
+   * The state of one partition.
+   *
+   * @param blockCount the size of the live partition when its capture started
+   * @param rowCount an estimate until the phase is READY
+   * @param fingerprint a digest of the live partition's definition
+   * @param indexStatements build the indexes of a detached shadow partition, in any order
+   * @param attachStatements add its constraints and attach it; empty if it was never detached
+   */
+  record PartitionCheckpoint(
+      PartitionTables tables,
+      PartitionPhase phase,
+      long blockCount,
+      long rowCount,
+      String fingerprint,
+      List<String> indexStatements,
+      List<String> attachStatements) {}
+
+  /**
+   * What Begin derived from the DDL.
+   *
+   * @param fingerprint a digest of the live parent's definition
+   * @param swapStatements complete the shadow while the swap holds its lock
+   */
+  record ChangeDefinition(RowMapping mapping, String fingerprint, List<String> swapStatements) {}
+
+  /** The heap blocks from {@code start} to {@code end}, exclusive. */
+  record BlockRange(long start, long end) {}
+
+  /** The change is not in a stage that permits the operation. */
+  static final class UnexpectedStageException extends SQLException {
+    private static final long serialVersionUID = 1;
+
+    UnexpectedStageException(String namespace, Stage stage, Set<Stage> expected) {
+      super(
+          "the stage of %s is %s, expected one of %s".formatted(namespace, stage, expected),
+          SqlStates.NOT_IN_PREREQUISITE_STATE);
+    }
+  }
+
+  static final int FORMAT_VERSION = 1;
+
+  /** A chunk's range is offset by its partition's oid times 2^32. No block is ever copied twice. */
+  private static final String CREATE_TABLES =
+      """
+      CREATE SCHEMA %1$s;
+      CREATE TABLE %1$s.change (
+        format_version integer, stage text, fingerprint text, swap_statements text[],
+        row_columns text[], row_query text, locator_columns text[], locator_query text,
+        verified_columns text[], verified_query text, row_hash text, source_key text[],
+        logged_columns text[], requires_locator_index boolean);
+      CREATE TABLE %1$s.partitions (
+        partition_oid bigint, name text, fingerprint text, phase text,
+        block_count bigint, row_count bigint, index_statements text[], attach_statements text[]);
+      CREATE TABLE %1$s.chunks (blocks int8range, EXCLUDE USING gist (blocks WITH &&))
+      """;
+
+  private final TableLayout layout;
+  private final String changeTable;
+  private final String partitionTable;
+  private final String chunkTable;
+
+  Checkpoints(TableLayout layout) {
+    this.layout = layout;
+    this.changeTable = layout.qualifyWork("change");
+    this.partitionTable = layout.qualifyWork("partitions");
+    this.chunkTable = layout.qualifyWork("chunks");
+  }
+
+  void createTables(Connection connection, ChangeDefinition definition) throws SQLException {
+    RowMapping mapping = definition.mapping();
+    Jdbc.execute(connection, CREATE_TABLES.formatted(quoteIdentifier(layout.workNamespace())));
+    Jdbc.update(
+        connection,
+        "INSERT INTO " + changeTable + " VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+        FORMAT_VERSION,
+        Stage.BUILDING.name(),
+        definition.fingerprint(),
+        toArray(definition.swapStatements()),
+        toArray(mapping.row().columns()),
+        mapping.row().query(),
+        toArray(mapping.locator().columns()),
+        mapping.locator().query(),
+        toArray(mapping.verified().columns()),
+        mapping.verified().query(),
+        mapping.rowHash(),
+        toArray(mapping.sourceKey()),
+        toArray(mapping.loggedColumns()),
+        mapping.requiresLocatorIndex());
+  }
+
+  ChangeDefinition readDefinition(Connection connection) throws SQLException {
+    return Jdbc.queryOne(
+        connection,
+        "SELECT * FROM " + changeTable,
+        row -> {
+          if (row.getInt("format_version") != FORMAT_VERSION) {
+            throw SqlStates.createRefusal(
+                "%s has format version %d, expected %d"
+                    .formatted(changeTable, row.getInt("format_version"), FORMAT_VERSION));
+          }
+          RowMapping mapping =
+              new RowMapping(
+                  readProjection(row, "row"),
+                  readProjection(row, "locator"),
+                  readProjection(row, "verified"),
+                  row.getString("row_hash"),
+                  VerbatimSql.getStrings(row, "source_key"),
+                  VerbatimSql.getStrings(row, "logged_columns"),
+                  row.getBoolean("requires_locator_index"));
+          return new ChangeDefinition(
+              mapping,
+              row.getString("fingerprint"),
+              VerbatimSql.getStrings(row, "swap_statements"));
+        });
+  }
+
+  /** Returns the stage, or nothing before Begin and after the cleanup. */
+  Optional<Stage> findStage(Connection connection) throws SQLException {
+    boolean exists =
+        Jdbc.queryOne(
+            connection, "SELECT to_regclass(?) IS NOT NULL", row -> row.getBoolean(1), changeTable);
+    return exists
+        ? Jdbc.queryOptional(
+            connection, "SELECT stage FROM " + changeTable, row -> Stage.valueOf(row.getString(1)))
+        : Optional.empty();
+  }
+
+  /**
+   * Returns the stage and keeps it from changing. Throws 55000 if it is not in {@code expected}.
+   */
+  Stage lockStage(Connection connection, Set<Stage> expected) throws SQLException {
+    Stage stage =
+        Jdbc.queryOne(
+            connection,
+            "SELECT stage FROM " + changeTable + " FOR SHARE",
+            row -> Stage.valueOf(row.getString(1)));
+    if (!expected.contains(stage)) {
+      throw new UnexpectedStageException(layout.workNamespace(), stage, expected);
+    }
+    return stage;
+  }
+
+  void advanceStage(Connection connection, Set<Stage> expected, Stage next) throws SQLException {
+    lockStage(connection, expected);
+    Jdbc.update(connection, "UPDATE " + changeTable + " SET stage = ?", next.name());
+  }
+
+  void addPartitions(
+      Connection connection,
+      List<RelationDefinition> partitions,
+      Map<String, String> fingerprints,
+      PartitionPhase phase)
+      throws SQLException {
+    Jdbc.update(
+        connection,
+        "INSERT INTO "
+            + partitionTable
+            + " SELECT *, ?, 0, 0, '{}', '{}' FROM unnest(?::bigint[], ?::text[], ?::text[])",
+        phase.name(),
+        partitions.stream().mapToLong(RelationDefinition::oid).toArray(),
+        partitions.stream().map(RelationDefinition::name).toArray(String[]::new),
+        partitions.stream()
+            .map(partition -> fingerprints.get(partition.name()))
+            .toArray(String[]::new));
+  }
+
+  void removePartition(Connection connection, PartitionTables partition) throws SQLException {
+    Jdbc.update(
+        connection, "DELETE FROM " + partitionTable + " WHERE partition_oid = ?", partition.oid());
+  }
+
+  List<PartitionCheckpoint> readPartitions(Connection connection) throws SQLException {
+    return Jdbc.queryList(
+        connection,
+        "SELECT * FROM " + partitionTable + " ORDER BY partition_oid",
+        this::mapPartition);
+  }
+
+  Optional<PartitionCheckpoint> findPartition(Connection connection, String name)
+      throws SQLException {
+    return Jdbc.queryOptional(
+        connection,
+        "SELECT * FROM " + partitionTable + " WHERE name = ?",
+        this::mapPartition,
+        name);
+  }
+
+  /**
+   * Throws 40001 unless the phase is {@code expected}, as when a commit of unknown outcome
+   * succeeded.
+   */
+  void advancePhase(
+      Connection connection,
+      PartitionTables partition,
+      PartitionPhase expected,
+      PartitionPhase next)
+      throws SQLException {
+    checkUpdated(
+        partition,
+        Jdbc.update(
+            connection,
+            "UPDATE " + partitionTable + " SET phase = ? WHERE partition_oid = ? AND phase = ?",
+            next.name(),
+            partition.oid(),
+            expected.name()));
+  }
+
+  void recordSize(Connection connection, PartitionTables partition, long blockCount, long rowCount)
+      throws SQLException {
+    Jdbc.update(
+        connection,
+        "UPDATE " + partitionTable + " SET block_count = ?, row_count = ? WHERE partition_oid = ?",
+        blockCount,
+        rowCount,
+        partition.oid());
+  }
+
+  void recordDetachment(
+      Connection connection,
+      PartitionTables partition,
+      List<String> indexStatements,
+      List<String> attachStatements)
+      throws SQLException {
+    checkUpdated(
+        partition,
+        Jdbc.update(
+            connection,
+            "UPDATE "
+                + partitionTable
+                + " SET index_statements = ?, attach_statements = ? WHERE partition_oid = ? AND"
+                + " attach_statements = '{}'",
+            toArray(indexStatements),
+            toArray(attachStatements),
+            partition.oid()));
+  }
+
+  /** Records a copied chunk. Throws 40001 if another transaction has copied one of its blocks. */
+  void recordChunk(Connection connection, PartitionTables partition, BlockRange chunk)
+      throws SQLException {
+    long offset = partition.oid() << Integer.SIZE;
+    checkUpdated(
+        partition,
+        Jdbc.update(
+            connection,
+            "INSERT INTO " + chunkTable + " VALUES (int8range(?, ?)) ON CONFLICT DO NOTHING",
+            offset + chunk.start(),
+            offset + chunk.end()));
+  }
+
+  /** Returns the blocks below {@code blockCount} that no committed chunk covers. */
+  List<BlockRange> readUncopiedRanges(
+      Connection connection, PartitionTables partition, long blockCount) throws SQLException {
+    long offset = partition.oid() << Integer.SIZE;
+    return Jdbc.queryList(
+        connection,
+        """
+        SELECT lower(gap), upper(gap) FROM int8range(?, ?) whole, unnest(multirange(whole)
+          - coalesce((SELECT range_agg(blocks) FROM %s WHERE blocks && whole), '{}')) gap
+        """
+            .formatted(chunkTable),
+        row -> new BlockRange(row.getLong(1) - offset, row.getLong(2) - offset),
+        offset,
+        offset + blockCount);
+  }
+
+  private PartitionCheckpoint mapPartition(ResultSet row) throws SQLException {
+    return new PartitionCheckpoint(
+        new PartitionTables(layout, row.getLong("partition_oid"), row.getString("name")),
+        PartitionPhase.valueOf(row.getString("phase")),
+        row.getLong("block_count"),
+        row.getLong("row_count"),
+        row.getString("fingerprint"),
+        VerbatimSql.getStrings(row, "index_statements"),
+        VerbatimSql.getStrings(row, "attach_statements"));
+  }
+
+  private static void checkUpdated(PartitionTables partition, long rowCount) throws SQLException {
+    if (rowCount != 1) {
+      throw new SQLException(
+          "the checkpoint of partition " + partition.name() + " was modified concurrently",
+          SqlStates.SERIALIZATION_FAILURE);
+    }
+  }
+
+  private static Projection readProjection(ResultSet row, String prefix) throws SQLException {
+    return new Projection(
+        VerbatimSql.getStrings(row, prefix + "_columns"), row.getString(prefix + "_query"));
+  }
+
+  private static String[] toArray(List<String> values) {
+    return values.toArray(String[]::new);
+  }
+}

@@ -1,0 +1,260 @@
+package dev.lockstep.postgres.change.copy;
+
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.Intent;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.TransactionHook;
+import dev.lockstep.postgres.change.BuildProgress;
+import dev.lockstep.postgres.change.BuildProgress.Failure;
+import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.ChangeConnections.Action;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.ChangeExecution;
+import dev.lockstep.postgres.change.ParallelTasks;
+import dev.lockstep.postgres.change.SessionSettings;
+import dev.lockstep.postgres.change.ShardEnvironment;
+import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SwapGate;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.Throttle;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.WriterLocks;
+import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
+import dev.lockstep.postgres.change.copy.Checkpoints.Stage;
+import dev.lockstep.postgres.change.plan.RowMapping;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The general strategy: builds a converted copy of the table while triggers follow client writes,
+ * and then exchanges the two. Steps synchronize on the instance.
+ */
+public final class CopyAndSwapChange implements ChangeExecution {
+  private final ShardEnvironment environment;
+  private final TableLayout layout;
+  private final ChangePlan plan;
+  private final SwapMethod swapMethod;
+  private final ChangeConnections connections;
+  private final Checkpoints checkpoints;
+  private final ShadowHierarchy hierarchy;
+  private final WriterLocks locks;
+  private final Throttle throttle;
+  private final BuildFailures failures;
+  private final Thread buildThread;
+  private final AtomicBoolean buildStarted = new AtomicBoolean();
+  private volatile @Nullable BuildScheduler scheduler;
+
+  public CopyAndSwapChange(
+      ShardEnvironment environment, Intent intent, TableLayout layout, SwapMethod swapMethod) {
+    this.environment = environment;
+    this.layout = layout;
+    this.plan = intent.plan();
+    this.swapMethod = swapMethod;
+    this.connections =
+        new ChangeConnections(environment, layout, new SessionSettings(plan.settings()));
+    this.checkpoints = new Checkpoints(layout);
+    this.hierarchy = new ShadowHierarchy(layout, checkpoints);
+    this.locks = new WriterLocks(connections);
+    this.throttle = new Throttle(environment, connections);
+    this.failures = new BuildFailures("change=" + intent.changeId() + " shard=" + intent.shardId());
+    this.buildThread =
+        Thread.ofVirtual()
+            .name("build-" + layout.workNamespace())
+            .unstarted(() -> failures.runWithRetries(this::runBuild));
+  }
+
+  @Override
+  public synchronized void begin(TransactionHook hook) throws SQLException, InterruptedException {
+    connections.runInTransaction(
+        Durability.LOCAL,
+        connection -> {
+          hook.run(connection);
+          try {
+            Jdbc.execute(connection, WriterLocks.SET_LONG_LOCK_TIMEOUT);
+            hierarchy.createShadow(connection, plan, environment);
+          } catch (SQLException failure) {
+            throw failures.recordIfPermanent(failure);
+          }
+        });
+  }
+
+  @Override
+  public void startBuild() {
+    if (!buildStarted.getAndSet(true)) {
+      buildThread.start();
+    }
+  }
+
+  @Override
+  public BuildProgress getProgress() {
+    BuildScheduler current = scheduler;
+    Failure failure = failures.getPermanentFailure();
+    return new BuildProgress(
+        failure == null && current != null && current.isReady(),
+        failure,
+        locks.findWait().or(throttle::findWait).or(failures::findRetryReason).orElse(null),
+        current == null ? Map.of() : current.getPartitionStates());
+  }
+
+  @Override
+  public void setControls(ChangeControls controls) {
+    throttle.setControls(controls);
+  }
+
+  @Override
+  public synchronized void prepare(TransactionHook hook) throws SQLException, InterruptedException {
+    BuildScheduler current = scheduler;
+    if (current == null || !getProgress().ready()) {
+      throw new SQLException(
+          "the copy of table \"%s\" is not ready".formatted(layout.tableName()),
+          SqlStates.NOT_IN_PREREQUISITE_STATE);
+    }
+    current.runExclusively(
+        () -> {
+          new PrepareStep(current, hierarchy, failures).prepareChange(hook);
+          // The build thread is idle here, so the interrupt closes no connection that the swap
+          // needs.
+          buildThread.interrupt();
+        });
+    stopBuild();
+  }
+
+  @Override
+  public synchronized void swap(TransactionHook hook, SwapGate gate)
+      throws SQLException, InterruptedException {
+    List<String> swapStatements =
+        connections.callWithConnection(checkpoints::readDefinition).swapStatements();
+    AtomicBoolean gateClosed = new AtomicBoolean();
+    Action beforeLock =
+        connection -> {
+          checkpoints.advanceStage(connection, Set.of(Stage.PREPARED), Stage.SWAPPED);
+          CaptureTriggers.retireFunctions(connection, layout);
+          if (!gateClosed.get()) {
+            gate.closeGate();
+            gateClosed.set(true);
+          }
+        };
+    Action underLock =
+        connection -> {
+          VerbatimSql.executeAll(connection, swapStatements);
+          swapMethod.exchangeTables(connection, layout);
+        };
+    try {
+      locks.runWithGrace(
+          new LockedTransaction(
+              layout.getLiveTable(),
+              swapMethod.getLockMode(),
+              Durability.LOCAL,
+              hook,
+              beforeLock,
+              underLock),
+          swapMethod.getBlockerGrace());
+    } finally {
+      if (gateClosed.get()) {
+        gate.reopenGate();
+      }
+    }
+    stopBuild();
+  }
+
+  @Override
+  public synchronized void abort(TransactionHook hook) throws SQLException, InterruptedException {
+    connections.runInTransaction(
+        Durability.LOCAL,
+        connection -> {
+          hook.run(connection);
+          // Only an accepted step may stop the build.
+          stopBuild();
+          if (checkpoints.findStage(connection).isPresent()) {
+            checkpoints.advanceStage(
+                connection, Set.of(Stage.BUILDING, Stage.PREPARED, Stage.ABORTED), Stage.ABORTED);
+            CaptureTriggers.disableFunctions(connection, layout);
+          }
+        });
+  }
+
+  @Override
+  public synchronized void addPartition(String partitionName, TransactionHook hook)
+      throws SQLException, InterruptedException {
+    modifyPartition(
+        partitionName,
+        connection -> {
+          hook.run(connection);
+          hierarchy.addPartition(connection, partitionName);
+        });
+  }
+
+  @Override
+  public synchronized void dropPartition(String partitionName, TransactionHook hook)
+      throws SQLException, InterruptedException {
+    modifyPartition(
+        partitionName,
+        connection -> {
+          if (checkpoints.findStage(connection).equals(Optional.of(Stage.BUILDING))) {
+            // Wait for the other builds now, before the hook takes a lock that blocks clients.
+            Jdbc.execute(
+                connection,
+                WriterLocks.SET_LONG_LOCK_TIMEOUT + "; LOCK TABLE ONLY " + layout.getShadowTable());
+          }
+          hook.run(connection);
+          hierarchy.dropPartition(connection, partitionName);
+        });
+  }
+
+  @Override
+  public synchronized void cleanUp() throws SQLException, InterruptedException {
+    new ChangeCleanup(layout, connections, checkpoints).dropObjects();
+  }
+
+  @Override
+  public void close() {
+    stopBuild();
+    connections.close();
+  }
+
+  private void modifyPartition(String partitionName, Action transaction)
+      throws SQLException, InterruptedException {
+    getScheduler()
+        .modifyPartition(
+            partitionName, () -> connections.runInTransaction(Durability.LOCAL, transaction));
+  }
+
+  private void runBuild() throws SQLException, InterruptedException {
+    BuildScheduler current = getScheduler();
+    if (connections
+        .callWithConnection(checkpoints::findStage)
+        .equals(Optional.of(Stage.BUILDING))) {
+      current.runUntilInterrupted();
+    } else {
+      // Loads the partitions for getProgress.
+      current.runExclusively(() -> {});
+    }
+  }
+
+  private BuildScheduler getScheduler() throws SQLException, InterruptedException {
+    synchronized (buildStarted) {
+      BuildScheduler current = scheduler;
+      if (current == null) {
+        RowMapping mapping = connections.callWithConnection(checkpoints::readDefinition).mapping();
+        current =
+            new BuildScheduler(
+                new BuildContext(layout, connections, checkpoints, locks, throttle, mapping),
+                failures);
+        scheduler = current;
+      }
+      return current;
+    }
+  }
+
+  private void stopBuild() {
+    if (buildStarted.getAndSet(true)) {
+      ParallelTasks.stopThreads(List.of(buildThread));
+    }
+  }
+}

@@ -1,0 +1,247 @@
+package dev.lockstep.postgres.change.copy;
+
+import dev.lockstep.core.model.PartitionPhase;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.BuildProgress.PartitionState;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
+import dev.lockstep.postgres.change.copy.Checkpoints.PartitionCheckpoint;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Takes one partition from its checkpoint to READY: capture, copy, index, catch up, verify. A small
+ * partition is copied and verified in one transaction, with its indexes in place.
+ *
+ * <p>Each step starts from the stored checkpoint, so resuming is the normal path. One thread at a
+ * time builds; any thread may read the state.
+ */
+final class PartitionBuild {
+  /**
+   * Below this size, maintaining indexes row by row is cheaper than dropping and rebuilding them.
+   */
+  static final long SMALL_PARTITION_BYTES = 1 << 20;
+
+  private static final Duration MAX_SMALL_COPY_DELAY = Duration.ofSeconds(2);
+  private static final long SAMPLE_BLOCK_COUNT = 256;
+
+  private final BuildContext context;
+  private final PartitionTables partition;
+  private final LogReplayer replayer;
+  private final AtomicLong copiedRowCount = new AtomicLong();
+  private volatile PartitionPhase phase;
+  private volatile long totalRowCount;
+
+  PartitionBuild(BuildContext context, PartitionCheckpoint checkpoint, long estimatedRowCount) {
+    this.context = context;
+    this.partition = checkpoint.tables();
+    this.replayer = new LogReplayer(context, partition);
+    this.phase = checkpoint.phase();
+    this.totalRowCount =
+        checkpoint.phase() == PartitionPhase.PENDING ? estimatedRowCount : checkpoint.rowCount();
+  }
+
+  PartitionTables getTables() {
+    return partition;
+  }
+
+  LogReplayer getReplayer() {
+    return replayer;
+  }
+
+  boolean isReady() {
+    return phase == PartitionPhase.READY;
+  }
+
+  PartitionState getState() {
+    PartitionPhase current = phase;
+    long total = totalRowCount;
+    boolean isCopied = current != PartitionPhase.PENDING && current != PartitionPhase.COPYING;
+    return new PartitionState(
+        current, isCopied ? total : Math.min(total, copiedRowCount.get()), total);
+  }
+
+  /** Runs the remaining steps. After an exception it may be called again. */
+  void buildPartition() throws SQLException, InterruptedException {
+    while (!isReady()) {
+      PartitionCheckpoint checkpoint =
+          context
+              .connections()
+              .callWithConnection(
+                  connection ->
+                      context
+                          .checkpoints()
+                          .findPartition(connection, partition.name())
+                          .orElseThrow());
+      if (checkpoint.phase() != PartitionPhase.PENDING) {
+        totalRowCount = checkpoint.rowCount();
+      }
+      phase = checkpoint.phase();
+      switch (checkpoint.phase()) {
+        case PENDING -> startCapture();
+        case COPYING -> copyRows(checkpoint);
+        case INDEXING -> new ShadowIndexes(context, partition).buildAndAttach(checkpoint);
+        case CATCHING_UP, VERIFYING -> catchUpAndVerify(checkpoint);
+        case READY -> {}
+      }
+    }
+  }
+
+  /**
+   * The lock waits for open writers, so every row is either in the counted blocks or in the log.
+   */
+  private void startCapture() throws SQLException, InterruptedException {
+    context.throttle().awaitRowBudget(0);
+    double rowsPerBlock = context.connections().callWithConnection(this::sampleRowsPerBlock);
+    context
+        .locks()
+        .runWhenUnblocked(
+            new LockedTransaction(
+                partition.getLiveTable(),
+                "SHARE ROW EXCLUSIVE",
+                Durability.ASYNCHRONOUS,
+                connection ->
+                    context
+                        .checkpoints()
+                        .advancePhase(
+                            connection, partition, PartitionPhase.PENDING, PartitionPhase.COPYING),
+                connection -> {
+                  context.checkpoints().lockStage(connection, Set.of(Checkpoints.Stage.BUILDING));
+                  VerbatimSql.executeAll(
+                      connection, CaptureTriggers.buildLogStatements(partition, context.mapping()));
+                },
+                connection -> {
+                  VerbatimSql.executeAll(
+                      connection, CaptureTriggers.buildTriggerStatements(partition));
+                  long blockCount = readBlockCount(connection);
+                  context
+                      .checkpoints()
+                      .recordSize(
+                          connection, partition, blockCount, Math.round(blockCount * rowsPerBlock));
+                }));
+  }
+
+  private void copyRows(PartitionCheckpoint checkpoint) throws SQLException, InterruptedException {
+    if (checkpoint.attachStatements().isEmpty()) {
+      long tableBytes =
+          context
+              .connections()
+              .callWithConnection(
+                  connection ->
+                      Jdbc.queryOne(
+                          connection,
+                          "SELECT pg_table_size(?::regclass)",
+                          row -> row.getLong(1),
+                          partition.getLiveTable()));
+      if (tableBytes <= SMALL_PARTITION_BYTES
+          && checkpoint.rowCount() <= context.throttle().getRowBudget(MAX_SMALL_COPY_DELAY)) {
+        copySmallPartition(checkpoint);
+        return;
+      }
+      new ShadowIndexes(context, partition).detachPartition();
+    }
+    new ChunkCopier(context, checkpoint, copiedRowCount).copyChunks();
+    replayer.reconcileCopy();
+  }
+
+  private void copySmallPartition(PartitionCheckpoint checkpoint)
+      throws SQLException, InterruptedException {
+    String rows = "SELECT * FROM " + partition.getLiveTable();
+    List<String> statements =
+        new ArrayList<>(
+            ShadowIndexes.buildLocatorIndex(partition, context.mapping()).stream().toList());
+    statements.add("DELETE FROM " + partition.getLogTable());
+    statements.add(context.mapping().buildInsert(partition.getShadowTable(), rows));
+    context.throttle().awaitRowBudget(checkpoint.rowCount());
+    try {
+      context
+          .throttle()
+          .runTask(
+              1,
+              _ ->
+                  context
+                      .connections()
+                      .callInSnapshot(
+                          Durability.ASYNCHRONOUS,
+                          connection -> {
+                            context
+                                .checkpoints()
+                                .advancePhase(
+                                    connection,
+                                    partition,
+                                    PartitionPhase.COPYING,
+                                    PartitionPhase.READY);
+                            VerbatimSql.executeAll(connection, statements);
+                            return verifyAndRecord(connection, checkpoint, 1);
+                          }));
+    } catch (SQLException failure) {
+      throw new RejectedRowLocator(context, partition).addRowKey(failure, List.of(), rows);
+    }
+  }
+
+  private void catchUpAndVerify(PartitionCheckpoint checkpoint)
+      throws SQLException, InterruptedException {
+    replayer.catchUp();
+    phase = PartitionPhase.VERIFYING;
+    try {
+      context
+          .throttle()
+          .runTask(
+              context.throttle().getMaxWorkerCount(),
+              workerCount ->
+                  context
+                      .connections()
+                      .callInSnapshot(
+                          Durability.REPLICATED,
+                          connection -> {
+                            context
+                                .checkpoints()
+                                .advancePhase(
+                                    connection,
+                                    partition,
+                                    PartitionPhase.CATCHING_UP,
+                                    PartitionPhase.READY);
+                            replayer.replayAll(connection);
+                            return verifyAndRecord(connection, checkpoint, workerCount);
+                          }));
+    } catch (SQLException failure) {
+      throw replayer.addRowKey(failure);
+    }
+    replayer.catchUp();
+  }
+
+  private long verifyAndRecord(
+      Connection connection, PartitionCheckpoint checkpoint, int workerCount) throws SQLException {
+    long rowCount =
+        PartitionVerifier.verifyPartition(connection, partition, context.mapping(), workerCount);
+    context.checkpoints().recordSize(connection, partition, checkpoint.blockCount(), rowCount);
+    return rowCount;
+  }
+
+  private double sampleRowsPerBlock(Connection connection) throws SQLException {
+    long blockCount = readBlockCount(connection);
+    if (blockCount == 0) {
+      return 0;
+    }
+    double sampleBlockCount = (double) Math.min(blockCount, SAMPLE_BLOCK_COUNT);
+    return VerbatimSql.queryOne(
+        connection,
+        "SELECT count(*) FROM %s TABLESAMPLE SYSTEM (%s)"
+            .formatted(partition.getLiveTable(), 100 * sampleBlockCount / blockCount),
+        row -> row.getLong(1) / sampleBlockCount);
+  }
+
+  private long readBlockCount(Connection connection) throws SQLException {
+    return Jdbc.queryOne(
+        connection,
+        "SELECT pg_relation_size(?::regclass) / current_setting('block_size')::integer",
+        row -> row.getLong(1),
+        partition.getLiveTable());
+  }
+}

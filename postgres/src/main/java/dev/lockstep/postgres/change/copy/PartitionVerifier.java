@@ -1,0 +1,46 @@
+package dev.lockstep.postgres.change.copy;
+
+import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.plan.RowMapping;
+import java.sql.Connection;
+import java.sql.SQLException;
+
+/** Compares a shadow partition with the converted rows of its live partition. */
+final class PartitionVerifier {
+  private PartitionVerifier() {}
+
+  /**
+   * Compares row counts and order-independent checksums, and returns the row count. The caller's
+   * REPEATABLE READ transaction must have consumed the whole log.
+   *
+   * @throws SQLException with state XX001 if the two differ
+   */
+  static long verifyPartition(
+      Connection connection, PartitionTables partition, RowMapping mapping, int workerCount)
+      throws SQLException {
+    String script =
+        """
+        SET LOCAL max_parallel_workers_per_gather = %4$d;
+        SELECT * FROM (SELECT count(*), coalesce(sum(%1$s), 0) FROM (%2$s) converted) live,
+                      (SELECT count(*), coalesce(sum(%1$s), 0) FROM %3$s) shadow
+        """
+            .formatted(
+                mapping.rowHash(),
+                mapping.verified().applyTo("SELECT * FROM " + partition.getLiveTable()),
+                partition.getShadowTable(),
+                workerCount - 1);
+    return VerbatimSql.queryOne(
+        connection,
+        script,
+        row -> {
+          if (row.getLong(1) != row.getLong(3) || !row.getString(2).equals(row.getString(4))) {
+            throw new SQLException(
+                "verification failed: the live partition has %d rows with checksum %s, its copy has %d rows with checksum %s"
+                    .formatted(row.getLong(1), row.getString(2), row.getLong(3), row.getString(4)),
+                SqlStates.DATA_CORRUPTED);
+          }
+          return row.getLong(1);
+        });
+  }
+}

@@ -1,0 +1,105 @@
+package dev.lockstep.postgres.change.copy;
+
+import dev.lockstep.postgres.TransactionHook;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
+import dev.lockstep.postgres.change.copy.Checkpoints.Stage;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Switches a finished build from logging to mirroring. Writers wait only while the last few log
+ * entries are replayed; everything else happens earlier in the same transaction. Used once, while
+ * the scheduler is excluded.
+ */
+final class PrepareStep {
+  private static final Duration BLOCKER_GRACE = Duration.ofSeconds(3);
+  private static final int MAX_CATCH_UP_ROUNDS = 30;
+
+  private final BuildScheduler scheduler;
+  private final BuildContext context;
+  private final ShadowHierarchy hierarchy;
+  private final BuildFailures failures;
+  private @Nullable PartitionBuild replayingBuild;
+
+  PrepareStep(BuildScheduler scheduler, ShadowHierarchy hierarchy, BuildFailures failures) {
+    this.scheduler = scheduler;
+    this.context = scheduler.getContext();
+    this.hierarchy = hierarchy;
+    this.failures = failures;
+  }
+
+  void prepareChange(TransactionHook hook) throws SQLException, InterruptedException {
+    try {
+      context
+          .locks()
+          .runWithGrace(
+              new LockedTransaction(
+                  context.layout().getLiveTable(),
+                  "SHARE ROW EXCLUSIVE",
+                  Durability.LOCAL,
+                  hook,
+                  this::switchToMirroring,
+                  this::replayRemainingEntries),
+              BLOCKER_GRACE);
+    } catch (SQLException failure) {
+      if (replayingBuild == null) {
+        throw failure;
+      }
+      // The search for the key runs after the rollback has released the writers.
+      throw failures.recordIfPermanent(
+          BuildFailures.addPartitionName(
+              replayingBuild.getTables(), replayingBuild.getReplayer().addRowKey(failure)));
+    }
+  }
+
+  /**
+   * Writers see the new function bodies only after the commit, when they next acquire their lock.
+   */
+  private void switchToMirroring(Connection connection) throws SQLException, InterruptedException {
+    replayingBuild = null;
+    context
+        .checkpoints()
+        .advanceStage(connection, Set.of(Stage.BUILDING, Stage.PREPARED), Stage.PREPARED);
+    try {
+      hierarchy.checkLiveDefinition(connection);
+      VerbatimSql.executeAll(
+          connection,
+          scheduler.getReadyBuilds().stream()
+              .map(
+                  build ->
+                      CaptureTriggers.buildMirrorFunction(build.getTables(), context.mapping()))
+              .toList());
+      long previousEntryCount = Long.MAX_VALUE;
+      for (int round = 0; round < MAX_CATCH_UP_ROUNDS; round++) {
+        long entryCount = scheduler.replayFinishedPartitions();
+        if (entryCount <= LogReplayer.CAUGHT_UP_ENTRY_COUNT
+            || (entryCount >= previousEntryCount
+                && entryCount <= 4 * LogReplayer.CAUGHT_UP_ENTRY_COUNT)) {
+          return;
+        }
+        previousEntryCount = entryCount;
+      }
+    } catch (SQLException failure) {
+      throw failures.recordIfPermanent(failure);
+    }
+  }
+
+  /** In READ COMMITTED these statements see every write that committed during the lock wait. */
+  private void replayRemainingEntries(Connection connection) throws SQLException {
+    for (PartitionBuild build : scheduler.findBuildsWithBacklog(connection)) {
+      replayingBuild = build;
+      build.getReplayer().replayAll(connection);
+    }
+    replayingBuild = null;
+    if (!scheduler.findBuildsWithBacklog(connection).isEmpty()) {
+      throw new SQLException(
+          "a log has entries although writers are locked out", SqlStates.SERIALIZATION_FAILURE);
+    }
+  }
+}

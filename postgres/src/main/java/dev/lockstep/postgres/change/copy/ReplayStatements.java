@@ -1,0 +1,109 @@
+package dev.lockstep.postgres.change.copy;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.plan.RowMapping;
+import java.util.List;
+
+/**
+ * Builds the statements that consume a partition's log.
+ *
+ * <p>The invariant: a shadow row differs from its live row only if the log has an entry for it.
+ * Each statement deletes exactly the entries that its snapshot sees and recopies their rows from
+ * that snapshot, so the order of entries is irrelevant.
+ */
+@SuppressWarnings("InlineFormatString") // The SQL templates are too long to inline.
+record ReplayStatements(PartitionTables partition, RowMapping mapping) {
+  /**
+   * The reference to "removed" makes the delete finish before the first insert, so a unique value
+   * can move between rows.
+   */
+  private static final String REPLAY =
+      """
+      WITH entries AS (DELETE FROM %s WHERE %s RETURNING *),
+        removed AS (%s RETURNING 1),
+        added AS (%s RETURNING 1)
+      SELECT count(*) AS entry_count, coalesce(sum(%s), 0) AS expected_growth,
+        (SELECT count(*) FROM added) - (SELECT count(*) FROM removed) AS actual_growth
+      FROM entries
+      """;
+
+  /** Returns a condition that compares {@code columns} of two relations. */
+  static String buildKeyMatch(String leftAlias, String rightAlias, List<String> columns) {
+    return columns.stream()
+        .map(Sql::quoteIdentifier)
+        .map(column -> leftAlias + "." + column + " = " + rightAlias + "." + column)
+        .collect(joining(" AND "));
+  }
+
+  /** Replays the keys that hash to {@code bucket}, by index lookups. */
+  String buildIndexedReplay(int bucket, int bucketCount) {
+    String filter =
+        bucketCount == 1
+            ? "true"
+            : "(hashtext(ROW(%s)::text) & 2147483647) %% %d = %d"
+                .formatted(VerbatimSql.joinIdentifiers(mapping.sourceKey()), bucketCount, bucket);
+    // The statistics of a new or fast-growing partition would select a sequential scan per key.
+    return "SET LOCAL enable_seqscan = off; "
+        + buildReplay(filter, buildIndexedDelete("entries"))
+        + "; SET LOCAL enable_seqscan = on";
+  }
+
+  /**
+   * Replays the log into a shadow without indexes, in one scan. It also removes the duplicates of
+   * rows that moved between chunks.
+   */
+  String buildScanningReplay() {
+    return "SET LOCAL enable_nestloop = off; SET LOCAL enable_mergejoin = off; "
+        + buildReplay("true", buildScanningDelete("entries"));
+  }
+
+  /** Deletes the shadow rows of every entry in {@code entries}. */
+  String buildScanningDelete(String entries) {
+    return "DELETE FROM %s WHERE (%s) IN (%s)"
+        .formatted(
+            partition.getShadowTable(),
+            VerbatimSql.joinIdentifiers(mapping.locator().columns()),
+            mapping.locator().applyTo("SELECT * FROM " + entries));
+  }
+
+  /** Deletes the shadow rows of updated and deleted keys. An inserted key has no shadow row yet. */
+  String buildIndexedDelete(String entries) {
+    return """
+    DELETE FROM %1$s WHERE ctid = ANY (ARRAY(
+      SELECT matched.ctid FROM (SELECT DISTINCT * FROM (%2$s) converted) locator,
+        LATERAL (SELECT ctid FROM %1$s shadow WHERE %3$s OFFSET 0) matched))
+    """
+        .formatted(
+            partition.getShadowTable(),
+            mapping
+                .locator()
+                .applyTo("SELECT * FROM " + entries + " WHERE " + CaptureTriggers.DELTA + " <= 0"),
+            buildKeyMatch("shadow", "locator", mapping.locator().columns()));
+  }
+
+  /** Selects the live rows of those keys in {@code entries} that satisfy {@code condition}. */
+  String buildLoggedRowQuery(String entries, String condition) {
+    return """
+    SELECT matched.* FROM (SELECT DISTINCT %s FROM %s WHERE %s >= 0 AND %s) logged,
+      LATERAL (SELECT * FROM %s live WHERE %s OFFSET 0) matched
+    """
+        .formatted(
+            VerbatimSql.joinIdentifiers(mapping.sourceKey()),
+            entries,
+            CaptureTriggers.DELTA,
+            condition,
+            partition.getLiveTable(),
+            buildKeyMatch("live", "logged", mapping.sourceKey()));
+  }
+
+  private String buildReplay(String filter, String delete) {
+    String insert =
+        mapping.buildInsert(
+            partition.getShadowTable(),
+            buildLoggedRowQuery("entries", "(SELECT count(*) FROM removed) >= 0"));
+    return REPLAY.formatted(partition.getLogTable(), filter, delete, insert, CaptureTriggers.DELTA);
+  }
+}

@@ -1,0 +1,75 @@
+package dev.lockstep.postgres.change.copy;
+
+import static dev.lockstep.core.Sql.quoteIdentifier;
+import static dev.lockstep.core.Sql.quoteLiteral;
+
+import dev.lockstep.postgres.change.ShardEnvironment;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.plan.OwnedSequence;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Carries the sequences of serial and identity columns across the swap. */
+final class SequenceTransfer {
+  private final TableLayout layout;
+  private final Set<Long> counterpartOids;
+
+  private SequenceTransfer(TableLayout layout, Set<Long> counterpartOids) {
+    this.layout = layout;
+    this.counterpartOids = counterpartOids;
+  }
+
+  /** Identifies the shadow's counterparts of {@code liveSequences}. Call it before the DDL runs. */
+  static SequenceTransfer matchSequences(
+      Connection connection, TableLayout layout, List<OwnedSequence> liveSequences)
+      throws SQLException {
+    return new SequenceTransfer(
+        layout,
+        liveSequences.isEmpty()
+            ? Set.of()
+            : OwnedSequence.readSequences(connection, layout, layout.getShadowTable()).stream()
+                .map(OwnedSequence::oid)
+                .collect(Collectors.toSet()));
+  }
+
+  /**
+   * Restricts the sequences that the DDL created to this shard, and returns the statements with
+   * which the swap carries those that the DDL kept.
+   */
+  List<String> planTransfer(Connection connection, ShardEnvironment environment)
+      throws SQLException {
+    List<String> statements = new ArrayList<>();
+    for (OwnedSequence sequence :
+        OwnedSequence.readSequences(connection, layout, layout.getShadowTable())) {
+      String live = layout.qualifyLive(sequence.name());
+      String shadow = layout.qualifyShadow(sequence.name());
+      if (!counterpartOids.contains(sequence.oid())) {
+        environment.restrictSequence(connection, shadow);
+      } else if (sequence.isIdentity()) {
+        statements.add(
+            "SELECT setval(%s, last_value, is_called) FROM %s"
+                .formatted(quoteLiteral(shadow), live));
+      } else {
+        statements.addAll(
+            List.of(
+                "DROP SEQUENCE " + shadow,
+                "ALTER SEQUENCE " + live + " OWNED BY NONE",
+                "ALTER SEQUENCE "
+                    + live
+                    + " SET SCHEMA "
+                    + quoteIdentifier(layout.shadowNamespace()),
+                "ALTER SEQUENCE "
+                    + shadow
+                    + " OWNED BY "
+                    + layout.getShadowTable()
+                    + "."
+                    + quoteIdentifier(sequence.column())));
+      }
+    }
+    return statements;
+  }
+}

@@ -1,0 +1,163 @@
+package dev.lockstep.postgres.change.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.PartitionPhase;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ShardEnvironment;
+import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.WriterLocks;
+import dev.lockstep.postgres.change.copy.Checkpoints.ChangeDefinition;
+import dev.lockstep.postgres.change.copy.Checkpoints.PartitionCheckpoint;
+import dev.lockstep.postgres.change.copy.Checkpoints.Stage;
+import dev.lockstep.postgres.change.plan.CheckConstraint;
+import dev.lockstep.postgres.change.plan.DdlStatement;
+import dev.lockstep.postgres.change.plan.HierarchyDefinition;
+import dev.lockstep.postgres.change.plan.PlanConstants;
+import dev.lockstep.postgres.change.plan.RelationDefinition;
+import dev.lockstep.postgres.change.plan.RowMapping;
+import dev.lockstep.postgres.change.plan.ShadowDdl;
+import dev.lockstep.postgres.change.plan.SwapObstacles;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Creates the shadow tables and keeps their set equal to the live one. Every method runs in the
+ * caller's transaction.
+ */
+final class ShadowHierarchy {
+  private static final Set<Stage> OPEN_STAGES = Set.of(Stage.BUILDING, Stage.PREPARED);
+
+  private final TableLayout layout;
+  private final Checkpoints checkpoints;
+
+  ShadowHierarchy(TableLayout layout, Checkpoints checkpoints) {
+    this.layout = layout;
+    this.checkpoints = checkpoints;
+  }
+
+  /** Creates the empty shadow with the DDL of {@code plan} applied, and the first checkpoints. */
+  void createShadow(Connection connection, ChangePlan plan, ShardEnvironment environment)
+      throws SQLException {
+    SwapObstacles.checkTable(connection, layout);
+    HierarchyDefinition live = HierarchyDefinition.readHierarchy(connection, layout);
+    live.createShadow(connection);
+    SequenceTransfer sequences =
+        SequenceTransfer.matchSequences(connection, layout, live.sequences());
+    RowMapping mapping =
+        ShadowDdl.applyStatements(
+            connection,
+            layout,
+            DdlStatement.parseStatements(plan.statements(), layout),
+            PlanConstants.readFromPlan(plan));
+
+    List<String> swapStatements = new ArrayList<>(sequences.planTransfer(connection, environment));
+    // Existing rows may violate a NOT VALID constraint, so the shadow receives it only at the swap.
+    for (CheckConstraint constraint :
+        CheckConstraint.readConstraints(connection, layout.getShadowTable())) {
+      if (!constraint.validated()) {
+        Jdbc.execute(connection, constraint.buildDropStatement(layout.shadowNamespace()));
+        swapStatements.addAll(constraint.buildAddStatements(layout.shadowNamespace()));
+      }
+    }
+    Map<String, String> fingerprints = live.computeFingerprints();
+    checkpoints.createTables(
+        connection,
+        new ChangeDefinition(
+            mapping, requireNonNull(fingerprints.get(layout.tableName())), swapStatements));
+    checkpoints.addPartitions(
+        connection, live.getPartitions(), fingerprints, PartitionPhase.PENDING);
+  }
+
+  /** Follows a live partition that the same transaction created. It is READY from the start. */
+  void addPartition(Connection connection, String name) throws SQLException {
+    Stage stage = checkpoints.lockStage(connection, OPEN_STAGES);
+    if (checkpoints.findPartition(connection, name).isPresent()) {
+      return;
+    }
+    RowMapping mapping = checkpoints.readDefinition(connection).mapping();
+    HierarchyDefinition live = HierarchyDefinition.readHierarchy(connection, layout);
+    RelationDefinition relation =
+        live.getPartitions().stream()
+            .filter(candidate -> candidate.name().equals(name))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new SQLException(
+                        "table \"%s\" has no partition \"%s\"".formatted(layout.tableName(), name),
+                        "42P01"));
+    PartitionTables partition = new PartitionTables(layout, relation.oid(), name);
+    List<String> statements = new ArrayList<>(List.of(WriterLocks.SET_LONG_LOCK_TIMEOUT));
+    statements.addAll(
+        relation.buildCreateStatements(layout, layout.getShadowTable() + " INCLUDING CONSTRAINTS"));
+    ShadowIndexes.buildLocatorIndex(partition, mapping).ifPresent(statements::add);
+    statements.addAll(CaptureTriggers.buildLogStatements(partition, mapping));
+    if (stage == Stage.PREPARED) {
+      statements.add(CaptureTriggers.buildMirrorFunction(partition, mapping));
+    }
+    statements.addAll(CaptureTriggers.buildTriggerStatements(partition));
+    statements.add(
+        mapping.buildInsert(
+            partition.getShadowTable(), "SELECT * FROM " + partition.getLiveTable()));
+    VerbatimSql.executeAll(connection, statements);
+    checkpoints.addPartitions(
+        connection, List.of(relation), live.computeFingerprints(), PartitionPhase.READY);
+  }
+
+  /** Drops the objects of a partition that the same transaction dropped or detached. */
+  void dropPartition(Connection connection, String name) throws SQLException {
+    checkpoints.lockStage(connection, OPEN_STAGES);
+    Optional<PartitionCheckpoint> checkpoint = checkpoints.findPartition(connection, name);
+    if (checkpoint.isPresent()) {
+      PartitionTables partition = checkpoint.get().tables();
+      VerbatimSql.executeAll(
+          connection,
+          List.of(
+              "DROP TABLE " + partition.getShadowTable(),
+              "DROP FUNCTION IF EXISTS " + partition.getTriggerFunction(),
+              "DROP TABLE IF EXISTS "
+                  + partition.getAlternateLogTable()
+                  + ", "
+                  + partition.getLogTable()));
+      checkpoints.removePartition(connection, partition);
+    }
+  }
+
+  /**
+   * Throws 0A000 if DDL or a GRANT outside the change has modified the live hierarchy: a swap would
+   * undo it.
+   */
+  void checkLiveDefinition(Connection connection) throws SQLException {
+    SwapObstacles.checkTable(connection, layout);
+    Map<String, String> expected = new HashMap<>();
+    expected.put(layout.tableName(), checkpoints.readDefinition(connection).fingerprint());
+    checkpoints
+        .readPartitions(connection)
+        .forEach(partition -> expected.put(partition.tables().name(), partition.fingerprint()));
+    Map<String, String> actual =
+        HierarchyDefinition.readHierarchy(connection, layout).computeFingerprints();
+    List<String> modified =
+        Stream.concat(expected.keySet().stream(), actual.keySet().stream())
+            .distinct()
+            .filter(name -> !Objects.equals(expected.get(name), actual.get(name)))
+            .sorted()
+            .limit(10)
+            .toList();
+    if (!modified.isEmpty()) {
+      throw SqlStates.createRefusal(
+          "a session outside Lockstep modified these tables during the change: "
+              + String.join(", ", modified));
+    }
+  }
+}

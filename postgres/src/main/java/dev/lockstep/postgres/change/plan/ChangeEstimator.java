@@ -1,0 +1,83 @@
+package dev.lockstep.postgres.change.plan;
+
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.ShardEstimate;
+import dev.lockstep.core.model.Strategy;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ShardEnvironment;
+import dev.lockstep.postgres.change.TableLayout;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+
+/** Measures the work that a change would do on one shard. */
+public final class ChangeEstimator {
+  /** The size of one live partition. {@code rowCount} is an estimate from the statistics. */
+  public record PartitionSize(long oid, long rowCount, long totalBytes, long writeCount) {}
+
+  private static final long ESTIMATED_INDEX_ENTRY_BYTES = 40;
+
+  private static final String QUERY_SIZES =
+      """
+      SELECT oid::bigint,
+        coalesce(nullif(pg_stat_get_live_tuples(oid), 0),
+          (pg_relation_size(oid) / 8192
+            * CASE WHEN reltuples > 0 AND relpages > 0 THEN reltuples / relpages ELSE 50 END)::bigint),
+        pg_total_relation_size(oid),
+        pg_stat_get_tuples_inserted(oid) + pg_stat_get_tuples_updated(oid)
+          + pg_stat_get_tuples_deleted(oid)
+      FROM pg_class
+      WHERE oid = ANY (ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = ?::regclass))
+      """;
+
+  private static final String QUERY_BLOCKERS =
+      """
+      SELECT DISTINCT ON (l.virtualtransaction)
+        CASE WHEN l.pid IS NULL THEN 'a prepared transaction'
+             ELSE format('%s %s, in a transaction for %s s,', backend_type, l.pid,
+                         round(extract(epoch FROM now() - xact_start))) END
+        || format(' holds %s on %I', mode, (SELECT relname FROM pg_class WHERE oid = relation))
+      FROM pg_locks l LEFT JOIN pg_stat_activity a ON a.pid = l.pid
+      WHERE granted AND mode NOT IN ('AccessShareLock', 'SIReadLock')
+        AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+        AND relation IN (SELECT relid FROM pg_partition_tree(?::regclass))
+        AND (l.pid IS NULL OR xact_start < now() - interval '1 second')
+      LIMIT 20
+      """;
+
+  private ChangeEstimator() {}
+
+  public static ShardEstimate estimateChange(
+      ShardEnvironment environment, int shardId, TableLayout layout, ChangePlan plan)
+      throws SQLException {
+    long newIndexCount =
+        DdlStatement.parseStatements(plan.statements(), layout).stream()
+            .filter(statement -> statement.kind() == DdlStatement.Kind.CREATE_INDEX)
+            .count();
+    try (Connection connection = environment.openConnection()) {
+      List<PartitionSize> sizes = readPartitionSizes(connection, layout);
+      long rowCount = sizes.stream().mapToLong(PartitionSize::rowCount).sum();
+      long tableBytes = sizes.stream().mapToLong(PartitionSize::totalBytes).sum();
+      long extraBytes =
+          (plan.strategy() == Strategy.COPY ? tableBytes : 0)
+              + newIndexCount * rowCount * ESTIMATED_INDEX_ENTRY_BYTES;
+      return new ShardEstimate(
+          shardId,
+          rowCount,
+          tableBytes,
+          extraBytes,
+          environment.getFreeDiskBytes(),
+          Jdbc.queryList(
+              connection, QUERY_BLOCKERS, row -> row.getString(1), layout.getLiveTable()));
+    }
+  }
+
+  public static List<PartitionSize> readPartitionSizes(Connection connection, TableLayout layout)
+      throws SQLException {
+    return Jdbc.queryList(
+        connection,
+        QUERY_SIZES,
+        row -> new PartitionSize(row.getLong(1), row.getLong(2), row.getLong(3), row.getLong(4)),
+        layout.getLiveTable());
+  }
+}

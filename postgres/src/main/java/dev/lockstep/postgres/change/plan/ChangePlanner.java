@@ -1,0 +1,189 @@
+package dev.lockstep.postgres.change.plan;
+
+import static dev.lockstep.core.Sql.quoteIdentifier;
+
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.Strategy;
+import dev.lockstep.core.model.TableSchema;
+import dev.lockstep.postgres.ConnectionSource;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.SessionSettings;
+import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.TableLayout;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * Validates a change by running it on an empty copy of the table, in a transaction that rolls back.
+ */
+public final class ChangePlanner {
+  private static final String PROBE_PARTITION = "lockstep_probe_partition";
+
+  /** The sequence of a serial column is the only live object that moves with the swap. */
+  private static final String QUERY_LIVE_REFERENCE =
+      """
+      SELECT c.relname FROM pg_class c, pg_depend d
+      WHERE c.relnamespace = ?::regnamespace AND d.refclassid = c.tableoid AND d.refobjid = c.oid
+        AND (d.classid, d.objid) IN (
+          SELECT classid, objid FROM pg_depend
+          WHERE refclassid = 'pg_class'::regclass AND refobjid = ?::regclass)
+        AND (c.oid = ?::regclass OR EXISTS (
+          SELECT FROM pg_depend WHERE classid = c.tableoid AND objid = c.oid AND refobjid = ?::regclass
+            AND (deptype = 'i' OR c.relkind <> 'S')))
+      """;
+
+  private final ConnectionSource connectionSource;
+
+  public ChangePlanner(ConnectionSource connectionSource) {
+    this.connectionSource = connectionSource;
+  }
+
+  /** Returns the copy-and-swap plan of {@code scripts}. */
+  public ChangePlan planChange(
+      TableLayout layout,
+      List<String> scripts,
+      Map<String, String> clientSettings,
+      Strategy strategy)
+      throws SQLException {
+    if (strategy == Strategy.IN_PLACE) {
+      throw SqlStates.createRefusal("the in-place strategy is not available");
+    }
+    List<DdlStatement> statements = DdlStatement.parseStatements(scripts, layout);
+    checkDateStyle(statements, clientSettings);
+    String scratchNamespace = "lockstep_plan_" + UUID.randomUUID().toString().replace("-", "");
+    TableLayout scratch =
+        new TableLayout(
+            layout.liveNamespace(),
+            layout.tableName(),
+            scratchNamespace,
+            scratchNamespace,
+            scratchNamespace);
+    // Closing the connection rolls the transaction back.
+    try (Connection connection = connectionSource.openConnection()) {
+      SessionSettings settings =
+          SessionSettings.resolveSettings(connection, clientSettings, layout.liveNamespace());
+      connection.setAutoCommit(false);
+      Jdbc.execute(
+          connection,
+          "SET LOCAL jit = off; SET LOCAL lock_timeout = '5s'; SET LOCAL statement_timeout ="
+              + " '20s'");
+      HierarchyDefinition hierarchy = HierarchyDefinition.readHierarchy(connection, scratch);
+      SwapObstacles.checkTable(connection, scratch);
+      hierarchy.withoutPartitions().createShadow(connection);
+      String probe = scratch.qualifyShadow(PROBE_PARTITION);
+      Jdbc.execute(
+          connection,
+          "CREATE TABLE " + probe + " PARTITION OF " + scratch.getShadowTable() + " DEFAULT");
+      long fileNode = readFileNode(connection, probe);
+
+      PlanConstants constants = PlanConstants.createForPlanning();
+      RowMapping mapping = ShadowDdl.applyStatements(connection, scratch, statements, constants);
+      checkMapping(connection, scratch, mapping);
+      boolean rewritesRows = readFileNode(connection, probe) != fileNode;
+      return new ChangePlan(
+          statements.stream().map(DdlStatement::text).toList(),
+          settings.values(),
+          Strategy.COPY,
+          describeStrategy(strategy, rewritesRows),
+          constants.getLiterals(),
+          readSchema(connection, scratch.getShadowTable()));
+    }
+  }
+
+  /** Reads the columns and indexes of the partitioned table {@code table}, as clients see them. */
+  public static TableSchema readSchema(Connection connection, String table) throws SQLException {
+    return new TableSchema(
+        ColumnDefinition.readColumns(connection, table).stream()
+            .map(
+                column ->
+                    new TableSchema.Column(
+                        column.name(),
+                        column.type(),
+                        column.notNull(),
+                        column.identity() ? null : column.expression(),
+                        column.isGenerated()))
+            .toList(),
+        IndexDefinition.readIndexes(connection, table).stream()
+            .filter(IndexDefinition::partitioned)
+            .map(
+                index ->
+                    new TableSchema.Index(
+                        index.name(),
+                        "CREATE %sINDEX %s ON %s %s"
+                            .formatted(
+                                index.unique() ? "UNIQUE " : "",
+                                quoteIdentifier(index.name()),
+                                quoteIdentifier(index.tableName()),
+                                index.method())))
+            .toList());
+  }
+
+  private static String describeStrategy(Strategy requested, boolean rewritesRows) {
+    if (requested == Strategy.COPY) {
+      return "copy-and-swap was requested";
+    }
+    return rewritesRows ? "the change rewrites every row" : "copy-and-swap is the general strategy";
+  }
+
+  private static void checkDateStyle(
+      List<DdlStatement> statements, Map<String, String> clientSettings) throws SQLException {
+    boolean computesValues =
+        statements.stream()
+            .flatMap(statement -> statement.actions().stream())
+            .anyMatch(
+                action ->
+                    action instanceof AlterAction.ChangeType
+                        || (action.tokens().matchesWords(0, "add")
+                            && action.tokens().containsKeywords("default")));
+    if (computesValues && SessionSettings.hasNonIsoDateStyle(clientSettings)) {
+      throw SqlStates.createRefusal(
+          "a change that computes column values requires the ISO output format: run SET DateStyle ="
+              + " ISO first");
+    }
+  }
+
+  private static void checkMapping(Connection connection, TableLayout layout, RowMapping mapping)
+      throws SQLException {
+    Optional<String> reference =
+        Jdbc.queryOptional(
+            connection,
+            QUERY_LIVE_REFERENCE,
+            row -> row.getString(1),
+            quoteIdentifier(layout.liveNamespace()),
+            layout.getShadowTable(),
+            layout.getLiveTable(),
+            layout.getLiveTable());
+    if (reference.isPresent()) {
+      throw SqlStates.createRefusal(
+          "an expression refers to relation \"%s\", which the change replaces"
+              .formatted(reference.get()));
+    }
+    try {
+      Jdbc.execute(
+          connection,
+          "EXPLAIN "
+              + mapping.buildInsert(
+                  layout.getShadowTable(), "SELECT * FROM ONLY " + layout.getLiveTable()));
+    } catch (SQLException failure) {
+      if (!SqlStates.getState(failure).startsWith("42")) {
+        throw failure;
+      }
+      throw new SQLException(
+          "the change cannot be applied to a copy of a row: " + SqlStates.describeFailure(failure),
+          SqlStates.FEATURE_NOT_SUPPORTED,
+          failure);
+    }
+  }
+
+  private static long readFileNode(Connection connection, String table) throws SQLException {
+    return Jdbc.queryOne(
+        connection,
+        "SELECT pg_relation_filenode(?::regclass)::bigint",
+        row -> row.getLong(1),
+        table);
+  }
+}

@@ -1,0 +1,125 @@
+package dev.lockstep.postgres.change.plan;
+
+import static dev.lockstep.core.Sql.quoteIdentifier;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * Everything that a shadow copies from a live table and its partitions.
+ *
+ * @param relations the parent, then its partitions
+ */
+public record HierarchyDefinition(
+    TableLayout layout,
+    List<RelationDefinition> relations,
+    List<IndexDefinition> indexes,
+    List<CheckConstraint> constraints,
+    List<OwnedSequence> sequences) {
+
+  private static final String QUERY_NAMESPACE_GRANTS =
+      "SELECT "
+          + Privileges.buildGrantArray("nspacl", "nspowner", "format('ON SCHEMA %I', ?::text)")
+          + " AS grants FROM pg_namespace WHERE nspname = ?";
+
+  /** Reads the live hierarchy of {@code layout}. */
+  public static HierarchyDefinition readHierarchy(Connection connection, TableLayout layout)
+      throws SQLException {
+    String table = layout.getLiveTable();
+    List<RelationDefinition> relations =
+        RelationDefinition.readRelations(connection, layout, layout.tableName());
+    if (relations.isEmpty() || relations.getFirst().bound() != null) {
+      throw SqlStates.createRefusal(
+          "\"%s\" is not the parent of a partitioned table".formatted(layout.tableName()));
+    }
+    return new HierarchyDefinition(
+        layout,
+        relations,
+        IndexDefinition.readIndexes(connection, table),
+        CheckConstraint.readConstraints(connection, table),
+        OwnedSequence.readSequences(connection, layout, table));
+  }
+
+  public List<RelationDefinition> getPartitions() {
+    return relations.subList(1, relations.size());
+  }
+
+  /** Returns this definition restricted to the parent. */
+  public HierarchyDefinition withoutPartitions() {
+    return new HierarchyDefinition(
+        layout, relations.subList(0, 1), indexes, constraints, sequences);
+  }
+
+  /** Returns a digest of each relation's definition, by name. */
+  public Map<String, String> computeFingerprints() {
+    Map<String, String> fingerprints = new HashMap<>();
+    for (RelationDefinition relation : relations) {
+      String definition =
+          String.join(
+              "\n",
+              relation.oid() + " " + relation.bound(),
+              relation.storageClauses(),
+              relation.columnSignature(),
+              String.join(";", relation.tableStatements()),
+              String.join(";", buildDependentStatements(relation)));
+      fingerprints.put(
+          relation.name(),
+          UUID.nameUUIDFromBytes(definition.getBytes(StandardCharsets.UTF_8)).toString());
+    }
+    return fingerprints;
+  }
+
+  /** Creates the shadow namespace and in it an empty hierarchy with the same names. */
+  public void createShadow(Connection connection) throws SQLException {
+    List<String> statements = new ArrayList<>();
+    statements.add("CREATE SCHEMA " + quoteIdentifier(layout.shadowNamespace()));
+    statements.addAll(
+        Jdbc.queryOne(
+            connection,
+            QUERY_NAMESPACE_GRANTS,
+            row -> VerbatimSql.getStrings(row, "grants"),
+            layout.shadowNamespace(),
+            layout.liveNamespace()));
+    for (RelationDefinition relation : relations) {
+      statements.addAll(
+          relation.buildCreateStatements(
+              layout, layout.qualifyLive(relation.name()) + " INCLUDING COMMENTS"));
+    }
+    // The parent is last, so that its indexes adopt those of the partitions under their own names.
+    getPartitions().forEach(partition -> statements.addAll(buildDependentStatements(partition)));
+    statements.addAll(buildDependentStatements(relations.getFirst()));
+    sequences.forEach(sequence -> statements.addAll(sequence.buildCreateStatements(layout)));
+    VerbatimSql.executeAll(connection, statements);
+  }
+
+  private List<String> buildDependentStatements(RelationDefinition relation) {
+    String namespace = layout.shadowNamespace();
+    List<String> statements = new ArrayList<>(relation.columnStatements());
+    for (CheckConstraint constraint : constraints) {
+      if (constraint.tableName().equals(relation.name())) {
+        if (!constraint.validated()) {
+          // LIKE has already copied it if it is a NOT NULL constraint.
+          statements.add(constraint.buildDropStatement(namespace));
+        }
+        statements.addAll(constraint.buildAddStatements(namespace));
+      }
+    }
+    for (IndexDefinition index : indexes) {
+      if (index.tableName().equals(relation.name())) {
+        index.buildCreateStatement(namespace).ifPresent(statements::add);
+        statements.addAll(index.buildFinishStatements(namespace));
+      }
+    }
+    return statements;
+  }
+}

@@ -1,0 +1,151 @@
+package dev.lockstep.postgres.change.plan;
+
+import static dev.lockstep.core.Sql.qualifyName;
+import static dev.lockstep.core.Sql.quoteIdentifier;
+import static dev.lockstep.core.Sql.quoteLiteral;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.TableLayout;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An index and the constraint that it implements, in a form that can be created on another table.
+ *
+ * @param method the text of CREATE INDEX from the USING keyword on
+ * @param constraintType the value of pg_constraint.contype, or empty
+ * @param constraint the text of the constraint with its storage parameters, or empty
+ * @param deferral the DEFERRABLE and INITIALLY clauses of the constraint
+ */
+public record IndexDefinition(
+    String tableName,
+    String name,
+    boolean unique,
+    String method,
+    String constraintType,
+    String constraint,
+    String deferral,
+    boolean partitioned,
+    boolean replicaIdentity,
+    boolean clustered,
+    @Nullable String comment,
+    @Nullable String constraintComment) {
+
+  private static final String QUERY =
+      """
+      SELECT t.relname AS table_name, c.relname, i.indisunique, c.relkind = 'I' AS partitioned,
+        substr(pg_get_indexdef(c.oid), 1 + length(format('CREATE %sINDEX %I ON %s%s.%I ',
+          CASE WHEN i.indisunique THEN 'UNIQUE ' END, c.relname,
+          CASE c.relkind WHEN 'I' THEN 'ONLY ' END, t.relnamespace::regnamespace, t.relname))) AS method,
+        coalesce(k.contype::text, '') AS constraint_type,
+        coalesce(regexp_replace(pg_get_constraintdef(k.oid), ' DEFERRABLE( INITIALLY DEFERRED)?$', '')
+          || CASE WHEN k.contype <> 'x' AND c.reloptions IS NOT NULL
+                  THEN ' WITH (' || array_to_string(c.reloptions, ', ') || ')' ELSE '' END, '') AS definition,
+        concat(CASE WHEN k.condeferrable THEN ' DEFERRABLE' END,
+               CASE WHEN k.condeferred THEN ' INITIALLY DEFERRED' END) AS deferral,
+        i.indisreplident, i.indisclustered,
+        (SELECT description FROM pg_description
+         WHERE objoid = c.oid AND classoid = c.tableoid) AS comment,
+        (SELECT description FROM pg_description
+         WHERE objoid = k.oid AND classoid = k.tableoid) AS constraint_comment
+      FROM pg_index i
+        JOIN pg_class c ON c.oid = i.indexrelid
+        JOIN pg_class t ON t.oid = i.indrelid
+        LEFT JOIN pg_constraint k
+          ON k.conrelid = i.indrelid AND k.conindid = i.indexrelid AND k.contype IN ('p', 'u', 'x')
+      WHERE i.indrelid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass)))
+        AND (i.indisvalid OR c.relkind = 'I') AND c.relname !~ ?
+      ORDER BY c.oid
+      """;
+
+  /** Reads the indexes of a partitioned table and its partitions, or of one attached partition. */
+  public static List<IndexDefinition> readIndexes(Connection connection, String table)
+      throws SQLException {
+    return Jdbc.queryList(
+        connection,
+        QUERY,
+        row ->
+            new IndexDefinition(
+                row.getString("table_name"),
+                row.getString("relname"),
+                row.getBoolean("indisunique"),
+                row.getString("method"),
+                row.getString("constraint_type"),
+                row.getString("definition"),
+                row.getString("deferral"),
+                row.getBoolean("partitioned"),
+                row.getBoolean("indisreplident"),
+                row.getBoolean("indisclustered"),
+                row.getString("comment"),
+                row.getString("constraint_comment")),
+        table,
+        TableLayout.TEMPORARY_NAME_PATTERN);
+  }
+
+  /**
+   * Returns the idempotent statement that builds the index, unless ADD CONSTRAINT must build it.
+   */
+  public Optional<String> buildCreateStatement(String namespace) {
+    return isBuiltByConstraint()
+        ? Optional.empty()
+        : Optional.of(
+            "CREATE %sINDEX IF NOT EXISTS %s ON %s %s"
+                .formatted(
+                    unique ? "UNIQUE " : "",
+                    quoteIdentifier(name),
+                    qualifyName(namespace, tableName),
+                    method));
+  }
+
+  /** Returns the statements that follow the build: the constraint, the flags and the comments. */
+  public List<String> buildFinishStatements(String namespace) {
+    String table = qualifyName(namespace, tableName);
+    String index = quoteIdentifier(name);
+    List<String> statements = new ArrayList<>();
+    if (!constraintType.isEmpty()) {
+      String definition =
+          isBuiltByConstraint()
+              ? constraint
+              : (constraintType.equals("p") ? "PRIMARY KEY" : "UNIQUE") + " USING INDEX " + index;
+      statements.add(
+          "ALTER TABLE " + table + " ADD CONSTRAINT " + index + " " + definition + deferral);
+    }
+    if (replicaIdentity) {
+      statements.add("ALTER TABLE " + table + " REPLICA IDENTITY USING INDEX " + index);
+    }
+    if (clustered) {
+      statements.add("ALTER TABLE " + table + " CLUSTER ON " + index);
+    }
+    if (comment != null) {
+      statements.add(
+          "COMMENT ON INDEX " + qualifyName(namespace, name) + " IS " + quoteLiteral(comment));
+    }
+    if (constraintComment != null) {
+      statements.add(
+          "COMMENT ON CONSTRAINT "
+              + index
+              + " ON "
+              + table
+              + " IS "
+              + quoteLiteral(constraintComment));
+    }
+    return statements;
+  }
+
+  public String buildDropStatement(String namespace) {
+    return constraintType.isEmpty()
+        ? "DROP INDEX " + qualifyName(namespace, name)
+        : "ALTER TABLE "
+            + qualifyName(namespace, tableName)
+            + " DROP CONSTRAINT "
+            + quoteIdentifier(name);
+  }
+
+  private boolean isBuiltByConstraint() {
+    return constraintType.equals("x") || (partitioned && !constraintType.isEmpty());
+  }
+}

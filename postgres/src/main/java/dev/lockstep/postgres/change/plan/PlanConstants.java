@@ -1,0 +1,154 @@
+package dev.lockstep.postgres.change.plan;
+
+import static dev.lockstep.core.Sql.quoteLiteral;
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.sql.Token;
+import dev.lockstep.sql.TokenRange;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Values that plain PostgreSQL would compute once for a whole statement, such as a default of
+ * {@code now()}. Planning evaluates them; every shard then reads them from the plan. Not
+ * thread-safe.
+ */
+public final class PlanConstants {
+  private static final Set<String> TIME_FUNCTIONS =
+      Set.of("now", "transaction_timestamp", "statement_timestamp");
+  private static final Map<String, String> TYPES_BY_TIME_KEYWORD =
+      Map.of(
+          "current_timestamp",
+          "timestamptz",
+          "localtimestamp",
+          "timestamp",
+          "current_date",
+          "date",
+          "current_time",
+          "timetz",
+          "localtime",
+          "time");
+
+  private final Map<String, String> literals;
+  private final boolean planning;
+
+  private PlanConstants(Map<String, String> literals, boolean planning) {
+    this.literals = literals;
+    this.planning = planning;
+  }
+
+  /** Returns an instance that evaluates and records each constant. */
+  public static PlanConstants createForPlanning() {
+    return new PlanConstants(new HashMap<>(), true);
+  }
+
+  /** Returns the constants that {@code plan} recorded. */
+  public static PlanConstants readFromPlan(ChangePlan plan) {
+    return new PlanConstants(plan.constants(), false);
+  }
+
+  /** Returns each constant as an SQL literal, by key. */
+  public Map<String, String> getLiterals() {
+    return Map.copyOf(literals);
+  }
+
+  /**
+   * Returns the literal that existing rows receive in a new column with a default, or nothing if
+   * the default is volatile and must be evaluated for each row.
+   */
+  Optional<String> resolveDefault(
+      Connection connection, TableLayout layout, int statementIndex, ColumnDefinition column)
+      throws SQLException {
+    String key = "default:" + statementIndex + ":" + column.name();
+    String expression = requireNonNull(column.expression());
+    if (planning && !isVolatile(connection, layout, expression)) {
+      literals.put(key, evaluateLiteral(connection, column.buildAssignmentCast(expression)));
+    }
+    return Optional.ofNullable(literals.get(key));
+  }
+
+  /**
+   * Returns {@code expression} with each reference to the transaction's time replaced by a
+   * constant.
+   */
+  String freezeTime(Connection connection, TokenRange expression) throws SQLException {
+    StringBuilder result = new StringBuilder();
+    int copiedOffset = expression.getStartOffset();
+    for (int index = 0; index < expression.size(); index++) {
+      Token token = expression.get(index);
+      boolean hasArguments = expression.get(index + 1).isSymbol("(");
+      boolean inCatalog =
+          expression.get(index - 1).isSymbol(".") && expression.get(index - 2).isWord("pg_catalog");
+      boolean isFunction = token.isAnyWord(TIME_FUNCTIONS) && hasArguments;
+      if ((isFunction || token.isAnyWord(TYPES_BY_TIME_KEYWORD.keySet()))
+          && (inCatalog || !expression.isLabel(index))) {
+        TokenRange call =
+            expression.slice(
+                inCatalog ? index - 2 : index,
+                hasArguments ? expression.skipGroup(index + 1) : index + 1);
+        String precision =
+            hasArguments && !isFunction
+                ? "(" + expression.getGroupContent(index + 1).getText() + ")"
+                : "";
+        result
+            .append(expression.getSource(), copiedOffset, call.getStartOffset())
+            .append(
+                "(%s::timestamptz::%s%s)"
+                    .formatted(
+                        resolveTime(connection),
+                        TYPES_BY_TIME_KEYWORD.getOrDefault(token.value(), "timestamptz"),
+                        precision));
+        copiedOffset = call.getEndOffset();
+      }
+    }
+    return result
+        .append(expression.getSource(), copiedOffset, expression.getEndOffset())
+        .toString();
+  }
+
+  private String resolveTime(Connection connection) throws SQLException {
+    if (planning) {
+      literals.put("now", evaluateLiteral(connection, "now()"));
+    }
+    return requireNonNull(literals.get("now"), "the plan lacks the constant \"now\"");
+  }
+
+  /** Lets PostgreSQL decide: it stores a missing value exactly when a default is not volatile. */
+  private static boolean isVolatile(Connection connection, TableLayout layout, String expression)
+      throws SQLException {
+    String probe = layout.qualifyShadow("lockstep_volatility_probe");
+    return VerbatimSql.queryOne(
+        connection,
+        """
+        CREATE TABLE %1$s ();
+        ALTER TABLE %1$s ADD COLUMN probe integer DEFAULT num_nulls(%2$s);
+        SELECT NOT atthasmissing FROM pg_attribute WHERE attrelid = %3$s::regclass AND attnum = 1;
+        DROP TABLE %1$s
+        """
+            .formatted(probe, expression, quoteLiteral(probe)),
+        row -> row.getBoolean(1));
+  }
+
+  private static String evaluateLiteral(Connection connection, String expression)
+      throws SQLException {
+    return VerbatimSql.queryOne(
+        connection,
+        """
+        SAVEPOINT exact_output;
+        SET LOCAL extra_float_digits = 3;
+        SELECT CASE num_nulls(value) WHEN 1 THEN 'NULL' ELSE format('%%L', value) END
+        FROM (SELECT %s AS value) constant;
+        ROLLBACK TO exact_output;
+        RELEASE exact_output
+        """
+            .formatted(expression),
+        row -> row.getString(1));
+  }
+}

@@ -1,0 +1,111 @@
+package dev.lockstep.postgres.change.plan;
+
+import static dev.lockstep.core.Sql.quoteIdentifier;
+import static java.util.stream.Collectors.joining;
+
+import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.plan.ColumnDefinition.KeyRole;
+import java.sql.SQLException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * How rows of the live table correspond to rows of the shadow.
+ *
+ * @param row computes every column that an INSERT into the shadow must supply
+ * @param locator computes the columns by which the shadow copy of a live row is found
+ * @param verified computes the columns whose values are reproducible
+ * @param rowHash an expression that hashes the columns of {@code verified}
+ * @param sourceKey the primary key of the live table
+ * @param loggedColumns the source key and the live columns that the locator reads
+ * @param requiresLocatorIndex whether the locator differs from the shadow's primary key
+ */
+public record RowMapping(
+    Projection row,
+    Projection locator,
+    Projection verified,
+    String rowHash,
+    List<String> sourceKey,
+    List<String> loggedColumns,
+    boolean requiresLocatorIndex) {
+
+  /**
+   * Derives the mapping from the columns before and after the DDL.
+   *
+   * @throws SQLException with state 0A000 if no key identifies a row in both schemas
+   */
+  static RowMapping deriveMapping(
+      List<ColumnDefinition> source, List<ColumnDefinition> target, RowPipeline pipeline)
+      throws SQLException {
+    List<String> sourceKey = getImmediateKey(source);
+    if (sourceKey.isEmpty()) {
+      throw SqlStates.createRefusal("the table has no primary key, or a deferrable one");
+    }
+    if (target.stream().allMatch(column -> column.keyRole() == KeyRole.NONE)) {
+      throw SqlStates.createRefusal(
+          "the table must keep a primary key: add the new one in the same change");
+    }
+    List<String> targetKey = getImmediateKey(target);
+    boolean usesTargetKey =
+        !targetKey.isEmpty() && targetKey.stream().allMatch(pipeline::isDeterministic);
+    List<String> locator = usesTargetKey ? targetKey : findSurvivingKey(source, target, pipeline);
+    Set<String> loggedColumns = new LinkedHashSet<>(sourceKey);
+    loggedColumns.addAll(pipeline.getSourceColumns(locator));
+    Predicate<ColumnDefinition> isVerified =
+        column -> !column.isGenerated() && pipeline.isDeterministic(column.name());
+    return new RowMapping(
+        pipeline.buildProjection(
+            ColumnDefinition.selectNames(target, column -> !column.isGenerated())),
+        pipeline.buildProjection(locator),
+        pipeline.buildProjection(ColumnDefinition.selectNames(target, isVerified)),
+        target.stream()
+            .filter(isVerified)
+            .map(RowMapping::buildHashInput)
+            .collect(joining(", ", "hash_record_extended(ROW(", "), 0)")),
+        sourceKey,
+        List.copyOf(loggedColumns),
+        !usesTargetKey);
+  }
+
+  /**
+   * Returns a statement that converts the rows of {@code sourceQuery} and inserts them into {@code
+   * table}.
+   */
+  public String buildInsert(String table, String sourceQuery) {
+    return "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE %s"
+        .formatted(table, VerbatimSql.joinIdentifiers(row.columns()), row.applyTo(sourceQuery));
+  }
+
+  private static List<String> getImmediateKey(List<ColumnDefinition> columns) {
+    return ColumnDefinition.selectNames(columns, column -> column.keyRole() == KeyRole.IMMEDIATE);
+  }
+
+  private static List<String> findSurvivingKey(
+      List<ColumnDefinition> source, List<ColumnDefinition> target, RowPipeline pipeline)
+      throws SQLException {
+    List<Integer> keyNumbers =
+        source.stream()
+            .filter(column -> column.keyRole() == KeyRole.IMMEDIATE)
+            .map(ColumnDefinition::number)
+            .toList();
+    List<String> key =
+        ColumnDefinition.selectNames(
+            target,
+            column ->
+                keyNumbers.contains(column.number()) && pipeline.isDeterministic(column.name()));
+    if (key.size() < keyNumbers.size()) {
+      throw SqlStates.createRefusal(
+          "neither the old nor the new primary key identifies a row in both schemas: add the new"
+              + " key in one change and drop the old key's columns in another");
+    }
+    return key;
+  }
+
+  private static String buildHashInput(ColumnDefinition column) {
+    String value = quoteIdentifier(column.name()) + (column.hashable() ? "" : "::text");
+    return column.collation() == null ? value : value + " COLLATE \"C\"";
+  }
+}

@@ -1,0 +1,67 @@
+package dev.lockstep.postgres.change.plan;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.TableLayout;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * Finds the objects and properties of a table that a swap would lose or leave on the retired copy.
+ */
+public final class SwapObstacles {
+  private static final String QUERY =
+      """
+      WITH member AS MATERIALIZED (
+        SELECT oid, reltype, relname, relkind, relispartition, relpersistence, relrowsecurity
+        FROM pg_class WHERE oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass))))
+      SELECT pg_describe_object(d.classid, d.objid, 0)
+      FROM member m, LATERAL (
+        SELECT * FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = m.oid OFFSET 0) d
+      WHERE CASE d.classid
+        WHEN 'pg_class'::regclass THEN d.deptype = 'n'
+        WHEN 'pg_type'::regclass THEN d.deptype = 'n'
+        WHEN 'pg_attrdef'::regclass THEN d.deptype = 'n'
+          AND (SELECT adrelid <> m.oid FROM pg_attrdef WHERE oid = d.objid)
+        WHEN 'pg_constraint'::regclass
+          THEN (SELECT contype = 'f' OR conrelid <> m.oid FROM pg_constraint WHERE oid = d.objid)
+        WHEN 'pg_trigger'::regclass THEN (SELECT tgname !~ ? FROM pg_trigger WHERE oid = d.objid)
+        ELSE true END
+      UNION
+      SELECT pg_describe_object(d.classid, d.objid, d.objsubid)
+      FROM member m, LATERAL (
+        SELECT * FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND deptype = 'n'
+          AND refobjid = ANY (ARRAY[m.reltype, (SELECT typarray FROM pg_type WHERE oid = m.reltype)])
+        OFFSET 0) d
+      UNION
+      SELECT format(CASE WHEN relrowsecurity THEN 'row-level security on table %I'
+                         WHEN relpersistence <> 'p' THEN 'unlogged table %I'
+                         ELSE 'subpartitioned table %I' END, relname)
+      FROM member WHERE relrowsecurity OR relpersistence <> 'p' OR relispartition AND relkind <> 'r'
+      ORDER BY 1 LIMIT 10
+      """;
+
+  private SwapObstacles() {}
+
+  /** Describes up to ten obstacles, such as views, foreign keys, triggers and publications. */
+  public static List<String> findObstacles(Connection connection, TableLayout layout)
+      throws SQLException {
+    return Jdbc.queryList(
+        connection,
+        QUERY,
+        row -> row.getString(1),
+        layout.getLiveTable(),
+        TableLayout.TEMPORARY_NAME_PATTERN);
+  }
+
+  /** Throws an exception with state 0A000 if the live table has an obstacle. */
+  public static void checkTable(Connection connection, TableLayout layout) throws SQLException {
+    List<String> obstacles = findObstacles(connection, layout);
+    if (!obstacles.isEmpty()) {
+      throw SqlStates.createRefusal(
+          "a copy of table \"%s\" cannot preserve: %s"
+              .formatted(layout.tableName(), String.join(", ", obstacles)));
+    }
+  }
+}

@@ -1,0 +1,364 @@
+package dev.lockstep.postgres.change;
+
+import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
+import static dev.lockstep.postgres.change.TableFixture.waitForFailure;
+import static dev.lockstep.postgres.change.TableFixture.waitUntil;
+import static dev.lockstep.postgres.change.TableFixture.waitUntilReady;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.server.TemporaryPostgres;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The known ways in which capture, copy and replay lose or corrupt rows. */
+class CaptureHazardTest {
+  @RegisterExtension static final TemporaryPostgres POSTGRES = new TemporaryPostgres();
+
+  private static final int ROW_COUNT = 9_000;
+  private static final String DDL =
+      "ALTER TABLE t ALTER id TYPE bigint, ALTER v TYPE int USING v::int; CREATE INDEX ON t (v)";
+  private static final String UNIQUE_DDL = "CREATE UNIQUE INDEX ON t (day, v)";
+
+  private TableFixture table;
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    table = TableFixture.createStandardTable(POSTGRES, ROW_COUNT);
+  }
+
+  @AfterEach
+  void closeTable() {
+    table.close();
+  }
+
+  @Test
+  void h4ConversionIgnoresTheWritersTimeZone() throws Exception {
+    table.executeOnBoth("ALTER TABLE t ADD at timestamp DEFAULT '2030-01-01 12:00'");
+    ChangeExecution change =
+        table.beginChange(
+            table.planChange(
+                "ALTER TABLE t ALTER at TYPE timestamptz", Map.of("TimeZone", "America/New_York")));
+    change.startBuild();
+    waitUntilReady(change);
+    Connection client = table.openClient();
+    Jdbc.execute(client, "SET TimeZone = 'Asia/Tokyo'; INSERT INTO t VALUES (0, -1)");
+    change.prepare(NO_HOOK);
+    Jdbc.execute(client, "INSERT INTO t VALUES (0, -2)");
+    change.swap(NO_HOOK, SwapGate.NONE);
+    assertThat(table.queryNumber("SELECT count(*) FROM t WHERE at = '2030-01-01 17:00+00'"))
+        .isEqualTo(ROW_COUNT + 2);
+  }
+
+  @Test
+  void h10UniqueValuesThatMoveBetweenRowsDoNotAbortAParallelReplay() throws Exception {
+    table.executeOnBoth("INSERT INTO t SELECT 0, -i, -i FROM generate_series(1, 25000) i");
+    table.buildChange(UNIQUE_DDL).close();
+    table.executeOnBoth(
+        "UPDATE t SET n = 1 WHERE id < 0; UPDATE t SET v = -25001 - id WHERE id < 0");
+    ChangeExecution resumed = table.reopenChange();
+    resumed.startBuild();
+    waitUntilReplayed("p0");
+    table.executeOnBoth("UPDATE t SET n = 2 WHERE id < 0; UPDATE t SET v = id WHERE id < 0");
+    table.commitAndCompare(resumed);
+  }
+
+  @Test
+  void h13EntryThatCommitsAfterALaterOneIsReplayed() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    Connection early =
+        table.openTransaction(table.duplicateStatement("DELETE FROM t WHERE id = 3"));
+    table.executeOnBoth("UPDATE t SET n = 5 WHERE id = 6");
+    waitUntilReplayed("p0");
+    early.commit();
+    table.commitAndCompare(change);
+  }
+
+  @Test
+  void h14AndH16HotUpdatesAndUpsertsInEveryPhaseArePreserved() throws Exception {
+    ConcurrentWriters writers = ConcurrentWriters.startMixedWrites(table, ROW_COUNT + 1000);
+    ChangeExecution change = table.startThrottledChange(DDL, 3000);
+    writers.waitForCommits(1500);
+    waitUntilReady(change);
+    writers.waitForCommits(500);
+    change.prepare(NO_HOOK);
+    writers.waitForCommits(500);
+    writers.close();
+    table.swapAndCompare(change);
+  }
+
+  @Test
+  void h15InsertThatIsOpenWhenTheChangeStartsSurvives() throws Exception {
+    Connection writer =
+        table.openTransaction(table.duplicateStatement("INSERT INTO t VALUES (1, 1000000, '1')"));
+    ChangeExecution change = table.beginChange(DDL);
+    change.startBuild();
+    waitUntil(
+        () ->
+            String.valueOf(change.getProgress().waitingFor()).contains("open write transactions"));
+    assertThat(change.getProgress().ready()).isFalse();
+    table.executeOnBoth("INSERT INTO t VALUES (1, 1000001, '2')");
+    writer.commit();
+    table.commitAndCompare(change);
+  }
+
+  @Test
+  void h17DuplicateBeforePrepareFailsTheChange() throws Exception {
+    ChangeExecution change = table.buildChange(UNIQUE_DDL);
+    table.executeOnBoth("INSERT INTO t VALUES (0, -1, '3')");
+    assertThatThrownBy(() -> change.prepare(NO_HOOK)).isInstanceOf(SQLException.class);
+    assertThat(waitForFailure(change).sqlState()).isEqualTo("23505");
+    assertThat(waitForFailure(change).message()).contains("partition p0", "(day, id)=(0, -1)");
+    table.abortAndCompare(change);
+  }
+
+  @Test
+  void h17DuplicateAfterPrepareIsRefused() throws Exception {
+    ChangeExecution change = table.buildChange(UNIQUE_DDL);
+    change.prepare(NO_HOOK);
+    assertThatThrownBy(() -> table.executeOnBoth("INSERT INTO t VALUES (0, -1, '3')"))
+        .hasFieldOrPropertyWithValue("SQLState", "23505");
+    table.swapAndCompare(change);
+  }
+
+  @Test
+  void h17KeyConversionThatMergesTwoRowsFailsTheChange() throws Exception {
+    ChangeExecution change = table.buildChange("ALTER TABLE t ALTER id TYPE int USING abs(id)");
+    table.executeOnBoth("INSERT INTO t VALUES (0, -3, '1'); UPDATE t SET n = 1 WHERE id = -3");
+    assertThat(waitForFailure(change).sqlState()).isEqualTo("23505");
+    table.abortAndCompare(change);
+  }
+
+  @Test
+  void h18LogStaysSmallWhileALongQueryBlocksVacuum() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    Connection reader =
+        table.openTransaction(
+            "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t");
+    for (int round = 0; round < 30; round++) {
+      table.executeOnBoth(
+          "INSERT INTO t SELECT 0, -i - 5000 * %d, i FROM generate_series(1, 5000) i"
+              .formatted(round));
+      waitUntilReplayed("p0");
+    }
+    // 150,000 entries occupy 6 MiB.
+    assertThat(
+            table.queryNumber(
+                "SELECT sum(pg_relation_size(oid)) FROM pg_class WHERE relnamespace = '%s'::regnamespace"
+                    .formatted(table.getLayout().workNamespace())))
+        .isLessThan(2 << 20);
+    reader.close();
+    table.commitAndCompare(change);
+  }
+
+  @Test
+  void h18ShrinkingDiskFailsTheChangeAndNotTheWriters() throws Exception {
+    ChangeExecution change = table.startThrottledChange(DDL, 500);
+    table.getEnvironment().setFreeDiskBytes(Throttle.DISK_RESERVE_BYTES - 1);
+    assertThat(waitForFailure(change).sqlState()).isEqualTo("53100");
+    table.executeOnBoth("INSERT INTO t VALUES (0, -1, '1')");
+    table.abortAndCompare(change);
+  }
+
+  @Test
+  void copyThatCannotFitFailsBeforeItsFirstRow() throws Exception {
+    table.getEnvironment().setFreeDiskBytes(Throttle.DISK_RESERVE_BYTES + 100_000);
+    ChangeExecution change = table.beginChange(DDL);
+    change.startBuild();
+    assertThat(waitForFailure(change).message()).contains("not enough disk space");
+    assertThat(table.queryNumber("SELECT count(*) FROM " + table.getLayout().getShadowTable()))
+        .isZero();
+  }
+
+  @Test
+  void h27TerminatedBackendsNeverYieldAPartialCopy() throws Exception {
+    ChangeExecution change = table.startThrottledChange(DDL, 4000);
+    ConcurrentWriters writers = ConcurrentWriters.startMixedWrites(table, ROW_COUNT);
+    long terminatedCount = 0;
+    while (terminatedCount < 150 && !change.getProgress().ready()) {
+      writers.waitForCommits(100);
+      terminatedCount +=
+          table.queryNumber(
+              "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE application_name = '%s'"
+                  .formatted(table.getLayout().workNamespace()));
+      assertThat(change.getProgress().failure()).isNull();
+    }
+    assertThat(terminatedCount).isPositive();
+    writers.close();
+    change.close();
+    table.commitAndCompare(table.reopenChange());
+  }
+
+  @Test
+  void h28ResumeCopiesExactlyTheChunksThatDidNotCommit() throws Exception {
+    table.executeIn(
+        "public",
+        "CREATE FUNCTION wait_at_first_row(id int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN"
+            + " IF id = 3 THEN PERFORM pg_advisory_xact_lock_shared(-28); END IF; RETURN id; END'");
+    Connection blocker = table.openTransaction("SELECT pg_advisory_xact_lock(-28)");
+    table.executeOnBoth("INSERT INTO t SELECT 0, -i, i FROM generate_series(1, 100000) i");
+    ChangeExecution change =
+        table.beginChange("ALTER TABLE t ALTER n TYPE int USING wait_at_first_row(id)");
+    change.startBuild();
+    String lastRowVersion =
+        "SELECT xmin || ' ' || ctid FROM "
+            + table.getLayout().qualifyShadow("p0")
+            + " WHERE id = -100000";
+    waitUntil(() -> !table.queryValues(lastRowVersion).isEmpty());
+    List<String> copiedVersion = table.queryValues(lastRowVersion);
+    change.close();
+    blocker.close();
+    assertThat(
+            table.queryValues(
+                "SELECT id FROM " + table.getLayout().qualifyShadow("p0") + " WHERE id = 3"))
+        .isEmpty();
+
+    ChangeExecution resumed = table.reopenChange();
+    table.prepareChange(resumed);
+    assertThat(table.queryValues(lastRowVersion)).isEqualTo(copiedVersion);
+    table.swapAndCompare(resumed);
+  }
+
+  @Test
+  void restartsAtArbitraryPointsLoseNothing() throws Exception {
+    table.executeOnBoth("INSERT INTO t SELECT i % 3, -i, i FROM generate_series(1, 90000) i");
+    ConcurrentWriters writers = ConcurrentWriters.startMixedWrites(table, ROW_COUNT);
+    table.beginChange(DDL).close();
+    boolean ready = false;
+    for (int commitCount = 5; !ready; commitCount += 5) {
+      try (ChangeExecution change = table.reopenChange()) {
+        change.startBuild();
+        writers.waitForCommits(commitCount);
+        assertThat(change.getProgress().failure()).isNull();
+        ready = change.getProgress().ready();
+      }
+    }
+    table.prepareChange(table.reopenChange());
+    writers.close();
+    table.swapAndCompare(table.reopenChange());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          0     | 22P02 | ALTER TABLE t ALTER v TYPE int USING v::int
+          60000 | 22P02 | ALTER TABLE t ALTER v TYPE int USING v::int
+          60000 | 22P02 | CREATE INDEX ON t ((v::int))
+          60000 | 23505 | CREATE UNIQUE INDEX ON t (day, (id % 1000000))
+          0     | 22001 | ALTER TABLE t ALTER v TYPE varchar(6)
+          0     | 22001 | ALTER TABLE t ALTER v TYPE char(6)[] USING ARRAY[v]
+          0     | 23502 | ALTER TABLE t ALTER n SET NOT NULL
+          60000 | 23514 | ALTER TABLE t ADD CHECK (length(v) < 7)
+          """)
+  void h29RejectedRowIsNamedAndALaterChangeSucceeds(int extraRowCount, String sqlState, String ddl)
+      throws Exception {
+    table.executeOnBoth(
+        "INSERT INTO t SELECT 2, -i, i FROM generate_series(1, %d) i; INSERT INTO t VALUES (2, 1000002, 'invalid', NULL)"
+            .formatted(extraRowCount));
+    ChangeExecution change = table.beginChange(ddl);
+    change.startBuild();
+    assertThat(waitForFailure(change).message()).contains("partition p2", "(day, id)=(2, 1000002)");
+    assertThat(waitForFailure(change).sqlState()).isEqualTo(sqlState);
+    table.abortAndCompare(change);
+    table.commitAndCompare(table.beginChange("ALTER TABLE t ADD x int"));
+  }
+
+  @Test
+  void h32UnreplayedWritesSurviveWalRecovery() throws Exception {
+    try (TemporaryPostgres server = new TemporaryPostgres().start();
+        TableFixture recovered = TableFixture.createStandardTable(server, 3000)) {
+      recovered.buildChange(DDL).close();
+      recovered.executeOnBoth("UPDATE t SET n = 1 WHERE id <= 1000");
+      server.crashAndRestart();
+      ChangeExecution change = recovered.reopenChange();
+      recovered.prepareChange(change);
+      change.swap(NO_HOOK, SwapGate.NONE);
+      long updatedCount =
+          Jdbc.queryOne(
+              recovered.openClient(), "SELECT sum(n) FROM t WHERE v > 0", row -> row.getLong(1));
+      assertThat(updatedCount).isEqualTo(1000);
+    }
+  }
+
+  @Test
+  void h34TruncateIsRefusedAndReplicaRoleWritesAreCaptured() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    assertThatThrownBy(() -> table.executeOnBoth("TRUNCATE p1"))
+        .hasFieldOrPropertyWithValue("SQLState", "55006");
+    table.executeOnBoth(
+        "SET LOCAL session_replication_role = replica; DELETE FROM t WHERE id < 10");
+    change.prepare(NO_HOOK);
+    assertThatThrownBy(() -> table.executeOnBoth("TRUNCATE t"))
+        .hasFieldOrPropertyWithValue("SQLState", "55006");
+    table.executeOnBoth(
+        "SET LOCAL session_replication_role = replica; DELETE FROM t WHERE id < 20");
+    table.swapAndCompare(change);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"begun", "copying", "ready", "prepared"})
+  void h34PartitionsAreCreatedAndDroppedInEveryPhase(String phase) throws Exception {
+    ChangeExecution change =
+        switch (phase) {
+          case "begun" -> table.beginChange(DDL);
+          case "copying" -> table.startThrottledChange(DDL, 1000);
+          default -> table.buildChange(DDL);
+        };
+    if (phase.equals("prepared")) {
+      change.prepare(NO_HOOK);
+    }
+    change.dropPartition(
+        "p0", connection -> Jdbc.execute(connection, table.duplicateStatement("DROP TABLE p0")));
+    for (int day : List.of(0, 3)) {
+      String create =
+          "CREATE TABLE p%1$d PARTITION OF t FOR VALUES FROM (%1$d) TO (%1$d + 1); GRANT SELECT ON p%1$d TO lockstep_app"
+              .formatted(day);
+      change.addPartition(
+          "p" + day, connection -> Jdbc.execute(connection, table.duplicateStatement(create)));
+    }
+    table.executeOnBoth(
+        "INSERT INTO t VALUES (3, 1, '1'), (3, 2, '2'), (0, 3, '3'); DELETE FROM t WHERE id = 2");
+    if (!phase.equals("prepared")) {
+      table.prepareChange(change);
+    }
+    table.swapAndCompare(change);
+  }
+
+  @Test
+  void verificationDetectsACorruptedCopy() throws Exception {
+    ChangeExecution change = table.startThrottledChange(DDL, 500);
+    change.setControls(new ChangeControls(true, 500, false));
+    String shadow = table.getLayout().qualifyShadow("p0");
+    assertThat(
+            table.queryValues(
+                "UPDATE %1$s SET n = 1 WHERE id = (SELECT min(id) FROM %1$s) RETURNING id"
+                    .formatted(shadow)))
+        .hasSize(1);
+    change.setControls(ChangeControls.DEFAULT);
+    assertThat(waitForFailure(change).message()).contains("partition p0", "verification failed");
+    assertThatThrownBy(() -> change.prepare(NO_HOOK))
+        .hasFieldOrPropertyWithValue("SQLState", "55000");
+    table.abortAndCompare(change);
+  }
+
+  private void waitUntilReplayed(String partition) throws SQLException {
+    String log =
+        table
+            .getLayout()
+            .qualifyWork("log_" + table.queryNumber("SELECT '" + partition + "'::regclass::oid"));
+    waitUntil(() -> table.queryNumber("SELECT count(*) FROM " + log) == 0);
+  }
+}

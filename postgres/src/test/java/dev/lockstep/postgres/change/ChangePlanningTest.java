@@ -1,0 +1,142 @@
+package dev.lockstep.postgres.change;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.ShardEstimate;
+import dev.lockstep.core.model.TableSchema;
+import dev.lockstep.postgres.server.TemporaryPostgres;
+import java.sql.SQLException;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ChangePlanningTest {
+  @RegisterExtension static final TemporaryPostgres POSTGRES = new TemporaryPostgres();
+
+  private TableFixture table;
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    table = TableFixture.createStandardTable(POSTGRES, 3000);
+  }
+
+  @AfterEach
+  void closeTable() {
+    table.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          42601 | syntax error       | ALTER TABLE t ADD
+          42601 | syntax error       | ALTER TABLE t ALTER v SET DEFAULT 1,
+          42601 | unterminated       | ALTER TABLE t ADD x text DEFAULT 'a
+          42601 | syntax error       | CREATE INDEX i
+          42703 | does not exist     | ALTER TABLE t DROP absent
+          42704 | does not exist     | DROP INDEX public.absent
+          42804 | cannot be cast     | ALTER TABLE t ALTER v TYPE int
+          42P16 | partition key      | ALTER TABLE t ALTER day TYPE bigint
+          22001 | too long           | ALTER TABLE t ADD x varchar(1) DEFAULT 'ab'
+          0A000 | partition key      | ALTER TABLE t RENAME day TO date
+          0A000 | partitioning       | CREATE UNIQUE INDEX ON t (v)
+          0A000 | foreign keys       | ALTER TABLE t ADD FOREIGN KEY (day, n) REFERENCES t
+          0A000 | keep a primary key | ALTER TABLE t DROP id
+          0A000 | identifies a row   | ALTER TABLE t ALTER id TYPE uuid USING gen_random_uuid()
+          0A000 | copy of a row      | ALTER TABLE t ALTER v TYPE text USING ctid::text
+          0A000 | replaces           | ALTER TABLE t ADD x regclass DEFAULT 't'::regclass
+          0A000 | identity sequence  | ALTER TABLE t ALTER id RESTART WITH 1
+          0A000 | ONLY               | ALTER TABLE ONLY t ALTER n SET DEFAULT 1
+          0A000 | not supported      | ALTER TABLE t RENAME TO u
+          0A000 | not supported      | ALTER TABLE t DETACH PARTITION p0
+          0A000 | not supported      | ALTER TABLE t ADD x int, ENABLE ROW LEVEL SECURITY
+          0A000 | one table          | ALTER TABLE t ADD x int; CREATE INDEX ON p0 (v)
+          0A000 | one table          | ALTER TABLE other.t ADD x int
+          0A000 | COMMIT             | ALTER TABLE t ADD x int; COMMIT
+          0A000 | but has 0          | /* nothing */ ;
+          """)
+  void invalidOrUnsafeDdlIsRefusedAndLeavesNothing(String sqlState, String message, String ddl)
+      throws Exception {
+    assertThatThrownBy(() -> table.planChange(ddl, Map.of()))
+        .hasMessageContaining(message)
+        .hasFieldOrPropertyWithValue("SQLState", sqlState);
+    assertThat(
+            table.queryValues(
+                "SELECT nspname FROM pg_namespace WHERE nspname LIKE 'lockstep_plan%'"))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          view summary       | CREATE VIEW public.summary AS SELECT count(*) FROM t
+          view recent        | CREATE MATERIALIZED VIEW recent AS TABLE p2
+          constraint link    | CREATE TABLE child (day int, id int, CONSTRAINT link FOREIGN KEY (day, id) REFERENCES t)
+          trigger skip       | CREATE TRIGGER skip BEFORE UPDATE ON p1 FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()
+          row-level security | ALTER TABLE t ENABLE ROW LEVEL SECURITY
+          column copies      | CREATE TABLE archive (copies t[])
+          statistics object  | CREATE STATISTICS correlation ON id, n FROM t
+          subpartitioned     | CREATE TABLE p3 PARTITION OF t DEFAULT PARTITION BY HASH (id)
+          """)
+  void h9AndH24ObjectThatASwapWouldLoseIsRefused(String description, String ddl) throws Exception {
+    table.executeIn(table.getLiveNamespace(), ddl);
+    assertThatThrownBy(() -> table.planChange("ALTER TABLE t ADD x int", Map.of()))
+        .hasMessageContaining(description)
+        .hasFieldOrPropertyWithValue("SQLState", "0A000");
+  }
+
+  @Test
+  void planDescribesTheResultingSchema() throws Exception {
+    TableSchema schema =
+        table
+            .planChange(
+                "ALTER TABLE public.t DROP n, ADD x bigint NOT NULL DEFAULT 5; CREATE INDEX ON"
+                    + " public.t (x)",
+                Map.of())
+            .resultingSchema();
+    assertThat(schema.columns())
+        .extracting(TableSchema.Column::name)
+        .containsExactly("day", "id", "v", "x");
+    assertThat(schema.columns().getLast())
+        .isEqualTo(new TableSchema.Column("x", "bigint", true, "5", false));
+    assertThat(schema.indexes())
+        .extracting(TableSchema.Index::name)
+        .containsExactly("t_pkey", "t_x_idx");
+  }
+
+  @Test
+  void dateStyleSelectsTheFieldOrderAndMustHaveIsoOutput() throws Exception {
+    String ddl = "ALTER TABLE t ADD x date DEFAULT '01/02/2030'";
+    assertThat(
+            table
+                .planChange(ddl, Map.of("DateStyle", "ISO, DMY", "statement_timeout", "1"))
+                .constants())
+        .containsValue("'2030-02-01'");
+    assertThatThrownBy(() -> table.planChange(ddl, Map.of("DateStyle", "German")))
+        .hasMessageContaining("DateStyle");
+  }
+
+  @Test
+  void estimateReportsSizesAndOldWriteTransactions() throws Exception {
+    table.executeIn(table.getLiveNamespace(), "ANALYZE t");
+    ChangePlan plan = table.planChange("CREATE INDEX ON t (v)", Map.of());
+    table.openTransaction("DELETE FROM p0 WHERE id = 3");
+    TableFixture.waitUntil(
+        () -> !table.getEngine().estimateChange(0, table.getLayout(), plan).blockers().isEmpty());
+    ShardEstimate estimate = table.getEngine().estimateChange(0, table.getLayout(), plan);
+    assertThat(estimate.rowCount()).isEqualTo(3000);
+    assertThat(estimate.extraBytes()).isGreaterThan(estimate.tableBytes());
+    assertThat(estimate.blockers()).singleElement().asString().contains("RowExclusiveLock on p0");
+  }
+}

@@ -1,0 +1,473 @@
+package dev.lockstep.postgres.change;
+
+import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
+import static dev.lockstep.postgres.change.TableFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.server.TemporaryPostgres;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/** The known ways in which prepare, swap, abort and cleanup lose rows or stall clients. */
+class CutoverHazardTest {
+  @RegisterExtension
+  static final TemporaryPostgres POSTGRES = new TemporaryPostgres(Map.of("max_connections", "150"));
+
+  private static final String DDL =
+      "ALTER TABLE t ALTER v TYPE int USING v::int; CREATE INDEX ON t (v)";
+
+  private TableFixture table;
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    table = TableFixture.createStandardTable(POSTGRES, 300);
+  }
+
+  @AfterEach
+  void closeTable() {
+    table.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "p1"})
+  void h1AndH3WriteThatCommitsDuringTheLockWaitIsReplayed(String relation) throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    Connection writer =
+        table.openTransaction(
+            table.duplicateStatement("DELETE FROM " + relation + " WHERE id = 1"));
+    // The commit is sent with the wait, so that it happens within the short lock timeout.
+    Future<Boolean> commit =
+        startTask(
+            () -> {
+              Jdbc.execute(
+                  writer,
+                  """
+                  DO 'BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND relation = ''%s''::regclass)
+                    LOOP PERFORM pg_sleep(0.001); END LOOP; END'; COMMIT
+                  """
+                      .formatted(relation));
+              return true;
+            });
+    change.prepare(connection -> Jdbc.execute(connection, "SELECT count(*) FROM pg_class"));
+    commit.get();
+    table.swapAndCompare(change);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM t WHERE id = 1", "UPDATE t SET n = 1 WHERE id = 1"})
+  void h2WriterWhoseSnapshotPredatesTheCopyGetsASerializationFailure(String write)
+      throws Exception {
+    Connection writer =
+        table.openTransaction("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+    assertThatThrownBy(() -> Jdbc.execute(writer, write))
+        .hasFieldOrPropertyWithValue("SQLState", "40001");
+    writer.rollback();
+    table.swapAndCompare(change);
+  }
+
+  @Test
+  void h5OpenPortalFinishesOnTheOldSchemaAndDelaysOnlyTheCleanup() throws Exception {
+    ChangeExecution change = table.buildChange("ALTER TABLE t ALTER v TYPE int USING 0");
+    Connection reader = table.openTransaction("DECLARE pinned CURSOR FOR SELECT v FROM t");
+    change.prepare(NO_HOOK);
+    change.swap(NO_HOOK, SwapGate.NONE);
+    assertThatThrownBy(change::cleanUp).hasFieldOrPropertyWithValue("SQLState", "55P03");
+    assertThat(Jdbc.queryList(reader, "FETCH ALL pinned", row -> row.getString(1)))
+        .hasSize(300)
+        .doesNotContain("0");
+    assertThat(table.queryValues("SELECT DISTINCT v FROM t")).containsExactly("0");
+    reader.commit();
+    table.cleanUpChange(change);
+  }
+
+  @Test
+  void h6IdleBlockersOfPrepareAndSwapAreTerminated() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    Connection writer = table.openTransaction("DELETE FROM t WHERE id = 2");
+    Connection rowLocker = table.openTransaction("SELECT FROM t WHERE id = 1 FOR UPDATE");
+    change.prepare(NO_HOOK);
+    assertThatThrownBy(writer::commit).isInstanceOf(SQLException.class);
+    Jdbc.execute(rowLocker, "SELECT 1");
+    table.swapAndCompare(change);
+    assertThatThrownBy(rowLocker::commit).isInstanceOf(SQLException.class);
+  }
+
+  @Test
+  void h7AndH15StepsNeitherWaitForAStandbyNorMissACommitThatDoes() throws Exception {
+    Connection admin = table.openSession(POSTGRES.getAdminLogin());
+    Connection writer = table.openClient();
+    ChangeExecution change = table.beginChange(DDL);
+    Future<Boolean> write;
+    try (var _ = requireAbsentStandby(admin)) {
+      write =
+          startTask(
+              () -> {
+                Jdbc.execute(writer, table.duplicateStatement("INSERT INTO t VALUES (1, -1, '1')"));
+                return true;
+              });
+      waitUntil(() -> countStandbyWaits() == 2);
+      change.startBuild();
+      waitUntil(
+          () ->
+              String.valueOf(change.getProgress().waitingFor())
+                  .contains("open write transactions"));
+    }
+    write.get();
+    TableFixture.waitUntilReady(change);
+    try (var _ = requireAbsentStandby(admin)) {
+      change.prepare(NO_HOOK);
+      change.swap(NO_HOOK, SwapGate.NONE);
+    }
+    table.cleanUpChange(change);
+    table.executeIn(table.getControlNamespace(), DDL);
+    table.assertEqualToControl();
+  }
+
+  @Test
+  void h8AbortStopsTheMirrorAlthoughAReaderBlocksDropTrigger() throws Exception {
+    ChangeExecution aborted = table.buildChange(DDL);
+    aborted.prepare(NO_HOOK);
+    Connection reader = table.openTransaction("SELECT count(*) FROM t");
+    aborted.abort(NO_HOOK);
+    assertThatThrownBy(aborted::cleanUp).hasFieldOrPropertyWithValue("SQLState", "55P03");
+    table.executeOnBoth("INSERT INTO t VALUES (0, -1, 'valid in the old schema')");
+
+    ChangeExecution next = table.beginChange("ALTER TABLE t ADD x int");
+    table.prepareChange(next);
+    reader.close();
+    await().ignoreExceptions().untilAsserted(aborted::cleanUp);
+    table.swapAndCompare(next);
+  }
+
+  @Test
+  void h8CaptureDisplacesASlowAutovacuum() throws Exception {
+    Map<String, String> settings = Map.of("autovacuum_naptime", "1s");
+    try (TemporaryPostgres server = new TemporaryPostgres(settings).start();
+        TableFixture vacuumed = TableFixture.createStandardTable(server, 0)) {
+      vacuumed.executeOnBoth(
+          """
+          ALTER TABLE p0 SET (autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1);
+          INSERT INTO t SELECT 0, i, i FROM generate_series(1, 200000) i
+          """);
+      waitUntil(
+          () ->
+              vacuumed.queryNumber(
+                      "SELECT count(*) FROM pg_locks WHERE relation = 'p0'::regclass AND mode ="
+                          + " 'ShareUpdateExclusiveLock'")
+                  > 0);
+      vacuumed.commitAndCompare(vacuumed.beginChange(DDL));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"serial", "int GENERATED ALWAYS AS IDENTITY"})
+  void h9AndH25SequenceContinuesAboveEveryIssuedValue(String type) throws Exception {
+    try (TableFixture numbered =
+        new TableFixture(
+            POSTGRES,
+            "t",
+            """
+            CREATE TABLE t (day int, id %s, PRIMARY KEY (day, id)) PARTITION BY RANGE (day);
+            CREATE TABLE p0 PARTITION OF t FOR VALUES FROM (0) TO (1)
+            """
+                .formatted(type))) {
+      ChangeExecution change = numbered.buildChange("ALTER TABLE t ALTER id TYPE bigint");
+      change.prepare(NO_HOOK);
+      numbered.executeOnBoth(
+          "INSERT INTO t SELECT 0 FROM generate_series(1, 50); DELETE FROM t WHERE id > 5");
+      numbered.swapAndCompare(change);
+      assertThat(
+              Jdbc.queryList(
+                  numbered.openClient(),
+                  "INSERT INTO t VALUES (0) RETURNING id",
+                  row -> row.getLong(1)))
+          .containsExactly(51L);
+    }
+  }
+
+  @Test
+  void h19NoInsertReachesOnlyARetiredTable() throws Exception {
+    AtomicInteger nextId = new AtomicInteger();
+    ThreadLocal<Boolean> prepared = ThreadLocal.withInitial(() -> false);
+    ConcurrentWriters writers =
+        new ConcurrentWriters(
+            table,
+            64,
+            random -> {
+              LockSupport.parkNanos(Duration.ofMillis(random.nextInt(400)).toNanos());
+              String prepare =
+                  prepared.get()
+                      ? ""
+                      : "PREPARE put AS INSERT INTO t (day, id) VALUES ($1 % 3, -$1);";
+              prepared.set(true);
+              int id = nextId.incrementAndGet();
+              return prepare
+                  + (random.nextBoolean()
+                      ? "EXECUTE put(" + id + ")"
+                      : "INSERT INTO p0 (day, id) VALUES (0, -" + id + ")");
+            },
+            _ -> false);
+    for (int swap = 0; swap < 100; swap++) {
+      table.commitChange(table.beginChange("ALTER TABLE t ALTER n SET DEFAULT " + swap));
+    }
+    writers.close();
+    assertThat(table.queryNumber("SELECT count(*) FROM t WHERE id < 0"))
+        .isPositive()
+        .isEqualTo(writers.getCommitCount());
+  }
+
+  @Test
+  void h20VacuumOfTheShadowAcrossTheSwapCorruptsNothing() throws Exception {
+    table.executeOnBoth("INSERT INTO t SELECT 0, -i, i FROM generate_series(1, 100000) i");
+    ChangeExecution change = table.buildChange("CREATE INDEX ON t (v)");
+    change.prepare(NO_HOOK);
+    ConcurrentWriters writers = ConcurrentWriters.startMixedWrites(table, 300);
+    Connection vacuum = table.openSession(POSTGRES.getAgentLogin());
+    Jdbc.execute(vacuum, "SET vacuum_cost_delay = 100; SET vacuum_cost_limit = 1");
+    Future<Boolean> slowVacuum =
+        startTask(
+            () -> {
+              Jdbc.execute(vacuum, "VACUUM " + table.getLayout().qualifyShadow("p0"));
+              return true;
+            });
+    waitUntil(
+        () ->
+            table.queryNumber(
+                    "SELECT count(*) FROM pg_stat_progress_vacuum WHERE pid = "
+                        + vacuum.unwrap(PGConnection.class).getBackendPID())
+                == 1);
+    change.swap(NO_HOOK, SwapGate.NONE);
+    writers.waitForCommits(200);
+    assertThat(slowVacuum).isNotDone();
+    vacuum.unwrap(PGConnection.class).cancelQuery();
+    Connection admin = table.openSession(POSTGRES.getAdminLogin());
+    Jdbc.execute(admin, "VACUUM t");
+    writers.close();
+    Jdbc.execute(
+        admin,
+        "CREATE EXTENSION amcheck; SELECT bt_index_check(indexrelid, true) FROM pg_index WHERE"
+            + " indrelid = 'p0'::regclass");
+    table.cleanUpChange(change);
+    table.executeIn(table.getControlNamespace(), "CREATE INDEX ON t (v)");
+    table.assertEqualToControl();
+  }
+
+  @Test
+  void h21MaintenanceLockOnShadowAndLogBlocksNeitherStepsNorClients() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    Connection maintenance = table.openSession(POSTGRES.getAgentLogin());
+    maintenance.setAutoCommit(false);
+    Jdbc.execute(
+        maintenance,
+        "LOCK TABLE %s, %s IN SHARE UPDATE EXCLUSIVE MODE"
+            .formatted(
+                table.getLayout().getShadowTable(),
+                table
+                    .getLayout()
+                    .qualifyWork("log_" + table.queryNumber("SELECT 'p0'::regclass::oid"))));
+    table.executeOnBoth("UPDATE t SET n = 1");
+    change.prepare(NO_HOOK);
+    change.swap(NO_HOOK, SwapGate.NONE);
+    Future<Boolean> cleanup =
+        startTask(
+            () -> {
+              change.cleanUp();
+              return true;
+            });
+    waitUntil(() -> table.queryNumber("SELECT count(*) FROM pg_locks WHERE NOT granted") > 0);
+    Jdbc.execute(table.openClient(), "SET lock_timeout = '1ms'; UPDATE t SET n = n + 1");
+    assertThatThrownBy(cleanup::get).cause().hasFieldOrPropertyWithValue("SQLState", "55P03");
+    maintenance.close();
+    table.cleanUpChange(change);
+    assertThat(table.queryNumber("SELECT sum(n) FROM t")).isEqualTo(600);
+  }
+
+  @Test
+  void h22EachLockAttemptIsANewTransaction() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    Connection writer =
+        table.openTransaction(table.duplicateStatement("DELETE FROM t WHERE id = 1"));
+    List<Long> transactionIds = new ArrayList<>();
+    change.prepare(
+        connection -> {
+          transactionIds.add(
+              Jdbc.queryOne(connection, "SELECT txid_current()", row -> row.getLong(1)));
+          if (transactionIds.size() == 2) {
+            writer.commit();
+          }
+        });
+    assertThat(transactionIds).hasSizeGreaterThan(1).doesNotHaveDuplicates();
+    table.swapAndCompare(change);
+  }
+
+  @Test
+  void h23ReplayContinuesAfterAPrepareThatFailedAtItsCommit() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    assertThatThrownBy(() -> change.prepare(CutoverHazardTest::failAtCommit))
+        .hasFieldOrPropertyWithValue("SQLState", "23505");
+    table.executeOnBoth("UPDATE t SET n = 7");
+    waitUntil(
+        () -> table.queryNumber("SELECT min(n) FROM " + table.getLayout().getShadowTable()) == 7);
+    table.commitAndCompare(change);
+  }
+
+  @Test
+  void h23AndH26FailedSwapKeepsBothTablesAndReopensTheGate() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    ConcurrentWriters writers = ConcurrentWriters.startMixedWrites(table, 300);
+    change.prepare(NO_HOOK);
+    List<String> gateEvents = new ArrayList<>();
+    SwapGate gate =
+        new SwapGate() {
+          @Override
+          public void closeGate() {
+            gateEvents.add("close");
+          }
+
+          @Override
+          public void reopenGate() {
+            gateEvents.add("reopen");
+          }
+        };
+    writers.waitForCommits(50);
+    writers.close();
+    table.executeIn("public", "CREATE SCHEMA " + table.getLayout().retiredNamespace());
+    assertThatThrownBy(() -> change.swap(NO_HOOK, gate))
+        .hasFieldOrPropertyWithValue("SQLState", "42P06");
+    table.executeIn("public", "DROP SCHEMA " + table.getLayout().retiredNamespace());
+    assertThatThrownBy(() -> change.swap(CutoverHazardTest::failAtCommit, gate))
+        .hasFieldOrPropertyWithValue("SQLState", "23505");
+    assertThat(gateEvents).containsExactly("close", "reopen", "close", "reopen");
+    assertThatThrownBy(change::cleanUp).hasFieldOrPropertyWithValue("SQLState", "55000");
+    table.executeOnBoth("UPDATE t SET n = n + 1");
+    table.swapAndCompare(change);
+  }
+
+  @Test
+  void h26SwapWhoseReplyWasLostIsNeitherRepeatedNorAborted() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+    change.swap(NO_HOOK, SwapGate.NONE);
+    ChangeExecution reopened = table.reopenChange();
+    assertThatThrownBy(() -> reopened.swap(NO_HOOK, SwapGate.NONE))
+        .hasFieldOrPropertyWithValue("SQLState", "55000");
+    assertThatThrownBy(() -> reopened.abort(NO_HOOK))
+        .hasFieldOrPropertyWithValue("SQLState", "55000");
+    table.cleanUpChange(reopened);
+    assertThat(table.queryNumber("SELECT sum(v) FROM t")).isEqualTo(300 * 301 / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE VIEW late AS TABLE t",
+        "GRANT SELECT ON p1 TO PUBLIC",
+        "CREATE INDEX ON p2 (n)",
+        "ALTER TABLE t ADD late int",
+        "CREATE TABLE p3 PARTITION OF t DEFAULT"
+      })
+  void h24DdlOutsideTheChangeFailsPrepare(String ddl) throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    table.executeOnBoth(ddl);
+    assertThatThrownBy(() -> change.prepare(NO_HOOK))
+        .hasFieldOrPropertyWithValue("SQLState", "0A000");
+    assertThat(change.getProgress().failure()).isNotNull();
+    table.abortAndCompare(change);
+  }
+
+  @Test
+  void swapRequiresPrepare() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    assertThatThrownBy(() -> change.swap(NO_HOOK, SwapGate.NONE))
+        .hasFieldOrPropertyWithValue("SQLState", "55000");
+  }
+
+  @Test
+  void abortThatItsHookRejectsDoesNotStopTheBuild() throws Exception {
+    ChangeExecution change = table.startThrottledChange(DDL, 100);
+    assertThatThrownBy(
+            () ->
+                change.abort(
+                    _ -> {
+                      throw new SQLException("fenced");
+                    }))
+        .hasMessage("fenced");
+    table.commitAndCompare(change);
+  }
+
+  @Test
+  void abortedChangeCannotBeRevivedByItsBuild() throws Exception {
+    table.beginChange(DDL).abort(NO_HOOK);
+    ChangeExecution late = table.reopenChange();
+    late.startBuild();
+    waitUntil(() -> !late.getProgress().partitions().isEmpty());
+    assertThatThrownBy(() -> late.prepare(NO_HOOK))
+        .hasFieldOrPropertyWithValue("SQLState", "55000");
+    table.abortAndCompare(late);
+  }
+
+  private static void failAtCommit(Connection connection) throws SQLException {
+    Jdbc.execute(
+        connection,
+        "CREATE TABLE public.duplicates (id int UNIQUE INITIALLY DEFERRED); INSERT INTO duplicates"
+            + " VALUES (1), (1)");
+  }
+
+  private static Future<Boolean> startTask(Callable<Boolean> body) {
+    FutureTask<Boolean> task = new FutureTask<>(body);
+    Thread.ofVirtual().start(task);
+    return task;
+  }
+
+  /** Makes commits wait for a standby that does not exist. One probe commit is left waiting. */
+  private AutoCloseable requireAbsentStandby(Connection admin) throws SQLException {
+    setStandbyNames(admin, "absent");
+    Connection probe = table.openSession(POSTGRES.getAgentLogin());
+    AtomicBoolean effective = new AtomicBoolean();
+    Future<Boolean> probing =
+        startTask(
+            () -> {
+              while (!effective.get()) {
+                Jdbc.execute(probe, "CREATE TABLE public.probe (); DROP TABLE public.probe");
+              }
+              return true;
+            });
+    waitUntil(() -> countStandbyWaits() == 1);
+    effective.set(true);
+    return () -> {
+      setStandbyNames(admin, "");
+      probing.get();
+    };
+  }
+
+  private long countStandbyWaits() throws SQLException {
+    return table.queryNumber("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+  }
+
+  private static void setStandbyNames(Connection admin, String names) throws SQLException {
+    Jdbc.execute(admin, "ALTER SYSTEM SET synchronous_standby_names = '" + names + "'");
+    Jdbc.execute(admin, "SELECT pg_reload_conf()");
+  }
+}

@@ -1,0 +1,131 @@
+package dev.lockstep.postgres.change;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.server.TemporaryPostgres;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Applies generated changes and writes through the engine and through plain PostgreSQL. Both must
+ * accept or reject each change, and end with the same schema and rows. The system properties
+ * lockstep.firstSeed and lockstep.seedCount select other seeds.
+ */
+class DifferentialDdlTest {
+  @RegisterExtension static final TemporaryPostgres POSTGRES = new TemporaryPostgres();
+
+  private static final int CHANGES_PER_SEED = 8;
+  private static final String SCHEMA =
+      """
+      CREATE TABLE t (day int, id int, a int, "C c" text, "order" varchar(9), PRIMARY KEY (day, id))
+        PARTITION BY RANGE (day);
+      CREATE TABLE p0 PARTITION OF t FOR VALUES FROM (0) TO (1) WITH (fillfactor = 10);
+      CREATE TABLE p1 PARTITION OF t FOR VALUES FROM (1) TO (2);
+      INSERT INTO t SELECT i % 2, i, i, i + 1, i % 50 FROM generate_series(1, 300) i;
+      INSERT INTO t SELECT 0, -i FROM generate_series(1, 4000) i;
+      DELETE FROM t WHERE id < 0
+      """;
+
+  static LongStream listSeeds() {
+    long firstSeed = Long.getLong("lockstep.firstSeed", 1);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("lockstep.seedCount", 8));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void generatedChangesEqualNativeDdl(long seed) throws Exception {
+    DdlGenerator generator = new DdlGenerator(seed);
+    try (TableFixture table = new TableFixture(POSTGRES, "t", SCHEMA)) {
+      Connection control = table.openSession(POSTGRES.getAgentLogin());
+      Jdbc.execute(control, "SET search_path = " + table.getControlNamespace());
+      control.setAutoCommit(false);
+      for (int index = 0; index < CHANGES_PER_SEED; index++) {
+        String ddl = generateChange(generator, control);
+        try {
+          runChange(table, control, generator, ddl);
+        } catch (AssertionError | SQLException failure) {
+          throw new AssertionError(
+              "seed %d, change %d: %s%n%s".formatted(seed, index, ddl, failure), failure);
+        }
+      }
+    }
+  }
+
+  /** Prefers statements that the control table accepts, so that most changes reach the copy. */
+  private static String generateChange(DdlGenerator generator, Connection control)
+      throws SQLException {
+    StringBuilder ddl = new StringBuilder();
+    for (int remaining = generator.pickCount(4); remaining > 0; remaining--) {
+      String statement = generator.generateStatement();
+      for (int retries = generator.pickCount(12) - 1;
+          retries > 0 && findNativeFailure(control, ddl + statement).isPresent();
+          retries--) {
+        statement = generator.generateStatement();
+      }
+      ddl.append(statement).append("; ");
+    }
+    return ddl.toString();
+  }
+
+  private static void runChange(
+      TableFixture table, Connection control, DdlGenerator generator, String ddl) throws Exception {
+    ChangePlan plan;
+    try {
+      plan = table.planChange(ddl, Map.of());
+    } catch (SQLException refusal) {
+      assertThat(findNativeFailure(control, "TRUNCATE t; " + ddl))
+          .as(refusal.getMessage())
+          .contains(refusal.getSQLState());
+      return;
+    }
+    ChangeExecution change = table.beginChange(plan);
+    change.startBuild();
+    executeWrites(table, generator);
+    TableFixture.waitForOutcome(change);
+    executeWrites(table, generator);
+    try {
+      change.prepare(TableFixture.NO_HOOK);
+    } catch (SQLException rejection) {
+      // With several offending rows, the two may report different ones.
+      assertThat(findNativeFailure(control, ddl))
+          .as(TableFixture.waitForFailure(change).message())
+          .isPresent();
+      table.abortAndCompare(change);
+      return;
+    }
+    executeWrites(table, generator);
+    table.swapAndCompare(change);
+  }
+
+  private static void executeWrites(TableFixture table, DdlGenerator generator) {
+    for (int index = 0; index < 10; index++) {
+      try {
+        table.executeOnBoth(generator.generateWrite());
+      } catch (SQLException rejection) {
+        assertThat(rejection.getSQLState())
+            .as(rejection.getMessage())
+            .matches("2[23]...|42703|428C9");
+      }
+    }
+  }
+
+  private static Optional<String> findNativeFailure(Connection control, String ddl)
+      throws SQLException {
+    try {
+      Jdbc.execute(control, ddl);
+      return Optional.empty();
+    } catch (SQLException failure) {
+      return Optional.of(failure.getSQLState());
+    } finally {
+      control.rollback();
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package dev.lockstep.postgres.change;
+
+import dev.lockstep.postgres.ConnectionSource;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** The environment of one temporary server, with a free disk space that a test controls. */
+public final class LocalShardEnvironment implements ShardEnvironment {
+  private final ConnectionSource login;
+  private final WriteLatencyMonitor latencyMonitor = new WriteLatencyMonitor();
+  private final List<String> restrictedSequences = new CopyOnWriteArrayList<>();
+  private volatile long freeDiskBytes = Long.MAX_VALUE;
+
+  public LocalShardEnvironment(ConnectionSource login) {
+    this.login = login;
+  }
+
+  @Override
+  public Connection openConnection() throws SQLException {
+    return login.openConnection();
+  }
+
+  @Override
+  public long getFreeDiskBytes() {
+    return freeDiskBytes;
+  }
+
+  @Override
+  public WriteLatencyMonitor getWriteLatencyMonitor() {
+    return latencyMonitor;
+  }
+
+  @Override
+  public void restrictSequence(Connection connection, String sequence) {
+    restrictedSequences.add(sequence);
+  }
+
+  @Override
+  public int getMaxWorkerCount() {
+    return 4;
+  }
+
+  public void setFreeDiskBytes(long freeDiskBytes) {
+    this.freeDiskBytes = freeDiskBytes;
+  }
+
+  public List<String> getRestrictedSequences() {
+    return restrictedSequences;
+  }
+}
