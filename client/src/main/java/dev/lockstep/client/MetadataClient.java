@@ -3,17 +3,21 @@ package dev.lockstep.client;
 import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.metadata.ShardView;
 import dev.lockstep.rpc.ClusterConfig;
 import dev.lockstep.rpc.Json;
 import dev.lockstep.rpc.NodeConfig;
+import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.NodeRole;
 import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.rpc.RpcMethod;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends commands and linearizable queries to the metadata group. Commands are idempotent, so a call
@@ -33,9 +37,21 @@ public final class MetadataClient {
   private final List<NodeConfig> replicas;
   private final AtomicInteger preferredIndex = new AtomicInteger();
 
+  private final @Nullable MetadataWitness witness;
+
   public MetadataClient(ClusterConfig cluster, RpcClient rpc) {
+    this(cluster, rpc, null);
+  }
+
+  private MetadataClient(ClusterConfig cluster, RpcClient rpc, @Nullable MetadataWitness witness) {
+    this.witness = witness;
     this.rpc = rpc;
     this.replicas = cluster.getNodes(NodeRole.METADATA);
+  }
+
+  /** Creates the client of a shard node, whose views pass through its {@link MetadataWitness}. */
+  public static MetadataClient createWithWitness(NodeContext context) throws IOException {
+    return new MetadataClient(context.cluster(), context.rpcClient(), new MetadataWitness(context));
   }
 
   public CommandResult execute(Command command) {
@@ -51,9 +67,20 @@ public final class MetadataClient {
   }
 
   public <R> R query(Query<R> query, Duration timeout) {
-    return Json.MAPPER.convertValue(
-        callGroup(MetadataMethods.QUERY, new MetadataMethods.QueryRequest(query), timeout),
-        query.resultType());
+    long minimumPosition = witness == null ? 0 : witness.getPosition();
+    R result =
+        Json.MAPPER.convertValue(
+            callGroup(MetadataMethods.QUERY, new MetadataMethods.QueryRequest(query), timeout),
+            query.resultType());
+    if (witness != null
+        && query instanceof Query.GetShardView request
+        && result instanceof ShardView view) {
+      if (view.position() < minimumPosition) {
+        throw new MetadataUnavailableException(view.position(), minimumPosition);
+      }
+      witness.recordView(request.shardId(), view);
+    }
+    return result;
   }
 
   private <Q, R> R callGroup(RpcMethod<Q, R> method, Q request, Duration timeout) {

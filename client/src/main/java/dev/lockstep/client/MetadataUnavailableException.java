@@ -11,4 +11,10 @@ public final class MetadataUnavailableException extends IllegalStateException {
             .formatted(timeout.toMillis(), lastFailure.getMessage()),
         lastFailure);
   }
+
+  MetadataUnavailableException(long position, long witnessedPosition) {
+    super(
+        "the metadata group is at position %d, behind the witnessed position %d"
+            .formatted(position, witnessedPosition));
+  }
 }

@@ -2,11 +2,11 @@ package dev.lockstep.cluster;
 
 import dev.lockstep.rpc.ClusterConfig;
 import dev.lockstep.rpc.Credentials;
+import dev.lockstep.rpc.DurableFiles;
 import dev.lockstep.rpc.Json;
 import dev.lockstep.rpc.NodeConfig;
 import dev.lockstep.rpc.Passwords;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -45,8 +45,8 @@ public final class ClusterInitializer {
     Files.setPosixFilePermissions(passwordFile, PosixFilePermissions.fromString("rw-------"));
     syncDirectory(credentials);
     Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(clusterFile.toFile(), config);
-    syncFile(clusterFile);
-    syncFile(directory);
+    DurableFiles.syncPath(clusterFile);
+    DurableFiles.syncPath(directory);
   }
 
   private static Passwords generatePasswords() {
@@ -69,14 +69,8 @@ public final class ClusterInitializer {
   private static void syncDirectory(Path directory) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.toList()) {
-        syncFile(path);
+        DurableFiles.syncPath(path);
       }
-    }
-  }
-
-  private static void syncFile(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
     }
   }
 }

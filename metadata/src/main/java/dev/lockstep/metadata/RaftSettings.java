@@ -4,9 +4,11 @@ import dev.lockstep.rpc.ClusterConfig;
 import dev.lockstep.rpc.Credentials;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.NodeRole;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
@@ -42,8 +44,9 @@ final class RaftSettings {
             .toList());
   }
 
-  static Parameters createParameters(Credentials credentials) {
+  static Parameters createParameters(Credentials credentials, VoteGate gate) {
     Parameters parameters = new Parameters();
+    parameters.put(GatedRpcType.GATE_PARAMETER, gate, VoteGate.class);
     GrpcConfigKeys.TLS.setConf(
         parameters,
         GrpcTlsConfig.newBuilder()
@@ -54,12 +57,16 @@ final class RaftSettings {
     return parameters;
   }
 
+  static Path getStorageDirectory(NodeContext context) {
+    return context.dataDirectory().resolve("raft");
+  }
+
   static RaftProperties createProperties(NodeContext context) {
     RaftProperties properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new GatedRpcType());
     GrpcConfigKeys.Server.setHost(properties, context.node().listenAddress());
     GrpcConfigKeys.Server.setPort(properties, context.node().getRaftPort());
-    RaftServerConfigKeys.setStorageDir(
-        properties, List.of(context.dataDirectory().resolve("raft").toFile()));
+    RaftServerConfigKeys.setStorageDir(properties, List.of(getStorageDirectory(context).toFile()));
     configureElections(properties);
     configureLog(properties);
     return properties;
@@ -86,6 +93,8 @@ final class RaftSettings {
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
     // Otherwise a dead replica prevents the others from purging their logs.
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+    RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("2MB"));
+    RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("2MB"));
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
     RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, SNAPSHOT_INTERVAL_ENTRIES);
     RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);

@@ -6,11 +6,10 @@ import dev.lockstep.core.metadata.MetadataSnapshot;
 import dev.lockstep.core.metadata.MetadataStateMachine;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.metadata.RejectionCode;
+import dev.lockstep.rpc.DurableFiles;
 import dev.lockstep.rpc.Json;
 import java.io.File;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -22,15 +21,16 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +46,12 @@ final class RaftStateMachine extends BaseStateMachine {
 
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final MetadataStateMachine machine = new MetadataStateMachine();
+
+  private final @Nullable RestoreRequest seed;
+
+  RaftStateMachine(@Nullable RestoreRequest seed) {
+    this.seed = seed;
+  }
 
   static Message encodeCommand(Command command) {
     return Message.valueOf(
@@ -63,6 +69,10 @@ final class RaftStateMachine extends BaseStateMachine {
       throws IOException {
     super.initialize(server, groupId, raftStorage);
     storage.init(raftStorage);
+    if (seed != null) {
+      raftStorage.getMetadataFile().persist(RaftStorageMetadata.valueOf(seed.term(), null));
+      writeSnapshot(TermIndex.valueOf(seed.term(), seed.snapshot().position()), seed.snapshot());
+    }
     reinitialize();
   }
 
@@ -120,18 +130,17 @@ final class RaftStateMachine extends BaseStateMachine {
       position = getLastAppliedTermIndex();
       snapshot = machine.takeSnapshot();
     }
+    writeSnapshot(position, snapshot);
+    return position.getIndex();
+  }
+
+  private void writeSnapshot(TermIndex position, MetadataSnapshot snapshot) throws IOException {
     File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
-    try (OutputStream output = new AtomicFileOutputStream(file)) {
-      output.write(Json.toBytes(snapshot));
-    }
+    DurableFiles.writeAtomically(file.toPath(), Json.toBytes(snapshot));
     MD5Hash checksum = MD5FileUtil.computeAndSaveMd5ForFile(file);
-    // Ratis purges the log next, so the rename must be durable.
-    try (FileChannel directory = FileChannel.open(file.getParentFile().toPath())) {
-      directory.force(true);
-    }
+
     storage.updateLatestSnapshot(
         new SingleFileSnapshotInfo(new FileInfo(file.toPath(), checksum), position));
-    return position.getIndex();
   }
 
   private void loadSnapshot() throws IOException {

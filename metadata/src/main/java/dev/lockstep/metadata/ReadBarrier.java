@@ -38,7 +38,7 @@ final class ReadBarrier {
   private final SharedRead<Long> leaderRead = new SharedRead<>(this::confirmCommitIndex);
   private final SharedRead<Long> followerRead = new SharedRead<>(this::requestReadIndex);
 
-  ReadBarrier(NodeContext context, RaftServer.Division division) {
+  ReadBarrier(NodeContext context, RaftServer.Division division, VoteGate gate) {
     this.context = context;
     this.division = division;
     this.peerNames =
@@ -46,7 +46,17 @@ final class ReadBarrier {
             .map(NodeConfig::name)
             .filter(name -> !name.equals(context.node().name()))
             .toList();
-    context.rpcServer().register(GET_TERM, _ -> division.getInfo().getCurrentTerm());
+    context
+        .rpcServer()
+        .register(
+            GET_TERM,
+            _ -> {
+              long term = division.getInfo().getCurrentTerm();
+              if (!gate.permitsLeaderOf(term)) {
+                throw new RequestDeclinedException("this replica cannot confirm term " + term);
+              }
+              return term;
+            });
     context.rpcServer().register(GET_READ_INDEX, _ -> leaderRead.read());
   }
 

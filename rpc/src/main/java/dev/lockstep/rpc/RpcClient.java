@@ -12,7 +12,9 @@ import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
 import java.net.ConnectException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -80,6 +82,22 @@ public final class RpcClient implements AutoCloseable {
             ClientCalls.asyncUnaryCall(
                 channel.newCall(method.toDescriptor(), options), request, observer));
     return response;
+  }
+
+  /**
+   * Calls {@code method} on all {@code nodes} concurrently, and returns the responses of those that
+   * answer.
+   */
+  public <Q, R> List<R> collectReplies(
+      List<NodeConfig> nodes, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    List<CompletableFuture<Optional<R>>> calls =
+        nodes.stream()
+            .map(
+                node ->
+                    callAsync(node.name(), method, request, timeout)
+                        .handle((response, _) -> Optional.ofNullable(response)))
+            .toList();
+    return calls.stream().map(CompletableFuture::join).flatMap(Optional::stream).toList();
   }
 
   private ManagedChannel openChannel(String nodeName) {

@@ -11,7 +11,7 @@ public final class ShardNode {
 
   /** Starts the agent. Closing the result stops its PostgreSQL servers. */
   public static AutoCloseable start(NodeContext context) throws IOException {
-    MetadataClient metadata = new MetadataClient(context.cluster(), context.rpcClient());
+    MetadataClient metadata = MetadataClient.createWithWitness(context);
     PrimaryLifecycle lifecycle = _ -> () -> {};
     return HostedReplicas.start(context, metadata, lifecycle);
   }

@@ -3,6 +3,7 @@ package dev.lockstep.acceptance.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MetadataMethods;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.ClusterLayout;
@@ -11,24 +12,38 @@ import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.cluster.TemporaryCluster;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.NodeHealth;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** Five metadata processes and no other running node. Its test writes are tombstones. */
+/** Five metadata processes and one witness in the test JVM. Its test writes are tombstones. */
 final class MetadataGroup implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private final TemporaryCluster temporary;
   private final ClusterConnection connection;
+  private final NodeContext witnessContext;
+  private final MetadataClient witness;
 
   MetadataGroup() throws Exception {
     temporary = new TemporaryCluster(ClusterLayout.ofLocalNodes(1, 1, 5, 3, 1));
     connection = temporary.getCluster().connection();
+    witnessContext =
+        NodeContext.open(
+            connection.directory(),
+            "shard-0",
+            connection.getLocalNode("shard-0").getDataDirectory());
+    witness = MetadataClient.createWithWitness(witnessContext);
     startReplicas(0, 1, 2, 3, 4);
+  }
+
+  void updateWitness() {
+    witness.query(new Query.GetShardView(0, List.of()), TIMEOUT);
   }
 
   LocalCluster getCluster() {
@@ -100,6 +115,7 @@ final class MetadataGroup implements AutoCloseable {
 
   @Override
   public void close() {
+    witnessContext.close();
     temporary.close();
   }
 }

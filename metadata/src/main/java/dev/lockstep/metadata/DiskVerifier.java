@@ -1,0 +1,159 @@
+package dev.lockstep.metadata;
+
+import dev.lockstep.client.MetadataWitness;
+import dev.lockstep.rpc.DurableFiles;
+import dev.lockstep.rpc.NodeConfig;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.NodeRole;
+import dev.lockstep.rpc.RequestDeclinedException;
+import dev.lockstep.rpc.RpcMethod;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Surveys the peers and witnesses from a replica's start until it has caught up, and then opens its
+ * {@link VoteGate}. Runs on its own thread.
+ */
+final class DiskVerifier implements AutoCloseable {
+  static final RpcMethod<String, ReplicaSurvey.Status> GET_STATUS =
+      new RpcMethod<>("GetRaftStatus", String.class, ReplicaSurvey.Status.class);
+
+  private static final Logger LOG = LoggerFactory.getLogger(DiskVerifier.class);
+  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration WITNESS_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration SURVEY_INTERVAL = Duration.ofMillis(200);
+
+  private final NodeContext context;
+  private final RaftServer.Division division;
+  private final VoteGate gate;
+  private final ReadBarrier readBarrier;
+  private final Thread thread =
+      Thread.ofVirtual().name("disk-verifier").unstarted(this::verifyDisk);
+  private long majoritySinceNanos = System.nanoTime();
+  private @Nullable String loggedReason;
+
+  DiskVerifier(
+      NodeContext context, RaftServer.Division division, VoteGate gate, ReadBarrier readBarrier) {
+    this.context = context;
+    this.division = division;
+    this.gate = gate;
+    this.readBarrier = readBarrier;
+  }
+
+  void start() {
+    context.rpcServer().register(GET_STATUS, _ -> getLocalStatus());
+    thread.start();
+  }
+
+  /**
+   * Records that this disk is a full member, as opposed to one that is empty or partly refilled.
+   */
+  void markAsMember() throws IOException {
+    if (!Files.exists(getMemberFile())) {
+      DurableFiles.writeAtomically(getMemberFile(), new byte[0]);
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private void verifyDisk() {
+    try {
+      while (!runSurvey() || !hasCaughtUp()) {
+        Thread.sleep(SURVEY_INTERVAL);
+      }
+      markAsMember();
+      gate.open();
+      LOG.info("index={} caught up", division.getInfo().getLastAppliedIndex());
+    } catch (InterruptedException _) {
+      LOG.info("stopped before catching up");
+    } catch (IOException failure) {
+      LOG.error("cannot write {}; this replica will not answer", getMemberFile(), failure);
+    }
+  }
+
+  /** Returns whether the replica may take part in Raft. */
+  private boolean runSurvey() throws IOException {
+    List<NodeConfig> replicas = context.cluster().getNodes(NodeRole.METADATA);
+    List<NodeConfig> witnesses = context.cluster().getNodes(NodeRole.SHARD);
+    List<ReplicaSurvey.Status> peers = collectReplies(replicas, GET_STATUS, PEER_TIMEOUT);
+    if (peers.size() < replicas.size() / 2) {
+      majoritySinceNanos = System.nanoTime();
+    }
+    long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - majoritySinceNanos);
+    ReplicaSurvey survey =
+        new ReplicaSurvey(
+            replicas.size(), getLocalStatus(), peers, witnesses.size(), List.of(), waitedMillis);
+    if (survey.requiresWitnesses()) {
+      // The replicas are asked last, so that a running group is never behind its witnesses.
+      List<Long> positions =
+          collectReplies(witnesses, MetadataWitness.GET_POSITION, WITNESS_TIMEOUT);
+      survey =
+          new ReplicaSurvey(
+              replicas.size(),
+              getLocalStatus(),
+              collectReplies(replicas, GET_STATUS, PEER_TIMEOUT),
+              witnesses.size(),
+              positions,
+              waitedMillis);
+    }
+    if (survey.permitsBootstrap()) {
+      markAsMember();
+    }
+    gate.applySurvey(survey);
+    String reason = survey.findWaitReason();
+    if (reason != null && !reason.equals(loggedReason)) {
+      LOG.warn("not voting: {}", reason);
+    }
+    loggedReason = reason;
+    return reason == null;
+  }
+
+  private <R> List<R> collectReplies(
+      List<NodeConfig> nodes, RpcMethod<String, R> method, Duration timeout) {
+    return context
+        .rpcClient()
+        .collectReplies(
+            nodes.stream().filter(node -> !node.equals(context.node())).toList(),
+            method,
+            context.node().name(),
+            timeout);
+  }
+
+  private boolean hasCaughtUp() {
+    try {
+      readBarrier.waitUntilCurrent();
+      return true;
+    } catch (RequestDeclinedException _) {
+      return false;
+    }
+  }
+
+  private ReplicaSurvey.Status getLocalStatus() {
+    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+    if (last == null) {
+      last = division.getStateMachine().getLastAppliedTermIndex();
+    }
+    return new ReplicaSurvey.Status(
+        Files.exists(getMemberFile()),
+        gate.isOpen(),
+        division.getInfo().getCurrentTerm(),
+        last.getTerm(),
+        last.getIndex());
+  }
+
+  private Path getMemberFile() {
+    return division.getRaftStorage().getStorageDir().getRoot().toPath().resolve("member");
+  }
+}

@@ -1,0 +1,110 @@
+package dev.lockstep.metadata;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a restarted replica has learned about the group, and the rules that follow from it.
+ *
+ * @param peers the other replicas that answered
+ * @param witnessedPositions the answers of shard nodes
+ * @param waitedMillis how long a majority of the replicas has been answering
+ */
+record ReplicaSurvey(
+    int replicaCount,
+    Status local,
+    List<Status> peers,
+    int witnessCount,
+    List<Long> witnessedPositions,
+    long waitedMillis) {
+  /** How long a bare majority waits for another replica before it relies on the witnesses. */
+  static final long PEER_TIMEOUT_MILLIS = 3_000;
+
+  /** How long replicas with data wait for a majority of the witnesses. */
+  static final long WITNESS_TIMEOUT_MILLIS = 30_000;
+
+  /**
+   * The state of one replica.
+   *
+   * @param member its disk has taken part in the bootstrap or has caught up at some time
+   * @param verified it has caught up since its process started
+   * @param lastIndex the index of its last log entry, or -1 if it has none
+   */
+  record Status(boolean member, boolean verified, long currentTerm, long lastTerm, long lastIndex) {
+    TermIndex getLastEntry() {
+      return TermIndex.valueOf(lastTerm, lastIndex);
+    }
+  }
+
+  /**
+   * Returns whether the members that answered intersect every majority without the local replica.
+   */
+  boolean hasEnoughPeers() {
+    return peers.stream().filter(Status::member).count() >= (replicaCount + 1) / 2;
+  }
+
+  boolean requiresWitnesses() {
+    return !hasEnoughPeers() || peers.stream().noneMatch(Status::verified);
+  }
+
+  /** Returns whether the cluster is new: every log is empty and no shard node has read one. */
+  boolean permitsBootstrap() {
+    return hasAllPeers()
+        && streamReplicas().allMatch(status -> status.lastIndex() < 0)
+        && hasWitnessMajority()
+        && getWitnessedPosition() == 0;
+  }
+
+  /** Returns why the local replica must not take part in Raft yet, or null if it may. */
+  @Nullable String findWaitReason() {
+    if (!requiresWitnesses() || permitsBootstrap()) {
+      return null;
+    }
+    if (streamReplicas()
+        .allMatch(status -> Math.max(0, status.lastIndex()) < getWitnessedPosition())) {
+      return "shard nodes have seen position %d, which no reachable replica has; start the other replicas or run 'lockstep metadata recover'"
+          .formatted(getWitnessedPosition());
+    }
+    if (!hasEnoughPeers() && !local.member()) {
+      return "this replica has no data; it requires a majority of replicas with data, or in a new"
+          + " cluster every replica and a majority of the shard nodes";
+    }
+    if (!hasWitnessMajority() && waitedMillis < WITNESS_TIMEOUT_MILLIS) {
+      return "a majority of the shard nodes has not answered";
+    }
+    if (!hasEnoughPeers() && !hasAllPeers() && waitedMillis < PEER_TIMEOUT_MILLIS) {
+      return "too few replicas have answered";
+    }
+    return null;
+  }
+
+  /** Returns whether a candidate's log contains everything that the local disk may have lost. */
+  boolean permitsVoteFor(TermIndex lastEntry) {
+    long witnessedPosition = getWitnessedPosition();
+    return (witnessedPosition == 0 || lastEntry.getIndex() >= witnessedPosition)
+        && streamReplicas().allMatch(status -> lastEntry.compareTo(status.getLastEntry()) >= 0);
+  }
+
+  /** Returns whether no peer knows a later term, which the local disk may have forgotten. */
+  boolean permitsLeaderOf(long term) {
+    return peers.stream().allMatch(status -> term >= status.currentTerm());
+  }
+
+  private boolean hasAllPeers() {
+    return peers.size() == replicaCount - 1;
+  }
+
+  private boolean hasWitnessMajority() {
+    return witnessedPositions.size() > witnessCount / 2;
+  }
+
+  private long getWitnessedPosition() {
+    return witnessedPositions.stream().mapToLong(Long::longValue).max().orElse(0);
+  }
+
+  private Stream<Status> streamReplicas() {
+    return Stream.concat(Stream.of(local), peers.stream());
+  }
+}
