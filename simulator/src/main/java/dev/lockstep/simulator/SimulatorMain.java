@@ -1,0 +1,51 @@
+package dev.lockstep.simulator;
+
+import dev.lockstep.simulator.change.ChangeSimulation;
+import dev.lockstep.simulator.kernel.Scheduler;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** The command line of the simulator. It exits with 1 if any seed fails. */
+@CommandLine.Command(
+    name = "simulate",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    description = "Runs the protocol state machines under simulated faults.")
+public final class SimulatorMain implements Callable<Integer> {
+  @Option(names = "--seed", description = "The first seed.")
+  long firstSeed = 1;
+
+  @Option(names = "--count", description = "The number of seeds.")
+  long seedCount = 10_000;
+
+  @Option(names = "--shards", description = "The number of shards.")
+  int shardCount = 4;
+
+  @Option(names = "--trace", description = "Replay only the first seed and print its events.")
+  boolean trace;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new SimulatorMain()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() {
+    if (seedCount < 1 || shardCount < 1) {
+      System.err.printf("--count (%d) and --shards (%d) must be positive%n", seedCount, shardCount);
+      return CommandLine.ExitCode.USAGE;
+    }
+    Consumer<Scheduler> simulation = scheduler -> ChangeSimulation.run(scheduler, shardCount);
+    if (trace) {
+      simulation.accept(new Scheduler(firstSeed, System.out::println));
+      return 0;
+    }
+    SeedRunner.Summary summary = SeedRunner.runSeeds(firstSeed, seedCount, simulation);
+    summary.counters().forEach((name, count) -> System.out.printf("%,15d  %s%n", count, name));
+    summary
+        .failures()
+        .forEach((seed, error) -> System.out.printf("FAILED --seed %d: %s%n", seed, error));
+    return summary.failures().isEmpty() ? 0 : 1;
+  }
+}

@@ -1,0 +1,111 @@
+package dev.lockstep.simulator.change;
+
+import static dev.lockstep.simulator.kernel.InvariantViolation.checkInvariant;
+
+import dev.lockstep.core.metadata.ActiveChange;
+import dev.lockstep.core.metadata.ChangeCommand;
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.simulator.kernel.Scheduler;
+
+/** One seeded run of consecutive changes under faults, followed by the liveness checks. */
+public final class ChangeSimulation {
+  private static final long FINAL_ANSWER_TIMEOUT_MILLIS = 60_000;
+  private static final long CLEANUP_TIMEOUT_MILLIS = 15_000;
+
+  private final Scheduler scheduler;
+  private final SimulatedCluster cluster;
+
+  private ChangeSimulation(Scheduler scheduler, int shardCount) {
+    this.scheduler = scheduler;
+    this.cluster =
+        new SimulatedCluster(
+            scheduler,
+            scheduler.drawBoolean(0.15) ? FaultProfile.COORDINATORS : FaultProfile.ALL,
+            shardCount);
+  }
+
+  /** Runs the simulation and throws InvariantViolation at the first violated promise. */
+  public static void run(Scheduler scheduler, int shardCount) {
+    ChangeSimulation simulation = new ChangeSimulation(scheduler, shardCount);
+    simulation.runWithFaults();
+    simulation.checkFinalAnswers();
+    simulation.checkNextChangeCommits();
+    simulation.checkCleanup();
+  }
+
+  private void runWithFaults() {
+    cluster.recoverAllNodes();
+    SimulatedOperator operator = new SimulatedOperator(cluster);
+    operator.start();
+    FaultInjector faults = new FaultInjector(cluster);
+    faults.start();
+    scheduler.runFor(3_000L + scheduler.drawInt(22_000));
+    faults.stop();
+    operator.crash();
+    // A delayed operator request could pause or submit a change during the liveness checks.
+    cluster.metadata.setWriteFault(
+        command ->
+            command instanceof ChangeCommand.Submit || command instanceof ChangeCommand.SetPaused);
+    for (ActiveChange active : cluster.checker.getMetadata().activeChanges()) {
+      cluster.metadata.applyCommand(
+          new ChangeCommand.SetPaused(active.change().changeId(), false, 0));
+      cluster.metadata.applyCommand(new ChangeCommand.Cutover(active.change().changeId(), 0));
+    }
+  }
+
+  /** P4 must hold even if a shard never returns. */
+  private void checkFinalAnswers() {
+    boolean shardLost = cluster.profile == FaultProfile.ALL && scheduler.drawBoolean(0.1);
+    SimulatedShard shard = scheduler.drawElement(cluster.shards);
+    boolean finished =
+        scheduler.runUntil(
+            () -> {
+              if (shardLost && shard.isRunning()) {
+                shard.crash();
+              }
+              return cluster.hasNoActiveChange();
+            },
+            FINAL_ANSWER_TIMEOUT_MILLIS);
+    checkInvariant(
+        finished,
+        "P4: no final answer within 60 s of the quorum returning",
+        cluster.checker.getMetadata().activeChanges());
+    for (Change change : cluster.checker.getMetadata().changes()) {
+      String reason = change.reason();
+      scheduler.incrementCounter(
+          reason == null
+              ? "committed"
+              : "aborted: " + reason.replaceAll("s? \\d+(, \\d+)*( and \\d+ more)?", " N"));
+      checkInvariant(
+          cluster.profile == FaultProfile.ALL || change.state() == ChangeState.COMMITTED,
+          "P9: coordinator faults alone aborted a change",
+          change);
+    }
+  }
+
+  private void checkNextChangeCommits() {
+    long previousVersion = cluster.checker.getReportedVersion();
+    cluster.submitChange("final");
+    cluster.recoverAllNodes();
+    checkInvariant(
+        scheduler.runUntil(
+            () -> cluster.checker.getReportedVersion() > previousVersion,
+            FINAL_ANSWER_TIMEOUT_MILLIS),
+        "P9: a change did not commit after the faults stopped",
+        cluster.checker.getMetadata().changes().getLast());
+  }
+
+  private void checkCleanup() {
+    for (SimulatedShard shard : cluster.shards) {
+      boolean settled =
+          scheduler.runUntil(
+              () ->
+                  shard.getData().schemaVersion() == cluster.checker.getReportedVersion()
+                      && shard.getData().getRunningChangeIds().isEmpty(),
+              CLEANUP_TIMEOUT_MILLIS);
+      checkInvariant(
+          settled, "P8: a shard kept a marker or an old schema", shard.getName(), shard.getData());
+    }
+  }
+}

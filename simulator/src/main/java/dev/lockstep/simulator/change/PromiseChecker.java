@@ -1,0 +1,181 @@
+package dev.lockstep.simulator.change;
+
+import static dev.lockstep.simulator.kernel.InvariantViolation.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.metadata.MetadataSnapshot;
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangePhase;
+import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.Decision;
+import dev.lockstep.core.model.Outcome;
+import dev.lockstep.core.model.ShardPhase;
+import dev.lockstep.core.model.Step;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.core.participant.ShardAction;
+import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+
+/**
+ * Checks the safety promises after every event that modifies the metadata or a shard, or answers a
+ * client. It reads the global state and uses none of the protocol's logic.
+ */
+final class PromiseChecker {
+  private final IntFunction<ShardData> shardData;
+  private final Map<String, Change> knownChanges = new HashMap<>();
+  private final Map<String, List<Integer>> intentShardIds = new HashMap<>();
+  private final Set<Long> allocatedVersions = new HashSet<>();
+  private final Set<Long> committedVersions = new HashSet<>(Set.of(Table.INITIAL_VERSION));
+  private final Map<Integer, BigInteger> acknowledgedRows = new HashMap<>();
+  private MetadataSnapshot metadata = MetadataSnapshot.EMPTY;
+  private long reportedVersion = Table.INITIAL_VERSION;
+
+  PromiseChecker(IntFunction<ShardData> shardData) {
+    this.shardData = shardData;
+  }
+
+  /** Returns the metadata state after the last command other than a lease renewal. */
+  MetadataSnapshot getMetadata() {
+    return metadata;
+  }
+
+  /** Returns the newest version whose change a status query would report as COMMITTED. */
+  long getReportedVersion() {
+    return reportedVersion;
+  }
+
+  void checkMetadata(MetadataSnapshot current) {
+    checkInvariant(current.changes().size() >= knownChanges.size(), "P3: a change disappeared");
+    for (Change change : current.changes()) {
+      Change previous = knownChanges.put(change.changeId(), change);
+      if (previous == null) {
+        checkInvariant(
+            change.tableId() == 0 || allocatedVersions.add(change.targetVersion()),
+            "P8: a schema version was reused",
+            change);
+      } else {
+        checkChange(previous, change);
+      }
+    }
+    List<Change> running =
+        current.changes().stream().filter(change -> change.state() == ChangeState.RUNNING).toList();
+    checkInvariant(running.size() <= 1, "P7: several changes are running on one table", running);
+    if (!running.isEmpty() && running.getFirst().phase() == ChangePhase.VOTING) {
+      checkInvariant(
+          current.catalog().equals(metadata.catalog()),
+          "P1: the partition set changed during the vote",
+          running);
+    }
+    current
+        .activeChanges()
+        .forEach(active -> intentShardIds.put(active.change().changeId(), active.intentShardIds()));
+    metadata = current;
+  }
+
+  private void checkChange(Change previous, Change change) {
+    Decision decision = previous.decision();
+    checkInvariant(
+        decision == null || decision.equals(change.decision()),
+        "P3: a decision was overwritten",
+        previous,
+        change);
+    checkInvariant(
+        previous.state() == ChangeState.RUNNING || previous.state() == change.state(),
+        "P3: a final state changed",
+        previous,
+        change);
+    if (change.hasOutcome(Outcome.COMMIT) && committedVersions.add(change.targetVersion())) {
+      for (int shardId = 0; shardId < metadata.placements().size(); shardId++) {
+        checkInvariant(
+            shardData.apply(shardId).getMarker(change.changeId()).phase() == ShardPhase.PREPARED,
+            "P1: COMMIT was decided while a shard was not prepared",
+            shardId,
+            change);
+      }
+    }
+    if (change.state() == ChangeState.COMMITTED) {
+      reportedVersion = Math.max(reportedVersion, change.targetVersion());
+    }
+  }
+
+  void checkAppliedStep(int shardId, Step step, long minimumEpoch) {
+    checkInvariant(
+        step.epoch() >= minimumEpoch,
+        "P6: a shard applied a step from a fenced epoch",
+        shardId,
+        step,
+        minimumEpoch);
+  }
+
+  void checkAction(int shardId, ShardAction action, String changeId, ShardData before) {
+    Change change = requireNonNull(knownChanges.get(changeId));
+    switch (action) {
+      case BEGIN ->
+          checkInvariant(
+              intentShardIds.getOrDefault(changeId, List.of()).contains(shardId),
+              "P8: a shard was marked without a durable intent",
+              shardId,
+              changeId);
+      case PREPARE -> {}
+      case SWAP ->
+          checkInvariant(
+              change.hasOutcome(Outcome.COMMIT),
+              "P1: a shard swapped without a COMMIT",
+              shardId,
+              change);
+      case ROLL_BACK ->
+          checkInvariant(
+              change.hasOutcome(Outcome.ABORT),
+              "P1: a shard rolled back without an ABORT",
+              shardId,
+              change);
+    }
+    checkInvariant(
+        change.hasOutcome(Outcome.ABORT) || before.schemaVersion() == change.sourceVersion(),
+        "P1: a shard ran a change on another source version",
+        shardId,
+        action,
+        before.schemaVersion(),
+        change);
+  }
+
+  void recordAcknowledgedWrite(int shardId, int rowId) {
+    acknowledgedRows.merge(shardId, BigInteger.ZERO.setBit(rowId), BigInteger::or);
+  }
+
+  void checkShardData(int shardId, ShardData data) {
+    BigInteger lostRows =
+        acknowledgedRows.getOrDefault(shardId, BigInteger.ZERO).andNot(data.liveRows());
+    checkInvariant(
+        lostRows.signum() == 0,
+        "P5: a shard lost an acknowledged row",
+        shardId,
+        lostRows.getLowestSetBit());
+  }
+
+  /** Checks the versions that one statement saw on its shards. */
+  void checkStatement(List<Long> versions, long reportedVersionAtStart, long connectionVersion) {
+    long version = versions.getFirst();
+    checkInvariant(
+        versions.stream().allMatch(other -> other == version),
+        "P2: a statement saw two schemas",
+        versions);
+    checkInvariant(
+        version >= connectionVersion,
+        "P2: a connection returned to an older schema",
+        version,
+        connectionVersion);
+    checkInvariant(
+        committedVersions.contains(version), "P1: a statement saw an uncommitted schema", version);
+    checkInvariant(
+        version >= reportedVersionAtStart,
+        "P1: a statement saw the old schema after COMMITTED",
+        version,
+        reportedVersionAtStart);
+  }
+}

@@ -1,0 +1,101 @@
+package dev.lockstep.simulator.change;
+
+import dev.lockstep.core.metadata.CatalogCommand;
+import dev.lockstep.core.metadata.ChangeCommand;
+import dev.lockstep.core.metadata.PlacementCommand;
+import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.TableDefinition;
+import dev.lockstep.core.model.TableSchema;
+import dev.lockstep.simulator.kernel.Network;
+import dev.lockstep.simulator.kernel.Scheduler;
+import dev.lockstep.simulator.kernel.SimulatedNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** The nodes of one simulation, with one managed table. */
+final class SimulatedCluster {
+  final Scheduler scheduler;
+  final FaultProfile profile;
+  final Network network;
+  final PromiseChecker checker;
+  final SimulatedMetadata metadata;
+  final List<SimulatedCoordinator> coordinators = new ArrayList<>();
+  final List<SimulatedShard> shards = new ArrayList<>();
+  final List<SimulatedGateway> gateways = new ArrayList<>();
+
+  /** For a change that must abort, the shard with a row that violates its schema. */
+  final Map<String, Integer> invalidRowShardIds = new HashMap<>();
+
+  SimulatedCluster(Scheduler scheduler, FaultProfile profile, int shardCount) {
+    this.scheduler = scheduler;
+    this.profile = profile;
+    network = new Network(scheduler);
+    checker = new PromiseChecker(shardId -> shards.get(shardId).getData());
+    metadata = new SimulatedMetadata(scheduler, network, checker);
+    IntStream.range(0, 3).forEach(index -> coordinators.add(new SimulatedCoordinator(this, index)));
+    IntStream.range(0, shardCount).forEach(index -> shards.add(new SimulatedShard(this, index)));
+    IntStream.range(0, profile == FaultProfile.NONE ? 0 : 2)
+        .forEach(index -> gateways.add(new SimulatedGateway(this, index)));
+    metadata.applyCommand(
+        new PlacementCommand.InitializeTopology(
+            shards.stream().map(shard -> List.of(shard.getName())).toList()));
+    metadata.applyCommand(
+        new CatalogCommand.CreateTable(
+            "create-table",
+            new TableDefinition("events", "", Map.of(), "day", KeyType.DATE),
+            TableSchema.EMPTY));
+  }
+
+  void recoverAllNodes() {
+    metadata.recover();
+    coordinators.forEach(SimulatedNode::recover);
+    shards.forEach(SimulatedNode::recover);
+    gateways.forEach(SimulatedNode::recover);
+  }
+
+  /** Submits a change with the default options, without the network. */
+  void submitChange(String changeId) {
+    Table table = checker.getMetadata().catalog().tables().getFirst();
+    metadata.applyCommand(
+        new ChangeCommand.Submit(
+            changeId,
+            table.tableId(),
+            table.schemaVersion(),
+            ChangePlan.EMPTY,
+            ChangeOptions.DEFAULT,
+            0));
+  }
+
+  boolean hasNoActiveChange() {
+    return checker.getMetadata().activeChanges().isEmpty();
+  }
+
+  SimulatedCoordinator getLeaseHolder() {
+    String holder = checker.getMetadata().lease().holder();
+    return coordinators.stream()
+        .filter(node -> node.getName().equals(holder))
+        .findFirst()
+        .orElse(coordinators.getFirst());
+  }
+
+  boolean hasInvalidRow(String changeId, int shardId) {
+    return invalidRowShardIds.getOrDefault(changeId, -1) == shardId;
+  }
+
+  int drawCopyMillis() {
+    return profile == FaultProfile.NONE ? 0 : scheduler.drawInt(1_000);
+  }
+
+  /** About one in ten protocol phases has a shard that waits seconds for a lock. */
+  int drawLockWaitMillis() {
+    return profile == FaultProfile.NONE
+        ? 0
+        : scheduler.drawInt(scheduler.drawBoolean(0.1 / shards.size()) ? 4_000 : 30);
+  }
+}

@@ -1,0 +1,79 @@
+package dev.lockstep.simulator.change;
+
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.simulator.kernel.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * One client connection through a gateway. It issues writes and cross-shard reads, one at a time,
+ * with a cached schema version that it refreshes only after a refusal.
+ */
+final class SimulatedGateway extends SimulatedNode {
+  private static final long STATEMENT_TIMEOUT_MILLIS = 500;
+
+  private final SimulatedCluster cluster;
+  private long cachedVersion;
+  private long lastSeenVersion;
+
+  SimulatedGateway(SimulatedCluster cluster, int index) {
+    super(cluster.scheduler, "gateway-" + index);
+    this.cluster = cluster;
+  }
+
+  @Override
+  protected void initializeProcess() {
+    cachedVersion = 0;
+    lastSeenVersion = 0;
+    refreshCatalog();
+  }
+
+  private void refreshCatalog() {
+    cluster.metadata.executeQuery(
+        this,
+        new Query.GetCatalog(),
+        reply -> {
+          reply.ifPresent(catalog -> cachedVersion = catalog.tables().getFirst().schemaVersion());
+          scheduleStatement();
+        });
+  }
+
+  private void scheduleStatement() {
+    scheduleTimer(scheduler.drawInt(200), this::sendStatement);
+  }
+
+  private void sendStatement() {
+    boolean write = scheduler.drawBoolean(0.5);
+    int targetCount = write ? 1 : 3;
+    long reportedVersion = cluster.checker.getReportedVersion();
+    List<OptionalLong> replies = new ArrayList<>();
+    long requestedVersion = cachedVersion;
+    for (int index = 0; index < targetCount; index++) {
+      SimulatedShard shard = scheduler.drawElement(cluster.shards);
+      cluster.network.<OptionalLong>call(
+          this,
+          shard,
+          STATEMENT_TIMEOUT_MILLIS,
+          reply -> shard.executeStatement(requestedVersion, write, reply),
+          reply -> {
+            replies.add(reply.orElse(OptionalLong.empty()));
+            if (replies.size() == targetCount) {
+              completeStatement(replies, reportedVersion);
+            }
+          });
+    }
+  }
+
+  private void completeStatement(List<OptionalLong> replies, long reportedVersion) {
+    if (replies.stream().anyMatch(OptionalLong::isEmpty)) {
+      refreshCatalog();
+      return;
+    }
+    List<Long> versions = replies.stream().map(OptionalLong::orElseThrow).toList();
+    scheduler.incrementCounter("statement served");
+    cluster.checker.checkStatement(versions, reportedVersion, lastSeenVersion);
+    lastSeenVersion = versions.getFirst();
+    scheduleStatement();
+  }
+}

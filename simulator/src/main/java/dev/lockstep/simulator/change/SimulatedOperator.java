@@ -1,0 +1,99 @@
+package dev.lockstep.simulator.change;
+
+import dev.lockstep.core.metadata.ActiveChange;
+import dev.lockstep.core.metadata.CatalogCommand;
+import dev.lockstep.core.metadata.ChangeCommand;
+import dev.lockstep.core.metadata.Command;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.RecoveryPolicy;
+import dev.lockstep.core.model.Strategy;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.simulator.kernel.SimulatedNode;
+import java.util.List;
+
+/** A client that submits changes, asks for their status, controls them and modifies partitions. */
+final class SimulatedOperator extends SimulatedNode {
+  private final SimulatedCluster cluster;
+  private int changeCount;
+  private int requestCount;
+
+  SimulatedOperator(SimulatedCluster cluster) {
+    super(cluster.scheduler, "operator");
+    this.cluster = cluster;
+  }
+
+  @Override
+  protected void initializeProcess() {
+    schedulePeriodicTimer(
+        400,
+        () ->
+            cluster.metadata.executeQuery(
+                this,
+                new Query.GetCatalog(),
+                reply -> reply.ifPresent(catalog -> sendRequest(catalog.tables().getFirst()))));
+  }
+
+  private void sendRequest(Table table) {
+    Command command =
+        switch (scheduler.drawInt(6)) {
+          case 0 -> drawPartitionCommand(table);
+          case 1 -> cluster.profile == FaultProfile.ALL ? drawControlCommand() : drawSubmit(table);
+          default -> drawSubmit(table);
+        };
+    cluster.metadata.executeCommand(
+        this,
+        command,
+        reply -> {
+          if (reply.isEmpty() && command instanceof ChangeCommand.Submit submit) {
+            cluster.metadata.executeCommand(
+                this, new ChangeCommand.ResolveStatus(submit.changeId(), 0), _ -> {});
+          }
+        });
+  }
+
+  private Command drawSubmit(Table table) {
+    String changeId = "change-" + ++changeCount;
+    ChangeOptions options = ChangeOptions.DEFAULT;
+    if (cluster.profile == FaultProfile.ALL) {
+      options =
+          new ChangeOptions(
+              Strategy.COPY,
+              scheduler.drawBoolean(0.25) ? RecoveryPolicy.ABORT : RecoveryPolicy.RESUME,
+              scheduler.drawBoolean(0.25) ? 2_000 : options.shardTimeoutMillis(),
+              new ChangeControls(false, 0, scheduler.drawBoolean(0.05)));
+      if (scheduler.drawBoolean(0.1)) {
+        cluster.invalidRowShardIds.put(changeId, scheduler.drawInt(cluster.shards.size()));
+      }
+    }
+    return new ChangeCommand.Submit(
+        changeId, table.tableId(), table.schemaVersion(), ChangePlan.EMPTY, options, 0);
+  }
+
+  private Command drawControlCommand() {
+    List<ActiveChange> active = cluster.checker.getMetadata().activeChanges();
+    String changeId =
+        active.isEmpty() ? "change-" + changeCount : active.getLast().change().changeId();
+    return switch (scheduler.drawInt(4)) {
+      case 0 -> new ChangeCommand.Cancel(changeId, "cancelled", 0);
+      case 1 -> new ChangeCommand.Cutover(changeId, 0);
+      default -> new ChangeCommand.SetPaused(changeId, scheduler.drawBoolean(0.15), 0);
+    };
+  }
+
+  private Command drawPartitionCommand(Table table) {
+    String requestId = "request-" + ++requestCount;
+    if (!table.partitions().isEmpty() && scheduler.drawBoolean(0.3)) {
+      return new CatalogCommand.DropPartition(
+          requestId, table.tableId(), scheduler.drawElement(table.partitions()).partitionId());
+    }
+    return new CatalogCommand.CreatePartitions(
+        requestId,
+        table.tableId(),
+        List.of(
+            new CatalogCommand.NewPartition(
+                "p" + requestCount, requestCount, requestCount + 1L, null)));
+  }
+}
