@@ -4,6 +4,7 @@ import dev.lockstep.cli.ClusterOption;
 import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.coordinator.CoordinatorNode;
 import dev.lockstep.coordinator.RpcTransport;
+import dev.lockstep.gateway.GatewayNode;
 import dev.lockstep.metadata.MetadataNode;
 import dev.lockstep.rpc.ClusterConfig;
 import dev.lockstep.rpc.MonitoringServer;
@@ -55,7 +56,7 @@ public final class NodeCommand {
 
       case SHARD -> ShardNode.start(context);
 
-      case GATEWAY -> context;
+      case GATEWAY -> GatewayNode.start(context);
     };
   }
 

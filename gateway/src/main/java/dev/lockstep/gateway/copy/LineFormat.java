@@ -1,0 +1,91 @@
+package dev.lockstep.gateway.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.PayloadReader;
+import dev.lockstep.wire.PayloadWriter;
+import java.util.Arrays;
+import java.util.Map;
+
+/** The syntax that COPY's text and CSV formats share: delimited fields in LF, CRLF or CR lines. */
+abstract sealed class LineFormat implements CopyFormat permits CsvFormat, TextFormat {
+  final byte delimiter;
+  final byte[] nullMarker;
+  private final boolean hasHeader;
+
+  LineFormat(Map<String, String> options, String defaultDelimiter, String defaultNullMarker) {
+    delimiter = options.getOrDefault("delimiter", defaultDelimiter).getBytes(UTF_8)[0];
+    nullMarker = options.getOrDefault("null", defaultNullMarker).getBytes(UTF_8);
+    hasHeader = !options.getOrDefault("header", "false").matches("(?i)false|off|0");
+  }
+
+  /** Returns the offset of the first unescaped line break or {@code separator}, or {@code end}. */
+  abstract int findSeparator(byte[] data, int start, int end, byte separator);
+
+  abstract byte[] unescapeField(byte[] field);
+
+  abstract void escapeField(byte[] value, int columnIndex, PayloadWriter output);
+
+  static boolean isLineBreak(byte value) {
+    return value == '\n' || value == '\r';
+  }
+
+  @Override
+  public int findHeaderEnd(byte[] data, int start, int end) {
+    return hasHeader ? findRowEnd(data, start, end) : start;
+  }
+
+  @Override
+  public int findRowEnd(byte[] data, int start, int end) {
+    int offset = findSeparator(data, start, end, (byte) '\n');
+    if (offset < end && data[offset] == '\n') {
+      return offset + 1;
+    } else if (offset + 1 >= end) {
+      return INCOMPLETE;
+    }
+    return offset + (data[offset + 1] == '\n' ? 2 : 1);
+  }
+
+  @Override
+  public boolean isEndMarker(byte[] data, int start, int end) {
+    return end - start >= 2
+        && data[start] == '\\'
+        && data[start + 1] == '.'
+        && (end - start == 2 || isLineBreak(data[start + 2]));
+  }
+
+  @Override
+  public Parameter decodeField(byte[] data, int start, int end, int columnIndex) {
+    int fieldStart = start;
+    int fieldEnd = findSeparator(data, start, end, delimiter);
+    for (int index = 0; index < columnIndex; index++) {
+      if (fieldEnd == end || data[fieldEnd] != delimiter) {
+        return new Parameter(0, false, null);
+      }
+      fieldStart = fieldEnd + 1;
+      fieldEnd = findSeparator(data, fieldStart, end, delimiter);
+    }
+    byte[] field = Arrays.copyOfRange(data, fieldStart, fieldEnd);
+    return new Parameter(0, false, Arrays.equals(field, nullMarker) ? null : unescapeField(field));
+  }
+
+  @Override
+  public void encodeRow(Message dataRow, PayloadWriter output) {
+    PayloadReader row = dataRow.openPayload();
+    int columnCount = row.readUnsignedShort();
+    for (int index = 0; index < columnCount; index++) {
+      if (index > 0) {
+        output.writeByte(delimiter);
+      }
+      byte[] value = row.readValue();
+      if (value == null) {
+        output.writeBytes(nullMarker);
+      } else {
+        escapeField(value, index, output);
+      }
+    }
+    output.writeByte('\n');
+  }
+}

@@ -1,0 +1,135 @@
+package dev.lockstep.gateway.execution;
+
+import dev.lockstep.gateway.query.QueryContext;
+import dev.lockstep.gateway.routing.PlannedQuery;
+import dev.lockstep.gateway.session.CommandTags;
+import dev.lockstep.gateway.session.Participants;
+import dev.lockstep.gateway.session.Session;
+import dev.lockstep.sql.route.Route;
+import dev.lockstep.sql.route.ShardStatement;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.Response;
+import dev.lockstep.wire.link.ShardSession;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the parts of one write in the client's transaction and combines their results. */
+final class MultiShardWriter {
+  private record PendingWrite(int shardId, Response response) {}
+
+  private final Session session;
+  private final Execution execution;
+  private final PlannedQuery query;
+  private final Participants participants;
+  private final List<PendingWrite> pendingWrites = new ArrayList<>();
+  private final List<Message> rows = new ArrayList<>();
+  private @Nullable Message rowDescription;
+  private long rowCount;
+  private long reservedBytes;
+
+  MultiShardWriter(Session session, Execution execution, PlannedQuery query) {
+    this.session = session;
+    this.execution = execution;
+    this.query = query;
+    this.participants = session.getTransaction().getParticipants();
+  }
+
+  /** Runs the whole write. RETURNING rows are buffered within the gateway's memory budget. */
+  Result executeRoute(Route route, QueryContext context) {
+    try {
+      if (route instanceof Route.InsertSelect insert) {
+        session
+            .getServices()
+            .crossShard()
+            .executeInsert(
+                insert,
+                context,
+                batch -> {
+                  executeBatch(batch);
+                  participants.markAttemptApplied();
+                });
+      } else {
+        executeBatch(route);
+      }
+    } catch (RuntimeException failure) {
+      releaseRows();
+      throw failure;
+    }
+    if (rowDescription == null
+        && route instanceof Route.InsertSelect
+        && execution.getTraits().returnsRows()) {
+      rowDescription =
+          new StatementExecutor(session)
+              .describeStatement(
+                  execution.statement(), BoundStatement.getTypes(execution.parameters()))
+              .encodeRowDescription(execution.resultFormats());
+    }
+    String command = query.plan().getCommand().name();
+    return new BufferedResult(
+        rowDescription, rows, command + (command.equals("INSERT") ? " 0 " : " ") + rowCount) {
+      @Override
+      public void close() {
+        releaseRows();
+      }
+    };
+  }
+
+  private void executeBatch(Route route) {
+    List<ShardStatement> statements =
+        route instanceof Route.SingleShard single
+            ? List.of(single.statement())
+            : ((Route.MultiShardWrite) route).statements();
+    Map<Integer, Integer> pendingBytes = new HashMap<>();
+    for (ShardStatement target : statements) {
+      BoundStatement statement = execution.bindStatement(query, target);
+      int size = target.sql().length() + statement.bindings().length;
+      // Writes that lock existing rows run one by one, so that equal statements do not deadlock.
+      if (query.access() == Access.WRITE
+          || pendingBytes.getOrDefault(target.shardId(), -size) + size
+              > ShardSession.MAX_PIPELINED_BYTES) {
+        collectResults();
+        pendingBytes.clear();
+      }
+      ShardSession shardSession = participants.getWriteSession(target.shardId());
+      pendingWrites.add(
+          new PendingWrite(target.shardId(), shardSession.executeStatement(statement)));
+      pendingBytes.merge(target.shardId(), size, Integer::sum);
+      shardSession.flush();
+    }
+    collectResults();
+  }
+
+  private void collectResults() {
+    for (PendingWrite write : pendingWrites) {
+      Response response = write.response();
+      rowDescription = response.awaitRowDescription();
+      for (Message row = response.readRow(); row != null; row = response.readRow()) {
+        bufferRow(row);
+      }
+      long shardRowCount = CommandTags.parseRowCount(response.awaitCompletion());
+      rowCount += shardRowCount;
+      // The count does not cover the writes of a WITH query.
+      if (shardRowCount > 0 || execution.getTraits().returnsRows()) {
+        participants.markWritten(write.shardId());
+      }
+    }
+    pendingWrites.clear();
+  }
+
+  private void bufferRow(Message row) {
+    long size = row.body().length + 48L;
+    session.getChannel().getMemory().reserveBytes(size);
+    reservedBytes += size;
+    rows.add(row);
+  }
+
+  private void releaseRows() {
+    session.getChannel().getMemory().releaseBytes(reservedBytes);
+    reservedBytes = 0;
+  }
+}

@@ -1,0 +1,225 @@
+package dev.lockstep.gateway.execution;
+
+import dev.lockstep.gateway.query.RowCursor;
+import dev.lockstep.gateway.routing.AnalyzedStatement;
+import dev.lockstep.gateway.routing.PlannedQuery;
+import dev.lockstep.gateway.routing.StatementTraits;
+import dev.lockstep.gateway.session.ClientErrors;
+import dev.lockstep.gateway.session.Participants;
+import dev.lockstep.gateway.session.Session;
+import dev.lockstep.gateway.session.Transaction;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.route.Route;
+import dev.lockstep.sql.route.Router;
+import dev.lockstep.sql.route.ShardStatement;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.Response;
+import dev.lockstep.wire.link.ShardSession;
+import dev.lockstep.wire.link.StatementTemplate;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Routes and runs the SELECT, INSERT, UPDATE and DELETE statements of one session. */
+final class QueryExecutor {
+  private static final int MAX_BATCHED_WRITE_BYTES = 32 << 10;
+
+  private final Session session;
+  private int deferredBytes;
+  private int lastDeferredShardId;
+
+  QueryExecutor(Session session) {
+    this.session = session;
+  }
+
+  /** Starts a query; returns null if its completion was deferred. */
+  @Nullable Result executeQuery(Execution execution) {
+    return session
+        .runWithRetry(router -> Optional.ofNullable(attemptQuery(router, execution)))
+        .orElse(null);
+  }
+
+  Response describeQuery(AnalyzedStatement statement, List<Integer> parameterTypes) {
+    return session.runWithRetry(
+        router -> {
+          PlannedQuery query = resolveAgainst(router, () -> statement.planQuery(router));
+          ShardStatement target =
+              query.plan().getDescribeStatement(new StatementContext(session, query.versions()));
+          StatementTemplate template =
+              new StatementTemplate(
+                  target.sql(), parameterTypes, query.versions(), Access.READ, false);
+          return describeOnShard(target.shardId(), template);
+        });
+  }
+
+  Response describeOnShard(int shardId, StatementTemplate template) {
+    Participants participants = session.getTransaction().getParticipants();
+    if (participants.hasWritten(shardId)) {
+      // The transaction may have created or altered an unpartitioned table.
+      Response response = describeTemplate(participants.getSession(shardId, true), template);
+      session.getTransaction().pinVersions(template.versions());
+      return response;
+    }
+    try (ShardSession shardSession = session.openShardSession(shardId)) {
+      return describeTemplate(shardSession, template);
+    }
+  }
+
+  private static Response describeTemplate(ShardSession shardSession, StatementTemplate template) {
+    Response response = shardSession.describeStatement(template);
+    response.awaitCompletion();
+    return response;
+  }
+
+  /** Reports a routing error only if it does not stem from an outdated catalog. */
+  private <T> T resolveAgainst(Router router, Supplier<T> resolver) {
+    try {
+      return resolver.get();
+    } catch (SqlException error) {
+      new StatementContext(session, PlannedQuery.getVersions(router.getCatalog(), List.of()))
+          .confirmCatalog();
+      throw error;
+    }
+  }
+
+  private @Nullable Result attemptQuery(Router router, Execution execution) {
+    PlannedQuery query = resolveAgainst(router, () -> execution.statement().planQuery(router));
+    StatementContext context = new StatementContext(session, query.versions());
+    Route route =
+        resolveAgainst(router, () -> query.plan().resolveRoute(execution.parameters(), context));
+    checkSessionFunctions(execution.getTraits(), query);
+    Transaction transaction = session.getTransaction();
+    if (!(route instanceof Route.SingleShard)) {
+      transaction.getParticipants().completeDeferredWrites();
+    }
+    Result result;
+    try {
+      result =
+          switch (route) {
+            case Route.SingleShard single -> executeOnShard(execution, query, single.statement());
+            case Route.CrossShard read -> openCursor(execution, read, context);
+            case Route.MultiShardWrite _, Route.InsertSelect _ ->
+                new MultiShardWriter(session, execution, query).executeRoute(route, context);
+          };
+    } catch (PostgresException error) {
+      boolean verbatim =
+          route instanceof Route.SingleShard single
+              && single.statement().sql().equals(execution.statement().getStatement().sql());
+      throw verbatim ? error : error.withField(PostgresException.POSITION_FIELD, null);
+    }
+    if (!transaction.isSingleStatement()) {
+      transaction.pinVersions(query.versions());
+    } else if (result != null
+        && result.getRowDescription() == null
+        && execution.getTraits().setConfigCalls().isEmpty()) {
+      // A commit inside the attempt is retried if a swap or a failover has rolled the write back.
+      transaction.getParticipants().commitShards();
+    }
+    return result;
+  }
+
+  private static void checkSessionFunctions(StatementTraits traits, PlannedQuery query) {
+    if ((traits.takesSessionLock() || !traits.setConfigCalls().isEmpty())
+        && !query.versions().tables().isEmpty()) {
+      throw SqlException.createUnsupported(
+          "a query on a sharded table cannot call set_config or take a session-level advisory lock",
+          "Call the function in a separate statement.");
+    }
+  }
+
+  private @Nullable Result executeOnShard(
+      Execution execution, PlannedQuery query, ShardStatement target) {
+    BoundStatement statement = execution.bindStatement(query, target);
+    int shardId = target.shardId();
+    Transaction transaction = session.getTransaction();
+    Participants participants = transaction.getParticipants();
+    StatementTraits traits = execution.getTraits();
+    Map<String, String> batchSettings = session.getSessionSettings().getBatchValues();
+    if (transaction.isSingleStatement()
+        && batchSettings != null
+        && isBatchable(execution, query, statement)) {
+      try {
+        return BufferedResult.decodeReply(
+            session.getServices().shards().getLink(shardId).executeWrite(statement, batchSettings),
+            session);
+      } catch (LinkException failure) {
+        if (failure.getKind() != LinkException.Kind.REQUIRES_SESSION) {
+          throw ClientErrors.translateCommitFailure(failure);
+        }
+      }
+    } else if (execution.pipelined()
+        && !traits.returnsRows()
+        && !traits.callsUnknownFunction()
+        && participants.hasWritten(shardId)) {
+      // The first write on each shard is not deferred, so that it can be retried.
+      deferWrite(shardId, statement);
+      return null;
+    }
+    participants.completeDeferredWrites();
+    boolean mayWrite =
+        query.access() != Access.READ
+            || (traits.callsUnknownFunction() && shardId == Session.HOME_SHARD_ID);
+    ShardSession shardSession =
+        mayWrite
+            ? participants.getWriteSession(shardId)
+            : participants.getSession(shardId, !transaction.isSingleStatement());
+    if (mayWrite) {
+      participants.markWritten(shardId);
+    }
+    if (traits.takesSessionLock()) {
+      session.pinShardSession(shardSession);
+    }
+    return new ShardResult(
+        shardSession,
+        statement,
+        execution.rowLimit(),
+        () -> new SettingExecutor(session).adoptSetConfigCalls(execution, shardSession));
+  }
+
+  private static boolean isBatchable(
+      Execution execution, PlannedQuery query, BoundStatement statement) {
+    // A batched write commits before its result columns can be compared with the client's.
+    boolean hasKnownColumns =
+        execution.describedCatalogVersion() == Execution.NOT_DESCRIBED
+            || execution.describedCatalogVersion() == query.versions().catalogVersion();
+    return query.plan().isWrite()
+        && hasKnownColumns
+        && !query.versions().tables().isEmpty()
+        && !execution.getTraits().callsUnknownFunction()
+        && getSize(statement) <= MAX_BATCHED_WRITE_BYTES;
+  }
+
+  private static int getSize(BoundStatement statement) {
+    return statement.template().sql().length() + statement.bindings().length;
+  }
+
+  private void deferWrite(int shardId, BoundStatement statement) {
+    Participants participants = session.getTransaction().getParticipants();
+    // Row locks are taken in the client's order, on which its deadlock avoidance may depend.
+    boolean reordersLocks =
+        shardId != lastDeferredShardId && statement.template().access() == Access.WRITE;
+    if (reordersLocks || deferredBytes + getSize(statement) > ShardSession.MAX_PIPELINED_BYTES) {
+      participants.completeDeferredWrites();
+    }
+    deferredBytes =
+        getSize(statement) + (session.getChannel().getDeferredCount() == 0 ? 0 : deferredBytes);
+    lastDeferredShardId = shardId;
+    session
+        .getChannel()
+        .deferCompletion(participants.getWriteSession(shardId).executeStatement(statement));
+  }
+
+  private Result openCursor(Execution execution, Route.CrossShard route, StatementContext context) {
+    RowCursor cursor =
+        session
+            .getServices()
+            .crossShard()
+            .openCursor(route, context, execution.resultFormats(), execution.rowLimit());
+    return new CursorResult(cursor);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.lockstep.gateway.execution;
+
+import dev.lockstep.gateway.query.QueryContext;
+import dev.lockstep.gateway.schema.ChangesView;
+import dev.lockstep.gateway.session.Session;
+import dev.lockstep.gateway.session.Transaction;
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.ShardSession;
+import dev.lockstep.wire.link.Versions;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The view of a session that routing and cross-shard reads have during one attempt. */
+record StatementContext(Session session, Versions versions) implements QueryContext {
+  @Override
+  public Versions getVersions() {
+    return versions;
+  }
+
+  @Override
+  public List<ShardSession> getSessions(List<Integer> shardIds, boolean needsTransaction) {
+    Transaction transaction = session.getTransaction();
+    return shardIds.stream()
+        .map(
+            shardId ->
+                transaction
+                    .getParticipants()
+                    .getSession(shardId, needsTransaction || !transaction.isSingleStatement()))
+        .toList();
+  }
+
+  @Override
+  public ShardSession openScratchSession(int shardId) {
+    return session.openShardSession(shardId);
+  }
+
+  @Override
+  public boolean hasPrivateSnapshot() {
+    Transaction transaction = session.getTransaction();
+    return transaction.getParticipants().hasWrites()
+        || !transaction.getIsolationLevel().startsWith("read ");
+  }
+
+  @Override
+  public Instant getTransactionTime() {
+    return session.getTransaction().getStartTime();
+  }
+
+  @Override
+  public String getChangesQuery() {
+    return ChangesView.buildQuery(session.getServices());
+  }
+
+  @Override
+  public boolean confirmCatalog() {
+    if (!session.refreshCatalog()) {
+      return false;
+    } else if (session.getServices().statements().getRouter().getCatalog().version()
+        != versions.catalogVersion()) {
+      throw new LinkException(
+          LinkException.Kind.STALE,
+          "catalog version " + versions.catalogVersion() + " is outdated");
+    }
+    return true;
+  }
+
+  @Override
+  public int getShardCount() {
+    return session.getServices().shards().getShardCount();
+  }
+
+  @Override
+  public String getTimeZone() {
+    return session.getTimeZone();
+  }
+
+  @Override
+  public List<@Nullable String> evaluateQuery(
+      String sql, List<Parameter> parameters, boolean requiresShardZero) {
+    return session.evaluateQuery(sql, parameters, requiresShardZero);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.lockstep.gateway.execution;
+
+import dev.lockstep.gateway.copy.CopyIn;
+import dev.lockstep.gateway.routing.AnalyzedStatement;
+import dev.lockstep.gateway.schema.SchemaExecutor;
+import dev.lockstep.gateway.session.Session;
+import dev.lockstep.gateway.session.Transaction;
+import dev.lockstep.sql.Statement;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.StatementTemplate;
+import dev.lockstep.wire.link.Versions;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Dispatches the statements of one session by kind. Not thread-safe. */
+public final class StatementExecutor {
+  private final Session session;
+  private final QueryExecutor queries;
+
+  public StatementExecutor(Session session) {
+    this.session = session;
+    this.queries = new QueryExecutor(session);
+  }
+
+  /** Throws 25P02 unless {@code statement} is valid in the state of the transaction. */
+  public void checkTransactionState(Statement statement) {
+    if (session.getTransaction().isFailed()
+        && !(statement instanceof Statement.Commit
+            || statement instanceof Statement.Rollback
+            || statement instanceof Statement.RollbackToSavepoint
+            || statement instanceof Statement.Empty)) {
+      throw new PostgresException(
+          "25P02",
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+  }
+
+  /** Starts a statement; returns null if its completion was deferred on the client's channel. */
+  public @Nullable Result executeStatement(Execution execution) {
+    Statement statement = execution.statement().getStatement();
+    checkTransactionState(statement);
+    if (statement instanceof Statement.Query) {
+      new SchemaExecutor(session).prepareForDataAccess(statement);
+      return queries.executeQuery(execution);
+    }
+    session.getTransaction().getParticipants().completeDeferredWrites();
+    return switch (statement) {
+      case Statement.ShowSetting show -> new SettingExecutor(session).executeShow(show, execution);
+      case Statement.CreatePartitionedTable _,
+          Statement.CreatePartition _,
+          Statement.AlterTable _,
+          Statement.CreateIndex _,
+          Statement.AlterIndex _,
+          Statement.DropIndex _,
+          Statement.DropTable _ ->
+          new SchemaExecutor(session)
+              .enqueueIfManaged(statement)
+              .map(BufferedResult::ofTag)
+              .orElseGet(() -> new UtilityExecutor(session).executeUtility(execution));
+      case Statement.Utility _, Statement.Truncate _ ->
+          new UtilityExecutor(session).executeUtility(execution);
+      default -> BufferedResult.ofTag(executeCommand(statement));
+    };
+  }
+
+  private String executeCommand(Statement statement) {
+    return switch (statement) {
+      case Statement.Empty _ -> "";
+      case Statement.SetSetting set -> new SettingExecutor(session).executeSet(set);
+      case Statement.ResetSetting reset -> new SettingExecutor(session).executeReset(reset);
+      case Statement.Deallocate deallocate ->
+          deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE";
+      case Statement.Discard discard -> executeDiscard(discard);
+      case Statement.CopyFrom copy -> {
+        new SchemaExecutor(session).prepareForDataAccess(copy);
+        yield CopyIn.executeCopy(session, copy);
+      }
+      case Statement.CopyTo copy -> {
+        new SchemaExecutor(session).prepareForDataAccess(copy);
+        yield new CopyOut(session, queries, copy).executeCopy();
+      }
+      default -> new TransactionExecutor(session).executeControl(statement);
+    };
+  }
+
+  private String executeDiscard(Statement.Discard discard) {
+    if (discard.target().equals("all")) {
+      if (session.getTransaction().isExplicit()
+          || !session.getTransaction().getParticipants().isEmpty()) {
+        throw new PostgresException("25001", "DISCARD ALL cannot run inside a transaction block");
+      }
+      session.setSessionSettings(session.getSessionSettings().withStartupValues());
+      session.closePinnedSession();
+    }
+    return "DISCARD " + discard.target().toUpperCase(Locale.ROOT);
+  }
+
+  public Description describeStatement(AnalyzedStatement analyzed, List<Integer> parameterTypes) {
+    Statement statement = analyzed.getStatement();
+    boolean isCall =
+        statement instanceof Statement.Utility utility && utility.tokens().get(0).isWord("call");
+    if (!(statement instanceof Statement.Query
+        || statement instanceof Statement.ShowSetting
+        || isCall)) {
+      return new Description(parameterTypes, null);
+    }
+    checkTransactionState(statement);
+    Transaction transaction = session.getTransaction();
+    transaction.getParticipants().completeDeferredWrites();
+    if (statement instanceof Statement.Query) {
+      new SchemaExecutor(session).prepareForDataAccess(statement);
+      return Description.decodeResponse(queries.describeQuery(analyzed, parameterTypes));
+    }
+    StatementTemplate template =
+        new StatementTemplate(statement.sql(), parameterTypes, Versions.NONE, Access.READ, false);
+    return Description.decodeResponse(
+        session.runWithRetry(_ -> queries.describeOnShard(Session.HOME_SHARD_ID, template)));
+  }
+
+  /** Commits the current transaction unless it is an explicit block. */
+  public void commitImplicitTransaction() {
+    if (session.hasTransaction() && !session.getTransaction().isExplicit()) {
+      new TransactionExecutor(session).commitTransaction();
+    }
+  }
+}

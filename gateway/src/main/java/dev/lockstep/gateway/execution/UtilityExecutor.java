@@ -1,0 +1,131 @@
+package dev.lockstep.gateway.execution;
+
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.gateway.routing.PlannedQuery;
+import dev.lockstep.gateway.schema.SchemaExecutor;
+import dev.lockstep.gateway.session.ClientErrors;
+import dev.lockstep.gateway.session.Participants;
+import dev.lockstep.gateway.session.Session;
+import dev.lockstep.sql.QualifiedName;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.query.ManagedRelation;
+import dev.lockstep.sql.route.Router;
+import dev.lockstep.wire.Formats;
+import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.ShardSession;
+import dev.lockstep.wire.link.StatementTemplate;
+import dev.lockstep.wire.link.Versions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs TRUNCATE, and passes DDL and utility statements on unsharded objects to the home shard. */
+record UtilityExecutor(Session session) {
+  /** Commands that PostgreSQL can refuse in a transaction block, or that can commit themselves. */
+  private static final Set<String> AUTOCOMMIT_COMMANDS =
+      Set.of("vacuum", "reindex", "cluster", "call", "do");
+
+  Result executeUtility(Execution execution) {
+    Statement statement = execution.statement().getStatement();
+    new SchemaExecutor(session).prepareForDataAccess(statement);
+    return session.runWithRetry(
+        router -> {
+          if (statement instanceof Statement.Truncate truncate
+              && truncate.tables().stream().anyMatch(name -> router.findRelation(name) != null)) {
+            return truncateRelations(router, truncate);
+          }
+          router.checkUnmanaged(statement);
+          StatementTemplate template =
+              new StatementTemplate(
+                  statement.sql(),
+                  BoundStatement.getTypes(execution.parameters()),
+                  PlannedQuery.getVersions(router.getCatalog(), List.of()),
+                  Access.WRITE,
+                  false);
+          return executeOnHomeShard(
+              new BoundStatement(
+                  template,
+                  BoundStatement.encodeBindings(execution.parameters(), execution.resultFormats())),
+              execution.rowLimit());
+        });
+  }
+
+  private Result executeOnHomeShard(BoundStatement statement, int rowLimit) {
+    Participants participants = session.getTransaction().getParticipants();
+    TokenRange tokens = TokenRange.tokenize(statement.template().sql());
+    if (session.getTransaction().isSingleStatement()
+        && (tokens.get(0).isAnyWord(AUTOCOMMIT_COMMANDS)
+            || tokens.containsKeywords("concurrently"))) {
+      try {
+        return new ShardResult(
+            participants.getSession(Session.HOME_SHARD_ID, false), statement, 0, () -> {});
+      } catch (LinkException failure) {
+        throw ClientErrors.translateCommitFailure(failure);
+      }
+    }
+    ShardSession shardSession = participants.getWriteSession(Session.HOME_SHARD_ID);
+    participants.markWritten(Session.HOME_SHARD_ID);
+    return new ShardResult(shardSession, statement, rowLimit, () -> {});
+  }
+
+  private Result truncateRelations(Router router, Statement.Truncate truncate) {
+    if (truncate.restartIdentity() || truncate.only()) {
+      throw SqlException.createUnsupported(
+          "TRUNCATE of a sharded table with ONLY or RESTART IDENTITY is not supported",
+          "Omit the clause.");
+    }
+    Map<Integer, List<String>> namesByShard = new TreeMap<>();
+    List<Table> tables = new ArrayList<>();
+    for (QualifiedName name : truncate.tables()) {
+      ManagedRelation relation = router.findRelation(name);
+      String shardName =
+          relation == null
+              ? truncate.sql().substring(name.start(), name.end())
+              : relation.getQualifiedName();
+      getShardIds(relation)
+          .forEach(
+              shardId ->
+                  namesByShard.computeIfAbsent(shardId, _ -> new ArrayList<>()).add(shardName));
+      if (relation != null) {
+        tables.add(relation.table());
+      }
+    }
+    Versions versions = PlannedQuery.getVersions(router.getCatalog(), tables);
+    Participants participants = session.getTransaction().getParticipants();
+    namesByShard.forEach(
+        (shardId, names) -> {
+          String sql =
+              "TRUNCATE " + String.join(", ", names) + (truncate.cascade() ? " CASCADE" : "");
+          StatementTemplate template =
+              new StatementTemplate(sql, List.of(), versions, Access.WRITE, false);
+          participants
+              .getWriteSession(shardId)
+              .executeStatement(
+                  new BoundStatement(
+                      template, BoundStatement.encodeBindings(List.of(), Formats.TEXT)))
+              .awaitCompletion();
+          participants.markWritten(shardId);
+        });
+    session.getTransaction().pinVersions(versions);
+    return BufferedResult.ofTag("TRUNCATE TABLE");
+  }
+
+  private IntStream getShardIds(@Nullable ManagedRelation relation) {
+    if (relation == null) {
+      return IntStream.of(Session.HOME_SHARD_ID);
+    }
+    Partition partition = relation.partition();
+    return partition == null
+        ? IntStream.range(0, session.getServices().shards().getShardCount())
+        : IntStream.of(partition.shardId());
+  }
+}

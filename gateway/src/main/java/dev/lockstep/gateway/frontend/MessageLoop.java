@@ -1,0 +1,191 @@
+package dev.lockstep.gateway.frontend;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.gateway.execution.Execution;
+import dev.lockstep.gateway.execution.Result;
+import dev.lockstep.gateway.execution.StatementExecutor;
+import dev.lockstep.gateway.routing.AnalyzedStatement;
+import dev.lockstep.gateway.session.ClientChannel;
+import dev.lockstep.gateway.session.ClientErrors;
+import dev.lockstep.gateway.session.Session;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.StatementSplitter;
+import dev.lockstep.wire.BackendType;
+import dev.lockstep.wire.Formats;
+import dev.lockstep.wire.FrontendType;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.PayloadReader;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.LinkException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** Dispatches a client's messages, runs the simple query protocol and recovers from errors. */
+final class MessageLoop {
+  private static final int MAX_DEFERRED_MESSAGES = 4096;
+
+  private final Session session;
+  private final ClientChannel channel;
+  private final StatementExecutor executor;
+  private final ExtendedProtocol extended;
+  private final ParameterReporter reporter;
+  private boolean skippingToSync;
+
+  MessageLoop(Session session) {
+    this.session = session;
+    this.channel = session.getChannel();
+    this.executor = new StatementExecutor(session);
+    this.extended = new ExtendedProtocol(session, executor);
+    this.reporter = new ParameterReporter(session);
+  }
+
+  /** Runs until the client terminates; a fatal error is thrown as {@link PostgresException}. */
+  void serveMessages() {
+    try {
+      readMessages();
+    } finally {
+      extended.releasePortals();
+    }
+  }
+
+  private void readMessages() {
+    sendReadyForQuery();
+    for (byte type = channel.peekType();
+        type != FrontendType.TERMINATE;
+        type = channel.peekType()) {
+      skippingToSync &= type != FrontendType.SYNC;
+      boolean endsCycle =
+          !skippingToSync
+              && (type == FrontendType.SYNC
+                  || type == FrontendType.QUERY
+                  || type == FrontendType.FUNCTION_CALL);
+      try {
+        Message message = channel.readMessage();
+        if (!skippingToSync) {
+          handleMessage(message);
+        }
+      } catch (UncheckedIOException disconnect) {
+        throw disconnect;
+      } catch (RuntimeException failure) {
+        if (!skippingToSync) {
+          reportError(failure);
+        }
+        skippingToSync = !endsCycle;
+      }
+      channel.releaseMessage();
+      if (endsCycle) {
+        sendReadyForQuery();
+      }
+    }
+  }
+
+  private void handleMessage(Message message) {
+    if (channel.getDeferredCount() > MAX_DEFERRED_MESSAGES) {
+      session.completeDeferredWrites();
+    }
+    PayloadReader payload = message.openPayload();
+    switch (message.type()) {
+      case FrontendType.PARSE -> extended.handleParse(payload);
+      case FrontendType.BIND -> extended.handleBind(payload);
+      case FrontendType.DESCRIBE -> extended.handleDescribe(payload);
+      case FrontendType.EXECUTE -> extended.handleExecute(payload);
+      case FrontendType.CLOSE -> extended.handleClose(payload);
+      case FrontendType.QUERY -> handleQuery(payload.readString());
+      case FrontendType.SYNC -> {
+        session.completeDeferredWrites();
+        executor.commitImplicitTransaction();
+      }
+      case FrontendType.FLUSH -> {
+        session.completeDeferredWrites();
+        channel.flush();
+      }
+      case FrontendType.FUNCTION_CALL ->
+          throw SqlException.createUnsupported(
+              "the fast-path function call protocol is not supported",
+              "Call the function in a query.");
+      // The remainder of a COPY that has failed.
+      case FrontendType.COPY_DATA, FrontendType.COPY_DONE, FrontendType.COPY_FAIL -> {}
+      default ->
+          throw new PostgresException("08P01", "invalid frontend message type " + message.type())
+              .withSeverity("FATAL");
+    }
+  }
+
+  private void handleQuery(String script) {
+    session.completeDeferredWrites();
+    extended.closeUnnamed();
+    int semicolonIndex = script.indexOf(';');
+    List<String> texts =
+        semicolonIndex < 0 || semicolonIndex == script.length() - 1
+            ? List.of()
+            : StatementSplitter.splitStatements(script);
+    if (texts.size() <= 1) {
+      executeStatement(session.getServices().statements().analyzeStatement(script), true);
+      return;
+    }
+    List<AnalyzedStatement> statements =
+        texts.stream().map(session.getServices().statements()::analyzeStatement).toList();
+    int offset = 0;
+    for (int index = 0; index < statements.size(); index++) {
+      offset = script.indexOf(texts.get(index), offset);
+      session.getTransaction().markMultiStatement();
+      try {
+        executeStatement(statements.get(index), index == statements.size() - 1);
+      } catch (PostgresException error) {
+        String position = error.getField(PostgresException.POSITION_FIELD);
+        throw position == null
+            ? error
+            : error.withField(
+                PostgresException.POSITION_FIELD,
+                Integer.toString(Integer.parseInt(position) + script.codePointCount(0, offset)));
+      }
+      offset += texts.get(index).length();
+    }
+  }
+
+  private void executeStatement(AnalyzedStatement statement, boolean isLast) {
+    String commandTag;
+    try (Result result =
+        requireNonNull(executor.executeStatement(Execution.ofStatement(statement, Formats.TEXT)))) {
+      Message rowDescription = result.getRowDescription();
+      if (rowDescription != null) {
+        channel.sendMessage(rowDescription);
+      }
+      commandTag = requireNonNull(result.readRows(0, channel::sendMessage));
+    }
+    extended.applyDeallocation(statement.getStatement());
+    if (isLast) {
+      executor.commitImplicitTransaction();
+    }
+    channel.sendCompletion(commandTag);
+  }
+
+  private void reportError(RuntimeException failure) {
+    PostgresException error;
+    try {
+      session.completeDeferredWrites();
+      error = ClientErrors.translateFailure(failure);
+    } catch (PostgresException | LinkException earlierFailure) {
+      error = ClientErrors.translateFailure(earlierFailure);
+    }
+    if (error.isFatal()) {
+      channel.flush();
+      throw error;
+    }
+    extended.abandonDescribe();
+    session.getTransaction().handleError();
+    channel.sendMessage(error.toMessage(BackendType.ERROR_RESPONSE));
+    channel.flush();
+  }
+
+  private void sendReadyForQuery() {
+    reporter.reportChanges();
+    channel.sendMessage(
+        new Message(
+            BackendType.READY_FOR_QUERY, new byte[] {(byte) session.getTransactionStatus()}));
+    channel.flush();
+    channel.peekType();
+    session.getCancellation().clearRequest();
+  }
+}

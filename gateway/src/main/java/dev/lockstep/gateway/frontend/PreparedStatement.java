@@ -1,0 +1,77 @@
+package dev.lockstep.gateway.frontend;
+
+import dev.lockstep.gateway.execution.Execution;
+import dev.lockstep.gateway.routing.AnalyzedStatement;
+import dev.lockstep.wire.Field;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.PostgresException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that a client has parsed, and what the client has been told about it. */
+final class PreparedStatement {
+  /** PostgreSQL's FirstUnpinnedObjectId. A type with a higher OID can differ between shards. */
+  private static final int FIRST_LOCAL_OID = 12_000;
+
+  final AnalyzedStatement statement;
+  final boolean named;
+  final long reservedBytes;
+  private List<Integer> parameterTypes;
+  private @Nullable Message rowDescription;
+  private long describedCatalogVersion = Execution.NOT_DESCRIBED;
+
+  PreparedStatement(
+      AnalyzedStatement statement, List<Integer> declaredTypes, boolean named, long reservedBytes) {
+    this.statement = statement;
+    this.named = named;
+    this.reservedBytes = reservedBytes;
+    this.parameterTypes = new ArrayList<>(declaredTypes);
+    while (parameterTypes.size() < statement.getParameterCount()) {
+      parameterTypes.add(0);
+    }
+  }
+
+  List<Integer> getParameterTypes() {
+    return parameterTypes;
+  }
+
+  /** Fixes the types that the client has been told, by which it encodes binary values. */
+  void fixParameterTypes(List<Integer> describedTypes) {
+    parameterTypes =
+        describedTypes.stream()
+            .map(oid -> Integer.compareUnsigned(oid, FIRST_LOCAL_OID) < 0 ? oid : 0)
+            .toList();
+  }
+
+  long getDescribedCatalogVersion() {
+    return describedCatalogVersion;
+  }
+
+  void recordDescription(@Nullable Message description, long catalogVersion) {
+    rowDescription = description;
+    describedCatalogVersion = description == null ? Execution.NOT_DESCRIBED : catalogVersion;
+  }
+
+  /**
+   * Refuses rows that the client would decode by an outdated description. The error is
+   * PostgreSQL's, including the routine name by which drivers know to prepare the statement again.
+   */
+  void checkDescription(@Nullable Message description) {
+    if (rowDescription != null
+        && description != null
+        && !Arrays.equals(rowDescription.body(), description.body())
+        && !getColumns(rowDescription).equals(getColumns(description))) {
+      throw new PostgresException("0A000", "cached plan must not change result type")
+          .withField(PostgresException.ROUTINE_FIELD, "RevalidateCachedQuery");
+    }
+  }
+
+  private static List<Map.Entry<String, Integer>> getColumns(Message description) {
+    return Field.decodeRowDescription(description).stream()
+        .map(field -> Map.entry(field.name(), field.typeOid()))
+        .toList();
+  }
+}

@@ -1,0 +1,61 @@
+package dev.lockstep.gateway.routing;
+
+import dev.lockstep.sql.ParameterMapper;
+import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.route.QueryPlan;
+import dev.lockstep.sql.route.Router;
+import dev.lockstep.wire.link.Access;
+import org.jspecify.annotations.Nullable;
+
+/** A statement, with its plan for the catalog that it last ran against. Thread-safe. */
+public final class AnalyzedStatement {
+  private final Statement statement;
+  private final StatementTraits traits;
+  private final int parameterCount;
+  private volatile @Nullable PlannedQuery lastPlan;
+
+  public AnalyzedStatement(Statement statement) {
+    this.statement = statement;
+    this.parameterCount = countParameters(statement);
+    this.traits =
+        statement instanceof Statement.Query query
+            ? StatementTraits.scanTokens(query.tokens())
+            : StatementTraits.NONE;
+  }
+
+  private static int countParameters(Statement statement) {
+    return switch (statement) {
+      case Statement.Query query -> ParameterMapper.countParameters(query.tokens());
+      case Statement.Utility utility when utility.tokens().get(0).isWord("call") ->
+          ParameterMapper.countParameters(utility.tokens());
+      default -> 0;
+    };
+  }
+
+  public int getParameterCount() {
+    return parameterCount;
+  }
+
+  public Statement getStatement() {
+    return statement;
+  }
+
+  public StatementTraits getTraits() {
+    return traits;
+  }
+
+  /** Returns the plan of this statement, which must be a query. */
+  public PlannedQuery planQuery(Router router) {
+    PlannedQuery planned = lastPlan;
+    if (planned == null || planned.versions().catalogVersion() != router.getCatalog().version()) {
+      QueryPlan plan = router.planQuery((Statement.Query) statement);
+      Access access =
+          traits.locksExistingRows() ? Access.WRITE : plan.isWrite() ? Access.APPEND : Access.READ;
+      planned =
+          new PlannedQuery(
+              plan, PlannedQuery.getVersions(router.getCatalog(), plan.getTables()), access);
+      lastPlan = planned;
+    }
+    return planned;
+  }
+}

@@ -1,0 +1,97 @@
+package dev.lockstep.gateway.routing;
+
+import dev.lockstep.client.CatalogCache;
+import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.ShardLink;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The link to each shard's primary. A background thread follows the metadata and closes the link of
+ * a deposed primary. Without a quorum the last known primaries remain in use. Thread-safe.
+ */
+public final class ShardDirectory implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardDirectory.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  private record Primary(String nodeName, ShardLink link) {}
+
+  private final NodeContext node;
+  private final CatalogCache catalogs;
+  private final Map<Integer, Primary> primaries = new ConcurrentHashMap<>();
+  private volatile boolean closed;
+
+  public ShardDirectory(NodeContext node, CatalogCache catalogs) {
+    this.node = node;
+    this.catalogs = catalogs;
+    Thread.startVirtualThread(this::pollMetadata);
+  }
+
+  public int getShardCount() {
+    return node.cluster().shardCount();
+  }
+
+  /** Throws {@link LinkException} while the shard has no primary. */
+  public ShardLink getLink(int shardId) {
+    Primary primary = primaries.get(shardId);
+    if (primary == null) {
+      throw new LinkException(
+          LinkException.Kind.ABORTED, "shard " + shardId + " has no known primary");
+    }
+    return primary.link();
+  }
+
+  private void pollMetadata() {
+    while (!closed) {
+      try {
+        catalogs.refreshTopology().shards().forEach(this::updatePrimary);
+        catalogs.refreshCatalog();
+      } catch (MetadataUnavailableException failure) {
+        LOG.debug("metadata poll failed", failure);
+      } catch (RuntimeException failure) {
+        LOG.warn("metadata poll failed", failure);
+      }
+      primaries.values().forEach(primary -> primary.link().closeIdleConnections());
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+    primaries.values().forEach(primary -> primary.link().close());
+  }
+
+  private void updatePrimary(ShardPlacement placement) {
+    int shardId = placement.shardId();
+    String nodeName = placement.primary();
+    Primary previous = primaries.get(shardId);
+    if (previous != null && !previous.nodeName().equals(nodeName)) {
+      LOG.info(
+          "shard={} term={} node {} is no longer the primary",
+          shardId,
+          placement.term(),
+          previous.nodeName());
+      primaries.remove(shardId);
+      previous.link().close();
+    }
+    if (nodeName != null) {
+      primaries.computeIfAbsent(
+          shardId,
+          _ ->
+              new Primary(
+                  nodeName,
+                  new ShardLink(
+                      shardId,
+                      node.cluster().getNode(nodeName),
+                      node.credentials().getSslContext())));
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}

@@ -1,0 +1,63 @@
+package dev.lockstep.gateway.routing;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.lockstep.client.CatalogCache;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.sql.Analyzer;
+import dev.lockstep.sql.route.Router;
+
+/** The router of the newest known catalog, and analyzed statements by text. Thread-safe. */
+public final class StatementCache {
+  private static final long MAX_CACHED_CHARACTERS = 256 << 10;
+  private static final int MAX_CACHED_STATEMENT_LENGTH = 32 << 10;
+
+  private final CatalogCache catalogs;
+  private final Cache<String, AnalyzedStatement> statements =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_CACHED_CHARACTERS)
+          .<String, AnalyzedStatement>weigher((sql, _) -> sql.length())
+          .build();
+  private volatile Router router = new Router(Catalog.EMPTY);
+
+  public StatementCache(CatalogCache catalogs) {
+    this.catalogs = catalogs;
+  }
+
+  public AnalyzedStatement analyzeStatement(String sql) {
+    boolean cacheable = sql.length() <= MAX_CACHED_STATEMENT_LENGTH;
+    AnalyzedStatement statement = cacheable ? statements.getIfPresent(sql) : null;
+    if (statement == null) {
+      statement = new AnalyzedStatement(Analyzer.analyzeStatement(sql));
+      if (cacheable) {
+        statements.put(sql, statement);
+      }
+    }
+    return statement;
+  }
+
+  /** Returns the current router; its catalog version never decreases. */
+  public Router getRouter() {
+    Router current = router;
+    return current.getCatalog().version() == catalogs.getCatalog().version()
+        ? current
+        : rebuildRouter();
+  }
+
+  /** Returns the router of the newest catalog, by a linearizable read. */
+  public Router refreshRouter() {
+    catalogs.refreshCatalog();
+    return getRouter();
+  }
+
+  private synchronized Router rebuildRouter() {
+    Catalog catalog = catalogs.getCatalog();
+    if (router.getCatalog().version() != catalog.version()) {
+      router = new Router(catalog);
+      // A cached plan would keep its whole catalog reachable.
+      statements.invalidateAll();
+    }
+    return router;
+  }
+}

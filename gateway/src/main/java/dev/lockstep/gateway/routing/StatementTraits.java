@@ -1,0 +1,81 @@
+package dev.lockstep.gateway.routing;
+
+import dev.lockstep.sql.Token;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.query.Words;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * The lexical properties of a query that select its execution path. Each errs on the side of true.
+ *
+ * @param callsUnknownFunction whether it calls a function that may write or change session state
+ * @param locksExistingRows whether it has FOR UPDATE, FOR SHARE, ON CONFLICT, UPDATE or DELETE
+ * @param takesSessionLock whether it takes an advisory lock that outlives the transaction
+ * @param setConfigCalls the argument lists of its calls to set_config
+ */
+public record StatementTraits(
+    boolean callsUnknownFunction,
+    boolean locksExistingRows,
+    boolean returnsRows,
+    boolean takesSessionLock,
+    List<TokenRange> setConfigCalls) {
+  static final StatementTraits NONE = new StatementTraits(false, false, false, false, List.of());
+
+  /** Keywords, type names and side-effect-free functions that can precede a parenthesis. */
+  private static final Set<String> INERT_WORDS =
+      Words.parseSet(
+"""
+      all and any array as between by case cast coalesce conflict distinct else except exists extract
+      filter from greatest group having ilike in intersect join lateral least like limit materialized not
+      nullif offset on or over returning row select set some then union using values when where
+      bit char character decimal interval numeric time timestamp timestamptz varchar varying
+      abs array_agg array_append avg btrim ceil clock_timestamp concat concat_ws count date date_part
+      date_trunc decode encode floor format gen_random_uuid json_build_object jsonb_build_array
+      jsonb_build_object jsonb_set left length lower lpad make_date make_interval max md5 min mod now
+      power random repeat replace right round string_agg substr substring sum to_char to_date to_json
+      to_jsonb to_timestamp trim unnest upper
+""");
+
+  private static final Set<String> WRITE_COMMANDS = Words.parseSet("insert update delete");
+  private static final Set<String> LOCKING_WORDS =
+      Words.parseSet("update delete merge share conflict");
+  private static final Pattern SESSION_LOCK_FUNCTION =
+      Pattern.compile("pg_(try_)?advisory_lock(_shared)?");
+
+  static StatementTraits scanTokens(TokenRange tokens) {
+    boolean callsUnknownFunction = false;
+    boolean takesSessionLock = false;
+    List<TokenRange> setConfigCalls = new ArrayList<>();
+    for (int index = 0; index < tokens.size(); index++) {
+      if (isUnknownCall(tokens, index)) {
+        String name = tokens.get(index).value();
+        callsUnknownFunction = true;
+        takesSessionLock |= SESSION_LOCK_FUNCTION.matcher(name).matches();
+        if (name.equals("set_config")) {
+          setConfigCalls.add(tokens.getGroupContent(index + 1));
+        }
+      }
+    }
+    return new StatementTraits(
+        callsUnknownFunction,
+        tokens.containsIndex(index -> tokens.get(index).isAnyWord(LOCKING_WORDS)),
+        !tokens.get(0).isAnyWord(WRITE_COMMANDS) || tokens.containsKeywords("returning"),
+        takesSessionLock,
+        List.copyOf(setConfigCalls));
+  }
+
+  private static boolean isUnknownCall(TokenRange tokens, int index) {
+    Token token = tokens.get(index);
+    if (!token.isIdentifier() || !tokens.get(index + 1).isSymbol("(")) {
+      return false;
+    }
+    boolean qualified = tokens.get(index - 1).isSymbol(".");
+    Token previous = tokens.get(index - (qualified ? 3 : 1));
+    return !previous.isWord("into")
+        && !previous.isWord("as")
+        && (qualified || !token.isAnyWord(INERT_WORDS));
+  }
+}

@@ -1,0 +1,263 @@
+package dev.lockstep.gateway.schema;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.client.ShardMethods;
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.metadata.CatalogCommand;
+import dev.lockstep.core.metadata.CommandResult;
+import dev.lockstep.core.metadata.RejectionCode;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.gateway.session.Backoff;
+import dev.lockstep.gateway.session.ClientErrors;
+import dev.lockstep.gateway.session.Session;
+import dev.lockstep.rpc.RpcException;
+import dev.lockstep.sql.QualifiedName;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.key.KeyEvaluator;
+import dev.lockstep.sql.query.ManagedRelation;
+import dev.lockstep.sql.route.Router;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates and drops managed tables and partitions in the metadata, and waits for their shards. */
+record CatalogEditor(Session session) {
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogEditor.class);
+  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration VOTE_POLL_INTERVAL = Duration.ofMillis(50);
+
+  static SqlException createUndefinedRelation(QualifiedName name) {
+    return new SqlException("42P01", "relation \"" + name + "\" does not exist", null);
+  }
+
+  void createTable(Statement.CreatePartitionedTable create) {
+    String name = create.table().name();
+    if (getRouter().findRelation(create.table()) != null
+        || !findUnshardedNames(List.of(name)).isEmpty()) {
+      reportDuplicate(name, create.ifNotExists());
+      return;
+    }
+    var request =
+        new ShardMethods.ValidateRequest(
+            getValidationShardId(), create.sql(), session.getSessionSettings().getDdlValues());
+    switch (session
+        .getServices()
+        .shardClient()
+        .call(request.shardId(), ShardMethods.VALIDATE_TABLE, request, Backoff.HOLD_TIMEOUT)) {
+      case ShardMethods.Refusal refusal ->
+          throw new SqlException(refusal.sqlState(), refusal.message(), null);
+      case ShardMethods.Validated table -> {
+        if (!executeCreation(
+            new CatalogCommand.CreateTable(
+                generateRequestId(), table.definition(), table.schema()))) {
+          reportDuplicate(name, create.ifNotExists());
+        }
+      }
+    }
+    syncShards(getAllShardIds());
+  }
+
+  /** Types and functions that clients define exist only on the home shard, so it is avoided. */
+  private int getValidationShardId() {
+    return session.getServices().shards().getShardCount() - 1;
+  }
+
+  void createPartitions(List<Statement.CreatePartition> statements) {
+    List<CatalogCommand.NewPartition> partitions;
+    Table table;
+    do {
+      QualifiedName parentName = statements.getFirst().parent();
+      ManagedRelation parent = getRouter().findRelation(parentName);
+      if (parent == null && findUnshardedNames(List.of(parentName.name())).isEmpty()) {
+        throw createUndefinedRelation(parentName);
+      } else if (parent == null || parent.partition() != null) {
+        throw new SqlException("42P17", "\"" + parentName.name() + "\" is not partitioned", null);
+      }
+      table = parent.table();
+      partitions = evaluatePartitions(table, statements);
+    } while (!partitions.isEmpty()
+        && !executeCreation(
+            new CatalogCommand.CreatePartitions(generateRequestId(), table.tableId(), partitions)));
+    Set<String> names =
+        partitions.stream().map(CatalogCommand.NewPartition::name).collect(Collectors.toSet());
+    syncShards(
+        getRouter().getCatalog().findTable(table.tableId()).stream()
+            .flatMap(updated -> updated.partitions().stream())
+            .filter(partition -> names.contains(partition.name()))
+            .map(Partition::shardId)
+            .distinct()
+            .toList());
+  }
+
+  private List<CatalogCommand.NewPartition> evaluatePartitions(
+      Table table, List<Statement.CreatePartition> statements) {
+    Set<String> usedNames =
+        findUnshardedNames(statements.stream().map(create -> create.partition().name()).toList());
+    Map<String, Long> bounds = new HashMap<>();
+    Function<String, Long> evaluator =
+        expression -> KeyEvaluator.evaluateBound(expression, table.keyType(), session);
+    List<CatalogCommand.NewPartition> partitions = new ArrayList<>();
+    for (Statement.CreatePartition create : statements) {
+      session.getCancellation().checkNotRequested();
+      String name = create.partition().name();
+      if (getRouter().findRelation(create.partition()) != null || !usedNames.add(name)) {
+        reportDuplicate(name, create.ifNotExists());
+      } else {
+        long lowerBound =
+            create.lowerBound() == null
+                ? Long.MIN_VALUE
+                : bounds.computeIfAbsent(create.lowerBound(), evaluator);
+        long upperBound =
+            create.upperBound() == null
+                ? Long.MAX_VALUE
+                : bounds.computeIfAbsent(create.upperBound(), evaluator);
+        partitions.add(new CatalogCommand.NewPartition(name, lowerBound, upperBound, null));
+      }
+    }
+    return partitions;
+  }
+
+  void dropRelations(Statement.DropTable drop) {
+    List<ManagedRelation> relations = new ArrayList<>();
+    for (QualifiedName name : drop.tables()) {
+      ManagedRelation relation = getRouter().findRelation(name);
+      if (relation != null) {
+        relations.add(relation);
+      } else if (drop.ifExists()) {
+        session
+            .getChannel()
+            .sendNotice(
+                "NOTICE", "00000", "table \"" + name.name() + "\" does not exist, skipping");
+      } else {
+        throw createUndefinedRelation(name);
+      }
+    }
+    relations.stream()
+        .distinct()
+        .sorted(Comparator.comparing(relation -> relation.partition() == null))
+        .forEachOrdered(this::dropRelation);
+  }
+
+  private void dropRelation(ManagedRelation relation) {
+    long tableId = relation.table().tableId();
+    Partition partition = relation.partition();
+    executeCommand(
+        partition == null
+            ? new CatalogCommand.DropTable(generateRequestId(), tableId)
+            : new CatalogCommand.DropPartition(
+                generateRequestId(), tableId, partition.partitionId()));
+    syncShards(partition == null ? getAllShardIds() : List.of(partition.shardId()));
+  }
+
+  /** Returns those of {@code names} that relations in schema public of the home shard have. */
+  Set<String> findUnshardedNames(List<String> names) {
+    String sql =
+        "SELECT relname FROM pg_catalog.pg_class WHERE relnamespace = 'public'::regnamespace AND relname IN (%s)"
+            .formatted(names.stream().map(Sql::quoteLiteral).collect(Collectors.joining(",")));
+    Set<String> found = new HashSet<>();
+    session.evaluateQuery(sql, List.of(), true).forEach(name -> found.add(requireNonNull(name)));
+    return found;
+  }
+
+  private void reportDuplicate(String name, boolean ifNotExists) {
+    String message = "relation \"" + name + "\" already exists";
+    if (!ifNotExists) {
+      throw new SqlException("42P07", message, null);
+    }
+    session.getChannel().sendNotice("NOTICE", "42P07", message + ", skipping");
+  }
+
+  /** Returns false if a concurrent command has taken the name of a relation that it creates. */
+  private boolean executeCreation(CatalogCommand command) {
+    try {
+      executeCommand(command);
+      return true;
+    } catch (SqlException refusal) {
+      Router router = session.getServices().statements().refreshRouter();
+      Stream<String> names =
+          command instanceof CatalogCommand.CreatePartitions create
+              ? create.partitions().stream().map(CatalogCommand.NewPartition::name)
+              : Stream.of(((CatalogCommand.CreateTable) command).definition().name());
+      if (names.allMatch(
+          name -> router.findRelation(new QualifiedName(null, name, 0, 0)) == null)) {
+        throw refusal;
+      }
+      return false;
+    }
+  }
+
+  /** Waits while a change's vote has frozen the partition set. */
+  private void executeCommand(CatalogCommand command) {
+    try {
+      while (session.getServices().metadata().execute(command, Backoff.HOLD_TIMEOUT)
+          instanceof CommandResult.Rejected(RejectionCode code, String message)) {
+        if (code != RejectionCode.VOTE_OPEN) {
+          throw new SqlException(code.getSqlState(), message, null);
+        }
+        session.getCancellation().checkNotRequested();
+        LockSupport.parkNanos(VOTE_POLL_INTERVAL.toNanos());
+      }
+    } catch (MetadataUnavailableException failure) {
+      throw ClientErrors.createUnknownOutcome(failure);
+    }
+    session.refreshCatalog();
+  }
+
+  /** A shard that does not answer applies the catalog before it serves a statement routed by it. */
+  private void syncShards(List<Integer> shardIds) {
+    long catalogVersion = getRouter().getCatalog().version();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      shardIds.forEach(shardId -> executor.execute(() -> syncShard(shardId, catalogVersion)));
+    }
+  }
+
+  private void syncShard(int shardId, long catalogVersion) {
+    try {
+      session
+          .getServices()
+          .shardClient()
+          .call(
+              shardId,
+              ShardMethods.SYNC_CATALOG,
+              new ShardMethods.SyncRequest(shardId, catalogVersion),
+              SYNC_TIMEOUT);
+    } catch (RpcException failure) {
+      LOG.warn(
+          "shard={} has not applied catalog version {}: {}",
+          shardId,
+          catalogVersion,
+          failure.getMessage());
+    }
+  }
+
+  private List<Integer> getAllShardIds() {
+    return IntStream.range(0, session.getServices().shards().getShardCount()).boxed().toList();
+  }
+
+  private Router getRouter() {
+    return session.getServices().statements().getRouter();
+  }
+
+  private static String generateRequestId() {
+    return UUID.randomUUID().toString();
+  }
+}

@@ -1,0 +1,80 @@
+package dev.lockstep.gateway.schema;
+
+import dev.lockstep.client.ChangeClient;
+import dev.lockstep.client.ChangeRequest;
+import dev.lockstep.client.ChangeStatus;
+import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.core.metadata.ChangeCommand;
+import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.gateway.session.ClientErrors;
+import dev.lockstep.gateway.session.Session;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.StatementSplitter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Submits DDL as a change and waits for its outcome. A cancel request cancels the change; a lost
+ * connection does not.
+ */
+record ChangeRunner(Session session) {
+  void runChange(List<Statement> statements) {
+    String changeId = ChangeRequest.generateId();
+    List<String> texts =
+        statements.stream()
+            .flatMap(statement -> StatementSplitter.splitStatements(statement.sql()).stream())
+            .toList();
+    ChangeStatus status;
+    try {
+      status =
+          submitAndWait(
+              new ChangeRequest(
+                  changeId,
+                  texts,
+                  session.getSessionSettings().getDdlValues(),
+                  ChangeOptions.DEFAULT));
+    } catch (MetadataUnavailableException failure) {
+      status = ChangeStatus.ofUnknown(changeId, failure);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw createUnknownOutcome(changeId, "the gateway is stopping");
+    }
+    switch (status.state()) {
+      case COMMITTED -> session.refreshCatalog();
+      case ABORTED ->
+          throw new SqlException(
+              session.getCancellation().isRequested() ? "57014" : "40000",
+              "change " + changeId + " aborted: " + status.reason(),
+              null);
+      case RUNNING, UNKNOWN -> throw createUnknownOutcome(changeId, status.reason());
+    }
+  }
+
+  private ChangeStatus submitAndWait(ChangeRequest request) throws InterruptedException {
+    ChangeClient changes = session.getServices().changes();
+    changes.submitChange(
+        request,
+        () -> {
+          session.getChannel().sendNotice("NOTICE", "00000", "change id: " + request.changeId());
+          session.getChannel().flush();
+        });
+    return changes.awaitOutcome(
+        request.changeId(),
+        ChangeClient.DEFAULT_QUORUM_TIMEOUT,
+        _ -> {
+          if (session.getCancellation().isRequested()) {
+            changes.applyControl(
+                new ChangeCommand.Cancel(
+                    request.changeId(), "cancelled by the SQL client", System.currentTimeMillis()));
+          }
+        });
+  }
+
+  private static SqlException createUnknownOutcome(String changeId, @Nullable String reason) {
+    return new SqlException(
+        ClientErrors.OUTCOME_UNKNOWN,
+        "the outcome of change " + changeId + " is unknown: " + reason,
+        "Query lockstep.changes, or run: lockstep wait " + changeId);
+  }
+}

@@ -1,0 +1,250 @@
+package dev.lockstep.gateway.schema;
+
+import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.gateway.session.ClientErrors;
+import dev.lockstep.gateway.session.Session;
+import dev.lockstep.gateway.session.Transaction;
+import dev.lockstep.rpc.Passwords;
+import dev.lockstep.rpc.RpcException;
+import dev.lockstep.sql.Lexer;
+import dev.lockstep.sql.QualifiedName;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.Token;
+import dev.lockstep.sql.query.ManagedRelation;
+import dev.lockstep.sql.route.Router;
+import dev.lockstep.wire.PostgresException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Queues DDL on managed tables in the client's transaction and applies it before that commits, so a
+ * ROLLBACK discards it. Consecutive partitions of a table become one catalog command, and
+ * consecutive ALTER TABLE and index statements one change.
+ */
+public record SchemaExecutor(Session session) {
+  /** Returns the command tag, or empty if the statement concerns no managed relation. */
+  public Optional<String> enqueueIfManaged(Statement statement) {
+    Transaction transaction = session.getTransaction();
+    if (transaction.getSchemaStatements().isEmpty()) {
+      session.refreshCatalog();
+    }
+    boolean managed =
+        switch (statement) {
+          case Statement.AlterTable alter -> isManagedRelation(alter.table());
+          case Statement.CreateIndex create -> isManagedRelation(create.table());
+          case Statement.AlterIndex alter -> isManagedIndex(alter.index());
+          case Statement.DropIndex drop ->
+              areAllManaged(drop.indexes(), this::isManagedIndex, drop.ifExists());
+          case Statement.DropTable drop ->
+              areAllManaged(drop.tables(), this::isManagedRelation, drop.ifExists());
+          default -> true;
+        };
+    if (!managed) {
+      return Optional.empty();
+    }
+    String commandTag = getCommandTag(statement);
+    if (!session.getLogin().equals(Passwords.OPERATOR_LOGIN)) {
+      throw new SqlException(
+          "42501",
+          "permission denied: %s on a sharded table requires the login \"%s\""
+              .formatted(commandTag, Passwords.OPERATOR_LOGIN),
+          null);
+    } else if (transaction.isReadOnly()) {
+      throw new SqlException(
+          "25006", "cannot execute " + commandTag + " in a read-only transaction", null);
+    }
+    transaction.addSchemaStatement(statement);
+    return Optional.of(commandTag);
+  }
+
+  private static String getCommandTag(Statement statement) {
+    return switch (statement) {
+      case Statement.AlterTable _ -> "ALTER TABLE";
+      case Statement.CreateIndex _ -> "CREATE INDEX";
+      case Statement.AlterIndex _ -> "ALTER INDEX";
+      case Statement.DropIndex _ -> "DROP INDEX";
+      case Statement.DropTable _ -> "DROP TABLE";
+      default -> "CREATE TABLE";
+    };
+  }
+
+  private boolean areAllManaged(
+      List<QualifiedName> names, Predicate<QualifiedName> isManaged, boolean ifExists) {
+    List<QualifiedName> others = names.stream().filter(isManaged.negate()).toList();
+    if (others.size() == names.size()) {
+      return false;
+    }
+    for (QualifiedName name : others) {
+      if (!name.isInPublicSchema()
+          || !new CatalogEditor(session).findUnshardedNames(List.of(name.name())).isEmpty()) {
+        throw SqlException.createUnsupported(
+            "one statement cannot drop both sharded and unsharded relations",
+            "Drop \"" + name + "\" separately.");
+      } else if (!ifExists) {
+        throw CatalogEditor.createUndefinedRelation(name);
+      }
+    }
+    return true;
+  }
+
+  private boolean isManagedRelation(QualifiedName name) {
+    return getRouter().findRelation(name) != null
+        || (name.isInPublicSchema() && getQueuedRelationNames().contains(name.name()));
+  }
+
+  private boolean isManagedIndex(QualifiedName name) {
+    return name.isInPublicSchema()
+        && (getRouter().getCatalog().findTableByIndex(name.name()).isPresent()
+            || session.getTransaction().getSchemaStatements().stream()
+                .anyMatch(
+                    queued ->
+                        queued instanceof Statement.CreateIndex create
+                            && name.name().equals(create.indexName())));
+  }
+
+  private Set<String> getQueuedRelationNames() {
+    return session.getTransaction().getSchemaStatements().stream()
+        .flatMap(this::getRelationNames)
+        .collect(Collectors.toSet());
+  }
+
+  private Stream<String> getRelationNames(Statement statement) {
+    return switch (statement) {
+      case Statement.CreatePartitionedTable create -> Stream.of(create.table().name());
+      case Statement.CreatePartition create ->
+          Stream.of(create.parent().name(), create.partition().name());
+      case Statement.AlterTable alter -> Stream.of(alter.table().name());
+      case Statement.CreateIndex create -> Stream.of(create.table().name());
+      case Statement.AlterIndex alter -> findIndexedTableName(alter.index());
+      case Statement.DropIndex drop -> drop.indexes().stream().flatMap(this::findIndexedTableName);
+      case Statement.DropTable drop ->
+          drop.tables().stream()
+              .flatMap(
+                  name ->
+                      Stream.concat(
+                          Stream.of(name.name()),
+                          Stream.ofNullable(getRouter().findRelation(name))
+                              .map(relation -> relation.table().name())));
+      default -> Stream.empty();
+    };
+  }
+
+  private Stream<String> findIndexedTableName(QualifiedName index) {
+    return getRouter().getCatalog().findTableByIndex(index.name()).map(Table::name).stream();
+  }
+
+  private Router getRouter() {
+    return session.getServices().statements().getRouter();
+  }
+
+  /**
+   * Ensures that {@code statement} does not miss queued DDL. Outside a transaction block the DDL is
+   * applied now; inside, a reference to one of its relations is refused.
+   */
+  public void prepareForDataAccess(Statement statement) {
+    Transaction transaction = session.getTransaction();
+    if (transaction.getSchemaStatements().isEmpty()) {
+      return;
+    } else if (!transaction.isExplicit()) {
+      applyQueuedStatements();
+      return;
+    }
+    Set<String> names = getQueuedRelationNames();
+    for (Token token : Lexer.tokenize(statement.sql())) {
+      ManagedRelation relation =
+          getRouter().findRelation(new QualifiedName(null, token.value(), 0, 0));
+      if (token.isIdentifier()
+          && names.contains(relation == null ? token.value() : relation.table().name())) {
+        throw createMixedUseError(token.value());
+      }
+    }
+  }
+
+  private static SqlException createMixedUseError(String relationName) {
+    return SqlException.createUnsupported(
+        "a transaction cannot both run DDL on sharded relation \""
+            + relationName
+            + "\" and access its rows",
+        "DDL on sharded tables takes effect at COMMIT. Use separate transactions.");
+  }
+
+  /**
+   * Applies and removes the queued statements. Each group is atomic; the sequence of groups is not.
+   */
+  public void applyQueuedStatements() {
+    Transaction transaction = session.getTransaction();
+    if (transaction.getSchemaStatements().isEmpty()) {
+      return;
+    }
+    Set<String> names = getQueuedRelationNames();
+    for (Table table : getRouter().getCatalog().tables()) {
+      if (transaction.hasUsedTable(table.tableId()) && names.contains(table.name())) {
+        throw createMixedUseError(table.name());
+      }
+    }
+    List<List<Statement>> groups = groupStatements(transaction.getSchemaStatements());
+    transaction.getSchemaStatements().clear();
+    int appliedCount = 0;
+    for (List<Statement> group : groups) {
+      try {
+        applyGroup(group);
+      } catch (SqlException
+          | PostgresException
+          | MetadataUnavailableException
+          | RpcException failure) {
+        throw appliedCount == 0
+            ? failure
+            : ClientErrors.translateFailure(failure)
+                .withField(
+                    PostgresException.HINT_FIELD,
+                    "The first %d DDL statements on sharded tables have taken effect."
+                        .formatted(appliedCount));
+      }
+      appliedCount += group.size();
+    }
+  }
+
+  private static List<List<Statement>> groupStatements(List<Statement> statements) {
+    List<List<Statement>> groups = new ArrayList<>();
+    for (Statement statement : statements) {
+      if (groups.isEmpty() || !canShareGroup(groups.getLast().getLast(), statement)) {
+        groups.add(new ArrayList<>());
+      }
+      groups.getLast().add(statement);
+    }
+    return groups;
+  }
+
+  private static boolean canShareGroup(Statement first, Statement second) {
+    if (first instanceof Statement.CreatePartition one
+        && second instanceof Statement.CreatePartition other) {
+      return one.parent().toString().equals(other.parent().toString());
+    }
+    return isChange(first) && isChange(second);
+  }
+
+  private static boolean isChange(Statement statement) {
+    return !(statement instanceof Statement.CreatePartitionedTable
+        || statement instanceof Statement.CreatePartition
+        || statement instanceof Statement.DropTable);
+  }
+
+  private void applyGroup(List<Statement> group) {
+    CatalogEditor editor = new CatalogEditor(session);
+    switch (group.getFirst()) {
+      case Statement.CreatePartitionedTable create -> editor.createTable(create);
+      case Statement.CreatePartition _ ->
+          editor.createPartitions(
+              group.stream().map(Statement.CreatePartition.class::cast).toList());
+      case Statement.DropTable drop -> editor.dropRelations(drop);
+      default -> new ChangeRunner(session).runChange(group);
+    }
+  }
+}

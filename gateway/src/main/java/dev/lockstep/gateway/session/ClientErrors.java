@@ -1,0 +1,64 @@
+package dev.lockstep.gateway.session;
+
+import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.rpc.RpcException;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.LinkException;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Classifies every failure as the error that the client receives. */
+public final class ClientErrors {
+  /** The SQLSTATE statement_completion_unknown. */
+  public static final String OUTCOME_UNKNOWN = "40003";
+
+  private static final Logger LOG = LoggerFactory.getLogger(ClientErrors.class);
+  private static final Pattern LIVE_NAMESPACE = Pattern.compile("\\blockstep_t\\d+\\b");
+
+  private ClientErrors() {}
+
+  /** Returns 40003 if a request that commits may have taken effect, so that it is not retried. */
+  public static RuntimeException translateCommitFailure(LinkException failure) {
+    return failure.getKind() == LinkException.Kind.OUTCOME_UNKNOWN
+        ? createUnknownOutcome(failure)
+        : failure;
+  }
+
+  public static PostgresException createUnknownOutcome(RuntimeException cause) {
+    return new PostgresException(
+            OUTCOME_UNKNOWN, "the outcome of the write is unknown: " + cause.getMessage())
+        .withField(
+            PostgresException.HINT_FIELD, "Check whether it took effect before sending it again.");
+  }
+
+  public static PostgresException translateFailure(RuntimeException failure) {
+    String message = String.valueOf(failure.getMessage());
+    return switch (failure) {
+      case PostgresException error ->
+          hideNamespace(
+              hideNamespace(error, PostgresException.MESSAGE_FIELD),
+              PostgresException.SCHEMA_FIELD);
+      case SqlException error ->
+          new PostgresException(error.getSqlState(), message)
+              .withField(PostgresException.HINT_FIELD, error.getHint());
+      case LinkException error when error.getKind() == LinkException.Kind.OVERLOADED ->
+          new PostgresException("53300", message);
+      case LinkException _, MetadataUnavailableException _, RpcException _ ->
+          new PostgresException("40001", "the transaction was rolled back: " + message)
+              .withField(PostgresException.HINT_FIELD, "Retry the transaction.");
+      default -> {
+        LOG.error("statement failed", failure);
+        yield new PostgresException("XX000", "internal error: " + failure);
+      }
+    };
+  }
+
+  private static PostgresException hideNamespace(PostgresException error, char fieldCode) {
+    String value = error.getField(fieldCode);
+    return value == null
+        ? error
+        : error.withField(fieldCode, LIVE_NAMESPACE.matcher(value).replaceAll("public"));
+  }
+}

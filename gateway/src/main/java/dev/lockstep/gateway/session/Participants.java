@@ -1,0 +1,258 @@
+package dev.lockstep.gateway.session;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.Response;
+import dev.lockstep.wire.link.ShardSession;
+import dev.lockstep.wire.link.TransactionAction;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The shard sessions of one client transaction. A shard joins at its first statement and replays
+ * the transaction's control statements. Not thread-safe.
+ */
+public final class Participants {
+  /** No shard can see a deadlock that spans shards, so a lock wait has to end by a timeout. */
+  private static final String LIMIT_LOCK_WAITS = "SET LOCAL lock_timeout = '10s'";
+
+  private static final class Participant {
+    final ShardSession session;
+    final int joinAttempt;
+    int lastAttempt;
+    boolean inTransaction;
+    boolean written;
+    boolean lockWaitsLimited;
+
+    Participant(ShardSession session, int joinAttempt) {
+      this.session = session;
+      this.joinAttempt = joinAttempt;
+    }
+  }
+
+  private final Session session;
+  private final Map<Integer, Participant> participants = new TreeMap<>();
+  private final List<String> controlStatements = new ArrayList<>();
+  private int attempt;
+  private int attemptWriteCount;
+  private boolean attemptUndoable = true;
+
+  Participants(Session session) {
+    this.session = session;
+  }
+
+  /** Returns the session on a shard, in a transaction block if {@code needsTransaction}. */
+  public ShardSession getSession(int shardId, boolean needsTransaction) {
+    Participant participant = participants.get(shardId);
+    if (participant == null) {
+      participant = joinShard(shardId);
+    }
+    session.getCancellation().checkNotRequested();
+    participant.lastAttempt = attempt;
+    if (needsTransaction && !participant.inTransaction) {
+      participant.inTransaction = true;
+      participant.session.executeSql("BEGIN");
+      controlStatements.forEach(participant.session::executeSql);
+    }
+    return participant.session;
+  }
+
+  /** Returns the session for a statement that can modify or lock rows. */
+  public ShardSession getWriteSession(int shardId) {
+    ShardSession shardSession = getSession(shardId, true);
+    Participant participant = requireNonNull(participants.get(shardId));
+    attemptWriteCount++;
+    if (participants.size() > 1
+        && !participant.lockWaitsLimited
+        && session.getSettings().getOrDefault("lock_timeout", "0").equals("0")) {
+      participant.lockWaitsLimited = true;
+      shardSession.executeSql(LIMIT_LOCK_WAITS);
+    }
+    return shardSession;
+  }
+
+  private Participant joinShard(int shardId) {
+    if (!participants.isEmpty()
+        && session.getTransaction().getIsolationLevel().equals("serializable")) {
+      throw SqlException.createUnsupported(
+          "a SERIALIZABLE transaction cannot use more than one shard",
+          "Restrict it to one partition, or use READ COMMITTED.");
+    }
+    ShardSession pinned = session.getPinnedSession();
+    Participant participant =
+        new Participant(
+            pinned != null && pinned.getShardId() == shardId
+                ? pinned
+                : session.openShardSession(shardId),
+            attempt);
+    participants.put(shardId, participant);
+    return participant;
+  }
+
+  /** Includes a shard in the atomic commit. */
+  public void markWritten(int shardId) {
+    requireNonNull(participants.get(shardId)).written = true;
+  }
+
+  public boolean hasWritten(int shardId) {
+    Participant participant = participants.get(shardId);
+    return participant != null && participant.written;
+  }
+
+  public boolean hasWrites() {
+    return participants.values().stream().anyMatch(participant -> participant.written);
+  }
+
+  public boolean isEmpty() {
+    return participants.isEmpty();
+  }
+
+  /** Returns a shard that has joined, or the home shard. */
+  public int getAnyShardId() {
+    return participants.isEmpty() ? Session.HOME_SHARD_ID : participants.keySet().iterator().next();
+  }
+
+  /** Waits for the pipelined writes and sends their results to the client. */
+  public void completeDeferredWrites() {
+    if (session.getChannel().getDeferredCount() > 0) {
+      // Their failure is not the failure of the current attempt.
+      attemptUndoable = false;
+      participants.values().forEach(participant -> participant.session.flush());
+      session.getChannel().sendDeferredOutput();
+      attemptUndoable = true;
+    }
+  }
+
+  /** Runs a control statement on every shard that has joined or joins later. */
+  public void addControlStatement(String sql) {
+    broadcastSql(sql);
+    controlStatements.add(sql);
+  }
+
+  List<String> getControlStatements() {
+    return controlStatements;
+  }
+
+  void broadcastSql(String sql) {
+    List<Response> responses = new ArrayList<>();
+    for (Participant participant : participants.values()) {
+      participant.session.discardResponses();
+      participant.lockWaitsLimited = false;
+      responses.add(participant.session.executeSql(sql));
+      participant.session.flush();
+    }
+    responses.forEach(Response::awaitCompletion);
+  }
+
+  /** Records that a write of the current attempt has succeeded and that more may follow. */
+  public void markAttemptApplied() {
+    attemptWriteCount++;
+  }
+
+  void beginAttempt() {
+    attempt++;
+    attemptWriteCount = 0;
+    attemptUndoable = true;
+  }
+
+  /** Removes the effects of the current attempt; returns false if that is impossible. */
+  boolean undoAttempt(LinkException failure) {
+    boolean refusedWithoutEffect =
+        failure.getKind() == LinkException.Kind.STALE && attemptWriteCount <= 1;
+    List<Participant> joined = new ArrayList<>();
+    for (Participant participant : participants.values()) {
+      if (!attemptUndoable) {
+        return false;
+      } else if (participant.joinAttempt == attempt) {
+        joined.add(participant);
+      } else if (participant.lastAttempt == attempt) {
+        if (!refusedWithoutEffect) {
+          return false;
+        }
+        participant.session.discardResponses();
+      }
+    }
+    releaseParticipants(joined, TransactionAction.ROLLBACK);
+    return true;
+  }
+
+  /**
+   * Commits the written shards atomically and releases all.
+   *
+   * @throws LinkException if the transaction did not commit
+   * @throws PostgresException 40003 if its outcome is unknown, or the error that rolled it back
+   */
+  public void commitShards() {
+    if (participants.isEmpty()) {
+      return;
+    }
+    List<Participant> writers =
+        participants.values().stream().filter(participant -> participant.written).toList();
+    new AtomicCommit(session)
+        .commitSessions(writers.stream().map(participant -> participant.session).toList());
+    writers.forEach(participant -> participant.inTransaction = false);
+    releaseParticipants(List.copyOf(participants.values()), TransactionAction.COMMIT);
+  }
+
+  void rollBackShards() {
+    releaseParticipants(List.copyOf(participants.values()), TransactionAction.ROLLBACK);
+  }
+
+  private void releaseParticipants(List<Participant> released, TransactionAction action) {
+    participants.values().removeAll(Set.copyOf(released));
+    ShardSession pinned = session.getPinnedSession();
+    Map<ShardSession, Response> responses = new HashMap<>();
+    for (Participant participant : released) {
+      // A session with unread rows is closed instead, which also stops its statement.
+      if (participant.inTransaction
+          && !participant.session.hasPendingResponses()
+          && !participant.session.equals(pinned)) {
+        responses.put(participant.session, participant.session.endTransaction(action, ""));
+      }
+    }
+    try {
+      for (Participant participant : released) {
+        Response response = responses.get(participant.session);
+        if (response != null) {
+          awaitRelease(response);
+        } else if (participant.session.equals(pinned)) {
+          releasePinnedSession(
+              participant.session, participant.inTransaction ? action : TransactionAction.ROLLBACK);
+        }
+      }
+    } finally {
+      released.stream()
+          .map(participant -> participant.session)
+          .filter(shardSession -> !shardSession.equals(pinned))
+          .forEach(ShardSession::close);
+    }
+  }
+
+  private static void awaitRelease(Response response) {
+    try {
+      response.awaitCompletion();
+    } catch (LinkException | PostgresException ignored) {
+      // The shard has no write to commit, and closing its session ends the transaction.
+    }
+  }
+
+  private static void releasePinnedSession(ShardSession pinned, TransactionAction action) {
+    try {
+      pinned.discardResponses();
+      pinned.endTransaction(action, "").awaitCompletion();
+    } catch (LinkException failure) {
+      throw new PostgresException(
+              "08006",
+              "terminating connection because its advisory locks were lost: "
+                  + failure.getMessage())
+          .withSeverity("FATAL");
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package dev.lockstep.gateway.session;
+
+import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.gateway.routing.PlannedQuery;
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.key.EvaluationContext;
+import dev.lockstep.sql.route.Router;
+import dev.lockstep.wire.DataRows;
+import dev.lockstep.wire.Formats;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.Response;
+import dev.lockstep.wire.link.SessionOwner;
+import dev.lockstep.wire.link.ShardSession;
+import dev.lockstep.wire.link.StatementTemplate;
+import dev.lockstep.wire.link.Versions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one client connection. It always has a current transaction, which uses no shard
+ * until a statement needs one. Confined to the connection's thread, except for its {@link
+ * Cancellation}.
+ */
+public final class Session implements SessionOwner, EvaluationContext, AutoCloseable {
+  /** The shard that stores unpartitioned tables, user-defined functions and advisory locks. */
+  public static final int HOME_SHARD_ID = 0;
+
+  private final GatewayServices services;
+  private final ClientChannel channel;
+  private final String login;
+  private final Cancellation cancellation = new Cancellation();
+  private SessionSettings settings = new SessionSettings(Map.of());
+  private @Nullable Transaction transaction;
+  private @Nullable ShardSession pinnedSession;
+
+  public Session(GatewayServices services, ClientChannel channel, String login) {
+    this.services = services;
+    this.channel = channel;
+    this.login = login;
+  }
+
+  public GatewayServices getServices() {
+    return services;
+  }
+
+  public ClientChannel getChannel() {
+    return channel;
+  }
+
+  public String getLogin() {
+    return login;
+  }
+
+  public Cancellation getCancellation() {
+    return cancellation;
+  }
+
+  public SessionSettings getSessionSettings() {
+    return settings;
+  }
+
+  public void setSessionSettings(SessionSettings settings) {
+    this.settings = settings;
+  }
+
+  /** Validates and applies SET, or RESET if {@code value} is null. */
+  public void assignSetting(String name, @Nullable String value, boolean local) {
+    settings =
+        settings.withValue(
+            name,
+            value == null ? null : services.settingValidator().normalizeValue(this, name, value),
+            local);
+  }
+
+  @Override
+  public Map<String, String> getSettings() {
+    return settings.getValues();
+  }
+
+  @Override
+  public String getTimeZone() {
+    return getSettings().getOrDefault("timezone", "UTC");
+  }
+
+  @Override
+  public void handleNotice(Message notice) {
+    channel.sendMessage(notice);
+  }
+
+  /** Returns the current transaction; a new one starts after each commit or rollback. */
+  public Transaction getTransaction() {
+    if (transaction == null || transaction.hasEnded()) {
+      transaction = new Transaction(this);
+    }
+    return transaction;
+  }
+
+  public boolean hasTransaction() {
+    return transaction != null && !transaction.hasEnded();
+  }
+
+  /** Waits for the pipelined writes and sends their results to the client. */
+  public void completeDeferredWrites() {
+    if (transaction != null) {
+      transaction.getParticipants().completeDeferredWrites();
+    }
+  }
+
+  /** Returns the status indicator of ReadyForQuery. */
+  public char getTransactionStatus() {
+    if (transaction == null || transaction.hasEnded() || !transaction.isExplicit()) {
+      return 'I';
+    }
+    return transaction.isFailed() ? 'E' : 'T';
+  }
+
+  /** Opens a session outside the client's transaction. The caller closes it. */
+  public ShardSession openShardSession(int shardId) {
+    ShardSession shardSession = services.shards().getLink(shardId).openSession(this);
+    cancellation.registerSession(shardSession);
+    return shardSession;
+  }
+
+  /** Keeps {@code shardSession}, and so its advisory locks, for all later transactions. */
+  public void pinShardSession(ShardSession shardSession) {
+    if (pinnedSession == null) {
+      shardSession.pinConnection();
+      pinnedSession = shardSession;
+    }
+  }
+
+  @Nullable ShardSession getPinnedSession() {
+    return pinnedSession;
+  }
+
+  public void closePinnedSession() {
+    if (pinnedSession != null) {
+      pinnedSession.close();
+      pinnedSession = null;
+    }
+  }
+
+  @Override
+  public List<@Nullable String> evaluateQuery(
+      String sql, List<Parameter> parameters, boolean requiresShardZero) {
+    Backoff backoff = new Backoff();
+    byte[] bindings = BoundStatement.encodeBindings(parameters, Formats.TEXT);
+    for (int attempt = 0; ; attempt++) {
+      Versions versions =
+          requiresShardZero
+              ? PlannedQuery.getVersions(services.statements().getRouter().getCatalog(), List.of())
+              : Versions.NONE;
+      StatementTemplate template =
+          new StatementTemplate(
+              sql,
+              BoundStatement.getTypes(parameters),
+              versions,
+              Access.READ,
+              !parameters.isEmpty());
+      try (ShardSession shardSession =
+          openShardSession(
+              requiresShardZero ? HOME_SHARD_ID : attempt % services.shards().getShardCount())) {
+        Response response = shardSession.executeStatement(new BoundStatement(template, bindings));
+        List<@Nullable String> values = new ArrayList<>();
+        for (Message row = response.readRow(); row != null; row = response.readRow()) {
+          values.add(DataRows.decodeText(row, 0));
+        }
+        return values;
+      } catch (LinkException failure) {
+        awaitRetry(backoff, failure);
+      }
+    }
+  }
+
+  /**
+   * Runs {@code attempt} against the current catalog, and again after each shard failure that has
+   * left no effect and lost no earlier work of the transaction. An attempt must not send results to
+   * the client.
+   */
+  public <T> T runWithRetry(Function<Router, T> attempt) {
+    Transaction current = getTransaction();
+    Backoff backoff = null;
+    while (true) {
+      Router router = services.statements().getRouter();
+      current.checkPinnedVersions(router.getCatalog());
+      current.getParticipants().beginAttempt();
+      try {
+        return attempt.apply(router);
+      } catch (LinkException failure) {
+        if (!current.getParticipants().undoAttempt(failure)) {
+          throw failure;
+        }
+        backoff = backoff == null ? new Backoff() : backoff;
+        awaitRetry(backoff, failure);
+      }
+    }
+  }
+
+  private void awaitRetry(Backoff backoff, LinkException failure) {
+    cancellation.checkNotRequested();
+    if (failure.getKind() == LinkException.Kind.OVERLOADED) {
+      throw new PostgresException("53300", String.valueOf(failure.getMessage()));
+    } else if (!backoff.awaitRetry()) {
+      throw new PostgresException(
+          "40001",
+          "the statement was not executed within %d s: %s"
+              .formatted(Backoff.HOLD_TIMEOUT.toSeconds(), failure.getMessage()));
+    } else if (failure.getKind() == LinkException.Kind.STALE) {
+      refreshCatalog();
+    }
+  }
+
+  /** Reads the newest catalog; returns false if the metadata has no quorum. */
+  public boolean refreshCatalog() {
+    try {
+      services.statements().refreshRouter();
+      return true;
+    } catch (MetadataUnavailableException unavailable) {
+      return false;
+    }
+  }
+
+  /** Closes every shard session, which rolls back an open transaction. */
+  @Override
+  public void close() {
+    cancellation.closeSessions();
+  }
+}

@@ -1,0 +1,102 @@
+package dev.lockstep.gateway.session;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The settings of a client session at one point of a transaction. Immutable. */
+public final class SessionSettings {
+  /** The settings under which a write can share a transaction with writes of other sessions. */
+  private static final Set<String> BATCH_SETTINGS =
+      Set.of(
+          "timezone",
+          "datestyle",
+          "intervalstyle",
+          "extra_float_digits",
+          "search_path",
+          "bytea_output",
+          "client_min_messages");
+
+  /** Disabled or at least one second, which is longer than a statement in a batch can run. */
+  private static final Pattern LONG_TIMEOUT = Pattern.compile("0|\\d+(s|min|h|d)|\\d{4,}ms");
+
+  private final Map<String, String> startupValues;
+  private final Map<String, String> sessionValues;
+  private final Map<String, String> values;
+  private final @Nullable Map<String, String> batchValues;
+
+  /** {@code startupValues} are the values to which RESET returns. */
+  public SessionSettings(Map<String, String> startupValues) {
+    this(startupValues, startupValues, startupValues);
+  }
+
+  private SessionSettings(
+      Map<String, String> startupValues,
+      Map<String, String> sessionValues,
+      Map<String, String> values) {
+    this.startupValues = Map.copyOf(startupValues);
+    this.sessionValues = Map.copyOf(sessionValues);
+    this.values = Map.copyOf(values);
+    Map<String, String> relevant = new HashMap<>(values);
+    relevant.remove("application_name");
+    relevant.remove("default_transaction_isolation", "read committed");
+    relevant.remove("default_transaction_read_only", "off");
+    relevant
+        .entrySet()
+        .removeIf(
+            entry ->
+                entry.getKey().endsWith("_timeout")
+                    && LONG_TIMEOUT.matcher(entry.getValue()).matches());
+    this.batchValues = BATCH_SETTINGS.containsAll(relevant.keySet()) ? Map.copyOf(relevant) : null;
+  }
+
+  /** Returns the values in effect that the client has set, by lower-case name. */
+  public Map<String, String> getValues() {
+    return values;
+  }
+
+  /** Returns the values for a batched write, or null if a setting requires a separate session. */
+  public @Nullable Map<String, String> getBatchValues() {
+    return batchValues;
+  }
+
+  /** Returns the values that determine the meaning of constants and casts in DDL. */
+  public Map<String, String> getDdlValues() {
+    Map<String, String> ddlValues = new HashMap<>();
+    for (String name :
+        List.of("TimeZone", "DateStyle", "IntervalStyle", "extra_float_digits", "bytea_output")) {
+      ddlValues.compute(name, (_, _) -> values.get(name.toLowerCase(Locale.ROOT)));
+    }
+    return ddlValues;
+  }
+
+  /** Applies SET, or RESET if {@code value} is null. */
+  public SessionSettings withValue(String name, @Nullable String value, boolean local) {
+    String newValue = value == null ? startupValues.get(name) : value;
+    return new SessionSettings(
+        startupValues,
+        local ? sessionValues : replaceValue(sessionValues, name, newValue),
+        replaceValue(values, name, newValue));
+  }
+
+  public SessionSettings withStartupValues() {
+    return new SessionSettings(startupValues);
+  }
+
+  SessionSettings withoutLocalValues() {
+    return values.equals(sessionValues)
+        ? this
+        : new SessionSettings(startupValues, sessionValues, sessionValues);
+  }
+
+  private static Map<String, String> replaceValue(
+      Map<String, String> original, String name, @Nullable String value) {
+    Map<String, String> copy = new HashMap<>(original);
+    copy.compute(name, (_, _) -> value);
+    return copy;
+  }
+}

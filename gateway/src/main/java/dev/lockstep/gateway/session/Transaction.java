@@ -1,0 +1,249 @@
+package dev.lockstep.gateway.session;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.Versions;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client transaction: an explicit block, or the statements up to the next Sync or the end of a
+ * Query message. Not thread-safe.
+ */
+public final class Transaction {
+  private static final int MAX_CONTROL_STATEMENTS = 1000;
+  private static final int MAX_SCHEMA_STATEMENTS = 20_000;
+
+  private record Savepoint(
+      String name, int controlIndex, int schemaStatementCount, SessionSettings settings) {}
+
+  private final Session session;
+  private final Participants participants;
+  private final SessionSettings initialSettings;
+  private final Map<Long, Long> pinnedVersions = new HashMap<>();
+  private final List<Savepoint> savepoints = new ArrayList<>();
+  private final List<Statement> schemaStatements = new ArrayList<>();
+  private final List<Runnable> endListeners = new ArrayList<>();
+  private @Nullable Instant startTime;
+  private @Nullable String isolationLevel;
+  private @Nullable Boolean readOnly;
+  private boolean explicit;
+  private boolean multiStatement;
+  private boolean failed;
+  private boolean ended;
+
+  Transaction(Session session) {
+    this.session = session;
+    this.participants = new Participants(session);
+    this.initialSettings = session.getSessionSettings();
+  }
+
+  public Participants getParticipants() {
+    return participants;
+  }
+
+  public boolean isExplicit() {
+    return explicit;
+  }
+
+  /** Returns whether the current statement is the whole transaction. */
+  public boolean isSingleStatement() {
+    return !multiStatement;
+  }
+
+  public boolean isFailed() {
+    return failed;
+  }
+
+  public boolean hasEnded() {
+    return ended;
+  }
+
+  public void markMultiStatement() {
+    multiStatement = true;
+  }
+
+  public void beginBlock() {
+    explicit = true;
+    multiStatement = true;
+    startTime = getStartTime();
+  }
+
+  public Instant getStartTime() {
+    startTime = startTime == null ? Instant.now() : startTime;
+    return startTime;
+  }
+
+  public String getIsolationLevel() {
+    return isolationLevel != null
+        ? isolationLevel
+        : initialSettings
+            .getValues()
+            .getOrDefault("default_transaction_isolation", "read committed");
+  }
+
+  public boolean isReadOnly() {
+    return readOnly != null
+        ? readOnly
+        : "on".equals(initialSettings.getValues().get("default_transaction_read_only"));
+  }
+
+  /** Applies SET TRANSACTION or SET CONSTRAINTS. */
+  public void applyModes(String sql) {
+    addControlStatement(sql);
+    TokenRange tokens = TokenRange.tokenize(sql);
+    if (tokens.containsKeywords("isolation", "level")) {
+      isolationLevel =
+          tokens.containsKeywords("serializable")
+              ? "serializable"
+              : tokens.containsKeywords("repeatable") ? "repeatable read" : "read committed";
+    }
+    if (tokens.containsKeywords("read", "only") || tokens.containsKeywords("read", "write")) {
+      readOnly = tokens.containsKeywords("read", "only");
+    }
+  }
+
+  private void addControlStatement(String sql) {
+    checkLimit(
+        participants.getControlStatements().size(),
+        MAX_CONTROL_STATEMENTS,
+        "open savepoints and mode changes");
+    reserveMemory(sql.length());
+    participants.addControlStatement(sql);
+  }
+
+  /**
+   * Requires the tables of {@code versions} to keep their schema for the rest of the transaction.
+   */
+  public void pinVersions(Versions versions) {
+    versions.tables().forEach(table -> pinnedVersions.put(table.tableId(), table.schemaVersion()));
+  }
+
+  public boolean hasUsedTable(long tableId) {
+    return pinnedVersions.containsKey(tableId);
+  }
+
+  void checkPinnedVersions(Catalog catalog) {
+    pinnedVersions.forEach(
+        (tableId, schemaVersion) -> {
+          if (catalog
+              .findTable(tableId)
+              .filter(table -> table.schemaVersion() == schemaVersion)
+              .isEmpty()) {
+            throw new SqlException(
+                "40001",
+                "could not serialize access due to a concurrent schema change",
+                "Retry the transaction.");
+          }
+        });
+  }
+
+  /** Returns the mutable list of DDL on managed tables that has not been applied yet. */
+  public List<Statement> getSchemaStatements() {
+    return schemaStatements;
+  }
+
+  public void addSchemaStatement(Statement statement) {
+    checkLimit(schemaStatements.size(), MAX_SCHEMA_STATEMENTS, "DDL statements");
+    reserveMemory((long) statement.sql().length() * MemoryBudget.SQL_EXPANSION_FACTOR);
+    schemaStatements.add(statement);
+  }
+
+  private void reserveMemory(long byteCount) {
+    session.getChannel().getMemory().reserveBytes(byteCount);
+    addEndListener(() -> session.getChannel().getMemory().releaseBytes(byteCount));
+  }
+
+  private static void checkLimit(int count, int limit, String description) {
+    if (count >= limit) {
+      throw new PostgresException(
+          "54000", "a transaction is limited to " + limit + " " + description);
+    }
+  }
+
+  public void addEndListener(Runnable listener) {
+    endListeners.add(listener);
+  }
+
+  public void createSavepoint(String name) {
+    int controlIndex = participants.getControlStatements().size();
+    checkLimit(controlIndex, MAX_CONTROL_STATEMENTS, "open savepoints");
+    participants.addControlStatement("SAVEPOINT " + Sql.quoteIdentifier(name));
+    savepoints.add(
+        new Savepoint(name, controlIndex, schemaStatements.size(), session.getSessionSettings()));
+  }
+
+  public void releaseSavepoint(String name) {
+    int index = findSavepoint(name);
+    participants.broadcastSql("RELEASE " + Sql.quoteIdentifier(name));
+    getTail(participants.getControlStatements(), savepoints.get(index).controlIndex())
+        .removeIf(sql -> sql.startsWith("SAVEPOINT "));
+    getTail(savepoints, index).clear();
+  }
+
+  public void rollBackToSavepoint(String name) {
+    int index = findSavepoint(name);
+    Savepoint savepoint = savepoints.get(index);
+    participants.broadcastSql("ROLLBACK TO " + Sql.quoteIdentifier(name));
+    getTail(participants.getControlStatements(), savepoint.controlIndex() + 1).clear();
+    getTail(schemaStatements, savepoint.schemaStatementCount()).clear();
+    getTail(savepoints, index + 1).clear();
+    session.setSessionSettings(savepoint.settings());
+    failed = false;
+  }
+
+  private int findSavepoint(String name) {
+    int index = savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
+    if (index < 0) {
+      throw new PostgresException("3B001", "savepoint \"" + name + "\" does not exist");
+    }
+    return index;
+  }
+
+  private static <T> List<T> getTail(List<T> list, int start) {
+    return list.subList(start, list.size());
+  }
+
+  /** Reacts to an error: an implicit transaction rolls back, and a block becomes failed. */
+  public void handleError() {
+    if (!explicit) {
+      rollBack();
+      return;
+    }
+    failed = true;
+    if (savepoints.isEmpty()) {
+      participants.rollBackShards();
+    }
+  }
+
+  /** Runs {@code preCommit} and commits. The transaction ends even if this throws. */
+  public void commit(Runnable preCommit) {
+    try {
+      preCommit.run();
+      participants.commitShards();
+    } catch (RuntimeException failure) {
+      rollBack();
+      throw failure;
+    }
+    endTransaction(session.getSessionSettings().withoutLocalValues());
+  }
+
+  public void rollBack() {
+    endTransaction(initialSettings);
+    participants.rollBackShards();
+  }
+
+  private void endTransaction(SessionSettings settings) {
+    ended = true;
+    session.setSessionSettings(settings);
+    endListeners.forEach(Runnable::run);
+  }
+}
