@@ -1,9 +1,15 @@
 package dev.lockstep.gateway.query;
 
 import dev.lockstep.sql.route.RoutingContext;
+import dev.lockstep.wire.DataRows;
+import dev.lockstep.wire.Formats;
+import dev.lockstep.wire.Message;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.Versions;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /** The client session on whose behalf one cross-shard statement runs. */
 public interface QueryContext extends RoutingContext {
@@ -26,4 +32,27 @@ public interface QueryContext extends RoutingContext {
    * or its isolation level is above READ COMMITTED.
    */
   boolean hasPrivateSnapshot();
+
+  @Override
+  default List<String> queryShards(Map<Integer, String> sqlByShardId) {
+    StatementBinder binder = new StatementBinder(getVersions(), List.of());
+    List<ShardSession> sessions = new ArrayList<>();
+    try {
+      List<ShardPortal> portals = new ArrayList<>();
+      sqlByShardId.forEach(
+          (shardId, sql) -> {
+            sessions.add(openScratchSession(shardId));
+            portals.add(
+                new ShardPortal(sessions.getLast(), binder.bindStatement(sql, Formats.TEXT), 0));
+          });
+      List<String> values = new ArrayList<>();
+      RowMerger rows = new RowMerger(portals, List.of());
+      for (Message row = rows.readRow(); row != null; row = rows.readRow()) {
+        values.add(Objects.requireNonNull(DataRows.decodeText(row, 0)));
+      }
+      return values;
+    } finally {
+      sessions.forEach(ShardSession::close);
+    }
+  }
 }

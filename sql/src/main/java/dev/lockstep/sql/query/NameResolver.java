@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class NameResolver {
   private static final Pattern INTERNAL_NAMESPACE = Pattern.compile("lockstep_t[0-9].*");
 
+  private static final Pattern INDEX_NAME = Pattern.compile(".{1,63}_(idx|p?key)[0-9]*");
+
   private final Map<String, ManagedRelation> relations = new HashMap<>();
 
   public NameResolver(Catalog catalog) {
@@ -48,6 +50,18 @@ public final class NameResolver {
                 || Namespaces.getLive(relation.table().tableId()).equals(name.schema()))
         ? relation
         : null;
+  }
+
+  /** Returns the partition called {@code name}, or the one whose index has that generated name. */
+  public @Nullable Partition findOwningPartition(String name) {
+    boolean isIndexName = INDEX_NAME.matcher(name).matches();
+    for (int end = name.length(); end > 0; end = isIndexName ? name.lastIndexOf('_', end - 1) : 0) {
+      ManagedRelation relation = relations.get(name.substring(0, end));
+      if (relation != null) {
+        return relation.partition();
+      }
+    }
+    return null;
   }
 
   /** Parses a query, after replacing {@code public} by the live namespace in managed names. */

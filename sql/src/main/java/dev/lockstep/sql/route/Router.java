@@ -9,6 +9,7 @@ import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.catalog.CatalogRewriter;
 import dev.lockstep.sql.key.KeyCodec;
 import dev.lockstep.sql.key.KeyEvaluator;
 import dev.lockstep.sql.key.KeyTypes;
@@ -81,12 +82,32 @@ public final class Router {
           query.getTables(),
           (parameters, context) -> expandChanges(query, context).resolveRoute(parameters, context),
           context -> expandChanges(query, context).getDescribeStatement(context));
+    } else if (CatalogRewriter.isCatalogQuery(query)) {
+      String describeSql =
+          CatalogRewriter.renderForDescribe(TokenRange.tokenize(query.renderWithParents()));
+      return new QueryPlan(
+          query,
+          catalog.tables(),
+          (parameters, context) -> resolveCatalogQuery(query, parameters, context),
+          _ -> new ShardStatement(0, describeSql, List.of()));
     }
     return new QueryPlan(
         query,
         query.getTables(),
         createResolver(query),
         _ -> new ShardStatement(0, query.renderWithParents(), List.of()));
+  }
+
+  private Route resolveCatalogQuery(
+      ResolvedQuery query, List<Parameter> parameters, RoutingContext context) {
+    CatalogRewriter.Result result =
+        new CatalogRewriter(catalog, names)
+            .rewriteQuery(query.syntax().tokens(), parameters, context);
+    return query.sources().isEmpty()
+        ? new Route.SingleShard(
+            new ShardStatement(result.shardId(), result.sql(), result.parameters()))
+        : createResolver(names.resolveQuery(TokenRange.tokenize(result.sql())))
+            .resolveRoute(result.parameters(), context);
   }
 
   private static boolean isChangesView(RelationReference reference) {

@@ -1,10 +1,10 @@
 package dev.lockstep.sql.route;
 
-import dev.lockstep.sql.key.EvaluationContext;
+import dev.lockstep.sql.catalog.CatalogContext;
 import java.time.Instant;
 
 /** The client session, as far as routing depends on it. */
-public interface RoutingContext extends EvaluationContext {
+public interface RoutingContext extends CatalogContext {
   /** Returns the start time of the client's transaction; in autocommit mode, the current time. */
   Instant getTransactionTime();
 

@@ -1,0 +1,94 @@
+package dev.lockstep.sql.catalog;
+
+import dev.lockstep.sql.SqlEditor;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.query.Expressions;
+import dev.lockstep.sql.query.Words;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites the catalog functions that print a namespace or that receive a virtual OID. A
+ * replacement is a scalar subquery, which keeps the name of the output column.
+ *
+ * @param remoteRelations an expression for the jsonb of {@link RemoteRelations}
+ */
+record CatalogFunctions(String remoteRelations) {
+  static final CatalogFunctions LOCAL = new CatalogFunctions("NULL::jsonb");
+  static final Set<String> SIZE_FUNCTIONS =
+      Words.parseSet("pg_relation_size pg_table_size pg_indexes_size pg_total_relation_size");
+
+  private static final Set<String> OID_COLUMNS =
+      Words.parseSet("oid inhrelid attrelid indexrelid indrelid");
+
+  /** Returns the index after a cast to regclass that starts at {@code index}, or -1. */
+  static int skipRegclassCast(TokenRange tokens, int index) {
+    int typeIndex = index + (tokens.get(index + 2).isSymbol(".") ? 3 : 1);
+    return tokens.get(index).isSymbol("::") && tokens.get(typeIndex).isWord("regclass")
+        ? typeIndex + 1
+        : -1;
+  }
+
+  TokenRange rewriteCalls(TokenRange tokens) {
+    SqlEditor editor = new SqlEditor(tokens);
+    for (int index = 0; index < tokens.size(); index++) {
+      String name = tokens.get(index).value();
+      int start = index - (tokens.get(index - 1).isSymbol(".") ? 2 : 0);
+      boolean isCall = Expressions.isCall(tokens, index);
+      int end = isCall ? tokens.skipGroup(index + 1) : skipRegclassCast(tokens, index + 1);
+      TokenRange expression = tokens.slice(start, end);
+      String replacement = null;
+      if (isCall && name.startsWith("pg_") && end > index + 3) {
+        replacement =
+            rewriteCall(name, expression, tokens.getGroupContent(index + 1).splitAtCommas());
+      } else if (!isCall
+          && end > 0
+          && OID_COLUMNS.contains(name)
+          && isPrinted(tokens, start, end)) {
+        replacement = rewriteRegclassCast(expression, tokens.slice(start, index + 1));
+      }
+      if (replacement != null) {
+        editor.replaceTokens(expression, "(SELECT " + replacement + " AS " + name + ")");
+      }
+    }
+    return editor.renderTokens();
+  }
+
+  /** Returns whether a regclass value is cast further or is not an operand. */
+  private static boolean isPrinted(TokenRange tokens, int start, int end) {
+    return tokens.get(end).isSymbol("::")
+        || ((tokens.get(start - 1).isSymbol(",") || tokens.get(start - 1).isIdentifier())
+            && !tokens.get(end).isSymbol("=")
+            && !tokens.get(end).isWord("in"));
+  }
+
+  private String rewriteRegclassCast(TokenRange cast, TokenRange oid) {
+    return "COALESCE(pg_catalog.quote_ident(%s), %s::text)"
+        .formatted(renderLookup(oid, "name"), cast);
+  }
+
+  private @Nullable String rewriteCall(String name, TokenRange call, List<TokenRange> arguments) {
+    TokenRange first = arguments.getFirst();
+    if (name.equals("pg_get_indexdef")) {
+      boolean isWholeDefinition = arguments.size() == 1 || arguments.get(1).getText().equals("0");
+      String text =
+          isWholeDefinition
+              ? "COALESCE(" + call + ", " + renderLookup(first, name) + ")"
+              : call.getText();
+      return CatalogTables.renameNamespaces(text);
+
+    } else if (SIZE_FUNCTIONS.contains(name) && arguments.size() == 1) {
+      return "COALESCE(" + call + ", " + renderLookup(first, name) + "::int8)";
+    } else if (name.equals("pg_get_expr") && first.get(first.size() - 1).isWord("relpartbound")) {
+      return "COALESCE(" + call + ", " + renderLookup(arguments.getLast(), name) + ")";
+    }
+    return name.equals("pg_table_is_visible")
+        ? "COALESCE(" + call + ", " + renderLookup(first, "name") + " IS NOT NULL)"
+        : null;
+  }
+
+  private String renderLookup(TokenRange oid, String property) {
+    return "(%s -> (%s)::regclass::oid::text ->> '%s')".formatted(remoteRelations, oid, property);
+  }
+}

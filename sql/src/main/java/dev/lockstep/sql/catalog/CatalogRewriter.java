@@ -1,0 +1,125 @@
+package dev.lockstep.sql.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.SqlEditor;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Token;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.query.NameResolver;
+import dev.lockstep.sql.query.ParsedQuery;
+import dev.lockstep.sql.query.RelationReference;
+import dev.lockstep.sql.query.ResolvedQuery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+
+/**
+ * Rewrites a query on PostgreSQL's catalog so that one shard answers it for the whole cluster: the
+ * committed schema appears in {@code public}, with the partitions of all shards, and shadow,
+ * retired and state objects do not appear. Immutable.
+ */
+public record CatalogRewriter(Catalog catalog, NameResolver names) {
+  private static final int JSON_OID = 114;
+  private static final int JSONB_OID = 3802;
+
+  /** The query to run on {@code shardId}. */
+  public record Result(int shardId, String sql, List<Parameter> parameters) {}
+
+  public static boolean isCatalogQuery(ResolvedQuery query) {
+    TokenRange tokens = query.syntax().tokens();
+    return (query.hasUnmanagedRelations()
+            && query.syntax().relations().stream().anyMatch(CatalogRewriter::isCatalogRelation))
+        || (query.sources().isEmpty()
+            && tokens.containsIndex(
+                index ->
+                    RelationArguments.isRelationArgument(tokens, index)
+                        || tokens.get(index).isWord("pg_partition_tree")));
+  }
+
+  private static boolean isCatalogRelation(RelationReference reference) {
+    return !reference.writeTarget()
+        && (CatalogView.isCatalogView(reference.name())
+            || CatalogTables.isCatalogTable(reference.name()));
+  }
+
+  /** Returns the text whose result columns have the types that an execution returns. */
+  public static String renderForDescribe(TokenRange tokens) {
+    SqlEditor editor = new SqlEditor(tokens);
+    for (int index = 0; index < tokens.size(); index++) {
+      // Parsing resolves a regclass constant, and the relation can be on another shard.
+      if (tokens.get(index).kind() == Token.Kind.STRING
+          && RelationArguments.isRelationArgument(tokens, index)) {
+        editor.replaceToken(tokens.get(index), " NULL");
+      }
+    }
+    return CatalogFunctions.LOCAL.rewriteCalls(editor.renderTokens()).getSource();
+  }
+
+  public Result rewriteQuery(
+      TokenRange tokens, List<Parameter> clientParameters, CatalogContext context) {
+    if (tokens.containsIndex(index -> tokens.get(index).isWord("pg_partition_tree"))) {
+      throw SqlException.createUnsupported(
+          "pg_partition_tree does not see the partitions of other shards", "Query pg_inherits.");
+    }
+    List<Parameter> parameters = new ArrayList<>(clientParameters);
+    RelationArguments arguments = new RelationArguments(catalog, names);
+    TokenRange resolved = arguments.rewriteArguments(tokens, parameters);
+    CatalogScope scope = new CatalogScope(ParsedQuery.parseQuery(tokens), clientParameters, names);
+    int shardId = selectShard(arguments.getShardIds(), scope);
+    String remoteRelations = null;
+    if (scope.needsRemotePartitions(shardId)) {
+      RemoteRelations relations = new RemoteRelations(catalog);
+      String json =
+          scope.needsRemoteDetails(shardId, catalog, context)
+              ? relations.readDetails(shardId, context)
+              : relations.readNamesAndBounds(shardId, context);
+      remoteRelations = addParameter(parameters, JSONB_OID, json);
+    }
+    CatalogFunctions functions =
+        remoteRelations == null ? CatalogFunctions.LOCAL : new CatalogFunctions(remoteRelations);
+    ParsedQuery query = ParsedQuery.parseQuery(functions.rewriteCalls(resolved));
+    SqlEditor editor = new SqlEditor(query.tokens());
+    for (RelationReference reference : query.relations()) {
+      if (isCatalogRelation(reference) && CatalogView.isCatalogView(reference.name())) {
+        CatalogView view = new CatalogView(reference, parameters);
+        String remoteRows = view.readRemoteRows(catalog, shardId, context);
+        reference.replaceSource(
+            editor, view.renderSource(addParameter(parameters, JSON_OID, remoteRows)));
+      } else if (isCatalogRelation(reference)) {
+        reference.replaceSource(
+            editor, CatalogTables.renderSource(reference.name().name(), remoteRelations));
+      }
+    }
+    return new Result(shardId, editor.renderText(), parameters);
+  }
+
+  /** A query about one partition runs on its shard, which has all of its catalog rows. */
+  private static int selectShard(NavigableSet<Integer> argumentShardIds, CatalogScope scope) {
+    if (scope.query().relations().stream()
+        .anyMatch(
+            reference ->
+                !isCatalogRelation(reference) && !CatalogTables.isInPgCatalog(reference.name()))) {
+      argumentShardIds.add(0);
+    }
+    if (argumentShardIds.size() > 1) {
+      throw SqlException.createUnsupported(
+          "a catalog query cannot identify relations of shards "
+              + argumentShardIds
+              + " by regclass",
+          "Use one query per partition, or filter by pg_class.relname.");
+    } else if (argumentShardIds.size() == 1) {
+      return argumentShardIds.first();
+    }
+    Partition partition = scope.findNamedPartition();
+    return partition == null ? 0 : partition.shardId();
+  }
+
+  private static String addParameter(List<Parameter> parameters, int typeOid, String text) {
+    parameters.add(new Parameter(typeOid, false, text.getBytes(UTF_8)));
+    return "$" + parameters.size();
+  }
+}

@@ -1,0 +1,128 @@
+package dev.lockstep.sql.catalog;
+
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.Token;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.query.Expressions;
+import dev.lockstep.sql.query.NameResolver;
+import dev.lockstep.sql.query.ParsedQuery;
+import dev.lockstep.sql.query.RelationReference;
+import dev.lockstep.sql.query.Words;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Determines which relations of other shards a query on the OID-based system tables can see. Most
+ * such queries concern one relation, and must not depend on the availability of every shard.
+ */
+record CatalogScope(ParsedQuery query, List<Parameter> parameters, NameResolver names) {
+  private static final Set<String> RELATION_COLUMNS =
+      Words.parseSet(
+          "oid relname attrelid indrelid indexrelid conrelid adrelid prrelid inhrelid inhparent");
+
+  /** Returns the partition to which the main block restricts {@code relname}, or null. */
+  @Nullable Partition findNamedPartition() {
+    for (RelationReference reference : query.relations()) {
+      if (!reference.name().name().equals("pg_class")) {
+        continue;
+      }
+      for (TokenRange conjunct : Expressions.splitConjuncts(reference.getFilter())) {
+        int valueIndex = conjunct.size() - 1;
+        String value = NameCondition.readText(conjunct.get(valueIndex), parameters);
+        TokenRange column = conjunct.slice(0, valueIndex - 1);
+        Token operator = conjunct.get(valueIndex - 1);
+        if (value != null
+            && (operator.isSymbol("=") || operator.isWord("like"))
+            && "relname".equals(Expressions.findColumnName(column, reference.getExposedName()))) {
+          return hasOneCatalogBlock() ? names.findOwningPartition(value) : null;
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean hasOneCatalogBlock() {
+    return query.relations().stream().allMatch(other -> CatalogTables.isInPgCatalog(other.name()))
+        && query.relations().stream()
+                .filter(other -> other.name().name().equals("pg_class"))
+                .map(other -> other.block().tokens().getStartOffset())
+                .distinct()
+                .count()
+            == 1;
+  }
+
+  boolean needsRemotePartitions(int localShardId) {
+    return referencesTable("pg_inherits") || !isRestrictedToShard(localShardId);
+  }
+
+  /** Returns whether the query can see remote indexes, sizes or statistics. */
+  boolean needsRemoteDetails(int localShardId, Catalog catalog, CatalogContext context) {
+    List<Token> tokens = query.tokens().asList();
+    if (tokens.stream().anyMatch(CatalogScope::isStatistic)) {
+      return true;
+    } else if (isRestrictedToShard(localShardId)) {
+      return referencesTable("pg_index")
+          || query.relations().stream()
+              .flatMap(reference -> findRelationConditions(reference).stream())
+              .anyMatch(condition -> namesPartitionedIndex(condition, catalog, context));
+    }
+    boolean selectsKinds =
+        query.relations().stream()
+            .flatMap(reference -> reference.getFilter().asList().stream())
+            .anyMatch(
+                token -> token.kind() == Token.Kind.STRING && token.value().matches("[rpvmSf]"));
+    return tokens.stream()
+            .anyMatch(token -> token.kind() == Token.Kind.STRING && token.value().equals("i"))
+        || referencesTable("pg_index")
+        || !(selectsKinds || referencesTable("pg_attribute") || referencesTable("pg_type"));
+  }
+
+  private static boolean isStatistic(Token token) {
+    return token.isAnyWord(CatalogFunctions.SIZE_FUNCTIONS)
+        || token.isWord("reltuples")
+        || token.isWord("relpages");
+  }
+
+  private static boolean namesPartitionedIndex(
+      NameCondition condition, Catalog catalog, CatalogContext context) {
+    String first = condition.values().getFirst();
+    if (condition.getColumnName().equals("inhparent") && first.matches("[0-9]{1,9}")) {
+      String sql = "SELECT relkind FROM pg_catalog.pg_class WHERE oid = " + first;
+      return context.evaluateQuery(sql, List.of(), true).contains("I");
+    }
+    return condition.values().stream()
+        .map(value -> value.substring(value.lastIndexOf('.') + 1).replace("\"", ""))
+        .anyMatch(name -> catalog.findTableByIndex(name).isPresent());
+  }
+
+  private boolean referencesTable(String name) {
+    return query.relations().stream().anyMatch(reference -> reference.name().name().equals(name));
+  }
+
+  /** Returns whether each block that reads relations names only relations of the shard. */
+  private boolean isRestrictedToShard(int shardId) {
+    return query.relations().stream()
+        .filter(reference -> CatalogTables.EXTENDED_TABLES.contains(reference.name().name()))
+        .allMatch(
+            reference ->
+                findRelationConditions(reference).stream()
+                    .anyMatch(
+                        condition ->
+                            condition.values().stream()
+                                .allMatch(name -> isOnShard(name, shardId))));
+  }
+
+  private List<NameCondition> findRelationConditions(RelationReference reference) {
+    return NameCondition.findConditions(reference.getFilter(), parameters).stream()
+        .filter(condition -> RELATION_COLUMNS.contains(condition.getColumnName()))
+        .toList();
+  }
+
+  private boolean isOnShard(String name, int shardId) {
+    Partition partition = names.findOwningPartition(name);
+    return partition == null || partition.shardId() == shardId;
+  }
+}

@@ -1,0 +1,145 @@
+package dev.lockstep.sql.catalog;
+
+import dev.lockstep.sql.QualifiedName;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Subqueries that replace the system tables which identify relations by OID. They show the live
+ * namespaces as {@code public} and omit Lockstep's own objects.
+ */
+final class CatalogTables {
+  /** The tables that get rows for the relations of other shards. */
+  static final Set<String> EXTENDED_TABLES =
+      Set.of("pg_class", "pg_attribute", "pg_index", "pg_inherits");
+
+  private static final Map<String, String> RELATION_COLUMNS =
+      Map.of(
+          "pg_class", "oid",
+          "pg_attribute", "attrelid",
+          "pg_index", "indexrelid",
+          "pg_inherits", "inhrelid",
+          "pg_attrdef", "adrelid",
+          "pg_constraint", "conrelid",
+          "pg_partitioned_table", "partrelid",
+          "pg_sequence", "seqrelid",
+          "pg_trigger", "tgrelid");
+
+  private static final String HIDDEN_RELATIONS =
+      """
+      (SELECT c.oid FROM pg_catalog.pg_class c WHERE c.relnamespace = ANY (ARRAY(
+         SELECT oid FROM pg_catalog.pg_namespace WHERE nspname ~ '^lockstep($|_(?!t[0-9]+$))'))
+       OR c.relkind IN ('i', 'I') AND pg_catalog.starts_with(c.relname, 'lockstep_'))
+      """;
+
+  private CatalogTables() {}
+
+  static boolean isInPgCatalog(QualifiedName name) {
+    return name.name().startsWith("pg_")
+        && (name.schema() == null || name.schema().equals("pg_catalog"));
+  }
+
+  static boolean isCatalogTable(QualifiedName name) {
+    return isInPgCatalog(name)
+        && (RELATION_COLUMNS.containsKey(name.name()) || name.name().equals("pg_namespace"));
+  }
+
+  /** Returns an expression that replaces the names of live namespaces in {@code text}. */
+  static String renameNamespaces(String text) {
+    return "pg_catalog.regexp_replace(" + text + ", '\\mlockstep_t[0-9]+\\M', 'public', 'g')";
+  }
+
+  /**
+   * Returns the subquery for {@code table}.
+   *
+   * @param remoteRelations an expression for the jsonb of {@link RemoteRelations}, or null
+   */
+  static String renderSource(String table, @Nullable String remoteRelations) {
+    boolean isExtended = remoteRelations != null && EXTENDED_TABLES.contains(table);
+    String remoteSource =
+        """
+         FROM (SELECT key::oid AS oid, e.* FROM pg_catalog.jsonb_each(%s),
+           pg_catalog.jsonb_to_record(value) AS e (name name, kind "char", parent regclass,
+             partition oid, pages int4, tuples float4)) AS r
+        """
+            .formatted(remoteRelations);
+    return "("
+        + renderLocalRows(table)
+        + (isExtended ? " UNION ALL " + renderRemoteRows(table, remoteSource) : "")
+        + ")";
+  }
+
+  /**
+   * The columns of pg_constraint and pg_attribute differ between PostgreSQL versions, so the
+   * replaced column is renamed by position and remains as an additional column.
+   */
+  private static String renderLocalRows(String table) {
+    String filter = " WHERE " + RELATION_COLUMNS.get(table) + " NOT IN " + HIDDEN_RELATIONS;
+    return switch (table) {
+      case "pg_namespace" ->
+          "SELECT * FROM pg_catalog.pg_namespace WHERE nspname !~ '^lockstep($|_)'";
+      case "pg_class" ->
+          """
+          SELECT oid, relname, %s AS relnamespace, reltype, reloftype, relowner, relam, relfilenode,
+            reltablespace, relpages, reltuples, relallvisible, reltoastrelid, relhasindex,
+            relisshared, relpersistence, relkind, relnatts, relchecks, relhasrules, relhastriggers,
+            relhassubclass, relrowsecurity, relforcerowsecurity, relispopulated, relreplident,
+            relispartition, relrewrite, relfrozenxid, relminmxid, relacl, reloptions, relpartbound
+          FROM pg_catalog.pg_class %s
+          """
+              .formatted(mapNamespace("relnamespace"), filter);
+      case "pg_constraint" ->
+          "SELECT *, %s AS connamespace FROM pg_catalog.pg_constraint c (oid, conname, lockstep_oid)%s"
+              .formatted(mapNamespace("lockstep_oid"), filter);
+      case "pg_attribute" ->
+          "SELECT lockstep_oid AS attrelid, * FROM pg_catalog.pg_attribute a (lockstep_oid)"
+              + " WHERE lockstep_oid NOT IN "
+              + HIDDEN_RELATIONS;
+      case "pg_trigger" ->
+          "SELECT * FROM pg_catalog.pg_trigger" + filter + " AND tgname !~ '^lockstep_'";
+      default -> "SELECT * FROM pg_catalog." + table + filter;
+    };
+  }
+
+  private static String mapNamespace(String column) {
+    return """
+    CASE WHEN %1$s = ANY (ARRAY(
+      SELECT oid FROM pg_catalog.pg_namespace WHERE nspname ~ '^lockstep_t[0-9]+$'))
+    THEN 'public'::regnamespace::oid ELSE %1$s END
+    """
+        .formatted(column);
+  }
+
+  /** A remote partition or index has the definition of its parent, which every shard has. */
+  private static String renderRemoteRows(String table, String remoteSource) {
+    return switch (table) {
+      case "pg_class" ->
+          """
+          SELECT r.oid, r.name, 'public'::regnamespace::oid, 0::oid, reloftype, relowner,
+            CASE r.kind WHEN 'i' THEN relam
+              ELSE (SELECT oid FROM pg_catalog.pg_am WHERE amname = 'heap') END,
+            0::oid, reltablespace, COALESCE(r.pages, 0), COALESCE(r.tuples, -1), 0, 0::oid,
+            relhasindex, relisshared, relpersistence, r.kind, relnatts, relchecks, relhasrules,
+            false, false, relrowsecurity, relforcerowsecurity, relispopulated, relreplident, true,
+            relrewrite, relfrozenxid, relminmxid, relacl, reloptions, relpartbound
+          %s JOIN pg_catalog.pg_class c ON c.oid = r.parent
+          """
+              .formatted(remoteSource);
+      case "pg_index" ->
+          """
+          SELECT r.oid, r.partition, indnatts, indnkeyatts, indisunique, indnullsnotdistinct,
+            indisprimary, indisexclusion, indimmediate, indisclustered, indisvalid, indcheckxmin,
+            indisready, indislive, indisreplident, indkey, indcollation, indclass, indoption,
+            indexprs, indpred
+          %s JOIN pg_catalog.pg_index ON indexrelid = r.parent
+          """
+              .formatted(remoteSource);
+      case "pg_attribute" ->
+          "SELECT r.oid, a.*"
+              + remoteSource
+              + " JOIN pg_catalog.pg_attribute a ON attrelid = r.parent";
+      default -> "SELECT r.oid, r.parent::oid, 1, false" + remoteSource;
+    };
+  }
+}

@@ -1,0 +1,109 @@
+package dev.lockstep.sql.catalog;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.QualifiedName;
+import dev.lockstep.sql.query.Expressions;
+import dev.lockstep.sql.query.RelationReference;
+import dev.lockstep.sql.query.Words;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reference to a system view that identifies relations by name. Rows pass through JSON, so one
+ * expression renames and hides namespaces in every view of every PostgreSQL version.
+ */
+final class CatalogView {
+  private static final Set<String> OTHER_VIEWS = Words.parseSet("pg_sequences pg_views");
+  private static final Set<String> INFORMATION_SCHEMA_TABLE_VIEWS =
+      Words.parseSet(
+          """
+          tables columns table_constraints key_column_usage constraint_column_usage
+          table_privileges column_privileges role_table_grants role_column_grants
+          """);
+
+  private final String viewName;
+  private final @Nullable String tableColumn;
+  private final List<String> tableNames;
+
+  CatalogView(RelationReference reference, List<Parameter> parameters) {
+    QualifiedName name = reference.name();
+    String column = findTableColumn(name);
+    this.viewName =
+        Sql.qualifyName(name.schema() == null ? "pg_catalog" : name.schema(), name.name());
+    this.tableColumn = column;
+    this.tableNames =
+        NameCondition.findConditions(reference.getFilter(), parameters).stream()
+            .filter(
+                condition ->
+                    column != null
+                        && column.equals(
+                            Expressions.findColumnName(
+                                condition.column(), reference.getExposedName())))
+            .map(NameCondition::values)
+            .findFirst()
+            .orElse(List.of());
+  }
+
+  static boolean isCatalogView(QualifiedName name) {
+    return "information_schema".equals(name.schema())
+        || findTableColumn(name) != null
+        || (CatalogTables.isInPgCatalog(name) && OTHER_VIEWS.contains(name.name()));
+  }
+
+  /** Returns the column that names a table, or null if the view has no rows for partitions. */
+  private static @Nullable String findTableColumn(QualifiedName view) {
+    if ("information_schema".equals(view.schema())) {
+      return INFORMATION_SCHEMA_TABLE_VIEWS.contains(view.name()) ? "table_name" : null;
+    } else if (!CatalogTables.isInPgCatalog(view)) {
+      return null;
+    } else if (view.name().equals("pg_tables") || view.name().equals("pg_indexes")) {
+      return "tablename";
+    }
+    return view.name().matches("pg_stat(io)?_(all|user)_(tables|indexes)") ? "relname" : null;
+  }
+
+  /** Returns, as a JSON array, the rows for the partitions that are not on {@code localShardId}. */
+  String readRemoteRows(Catalog catalog, int localShardId, CatalogContext context) {
+    Map<Integer, String> queries =
+        catalog.tables().stream()
+            .flatMap(table -> table.partitions().stream())
+            .filter(partition -> tableColumn != null && partition.shardId() != localShardId)
+            .filter(partition -> tableNames.isEmpty() || tableNames.contains(partition.name()))
+            .collect(
+                Collectors.groupingBy(
+                    Partition::shardId,
+                    Collectors.collectingAndThen(
+                        Collectors.mapping(Partition::name, Collectors.toList()),
+                        this::renderJsonQuery)));
+    return "[" + String.join(",", context.queryShards(queries)) + "]";
+  }
+
+  /** Returns a subquery with the local rows and those of the JSON array {@code remoteRows}. */
+  String renderSource(String remoteRows) {
+    return """
+    (SELECT v.* FROM (%1$s) AS local (document),
+       pg_catalog.json_populate_record(NULL::%2$s, document::json) AS v
+     UNION ALL SELECT * FROM pg_catalog.json_populate_recordset(NULL::%2$s, %3$s))
+    """
+        .formatted(renderJsonQuery(tableNames), viewName, remoteRows);
+  }
+
+  private String renderJsonQuery(List<String> names) {
+    String nameList = names.stream().map(Sql::quoteLiteral).collect(Collectors.joining(", "));
+    return """
+    SELECT document FROM (SELECT %s FROM %s AS v WHERE %s OFFSET 0) AS renamed (document)
+    WHERE document !~ '(schema|schema_?name)":"lockstep["_]|(index|indexrel|trigger_)name":"lockstep_'
+    """
+        .formatted(
+            CatalogTables.renameNamespaces(
+                "pg_catalog.json_strip_nulls(pg_catalog.to_json(v))::text"),
+            viewName,
+            names.isEmpty() ? "true" : tableColumn + " IN (" + nameList + ")");
+  }
+}

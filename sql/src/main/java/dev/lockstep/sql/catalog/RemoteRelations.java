@@ -1,0 +1,141 @@
+package dev.lockstep.sql.catalog;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.sql.key.KeyCodec;
+import dev.lockstep.sql.query.ManagedRelation;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Describes the partitions of other shards, and their indexes, as one JSON object by virtual OID.
+ * Real OIDs collide between shards; a virtual OID is derived from the partition id, so any gateway
+ * can route a later query that contains it.
+ */
+record RemoteRelations(Catalog catalog) {
+  static final long FIRST_VIRTUAL_OID = 3L << 30;
+
+  /** The offset 0 is the partition, and the others are its indexes in name order. */
+  private static final int OIDS_PER_PARTITION = 256;
+
+  private record Entry(Table table, Partition partition) {
+    long getVirtualOid() {
+      return FIRST_VIRTUAL_OID + partition.partitionId() * OIDS_PER_PARTITION;
+    }
+
+    String renderRealOid() {
+      return Sql.quoteLiteral(new ManagedRelation(table, partition).getQualifiedName())
+          + "::regclass::oid";
+    }
+  }
+
+  /** An expression that identifies a relation on the shard that stores it. */
+  record Location(int shardId, String expression) {}
+
+  Optional<Location> findByVirtualOid(String text) {
+    if (!text.matches("[34][0-9]{9}")) {
+      return Optional.empty();
+    }
+    long oid = Long.parseLong(text);
+    long offset = oid % OIDS_PER_PARTITION;
+    return streamEntries(-1)
+        .filter(entry -> entry.getVirtualOid() == oid - offset)
+        .findFirst()
+        .map(
+            entry ->
+                new Location(
+                    entry.partition().shardId(),
+                    "((" + renderMemberArray(entry.renderRealOid()) + ")[" + (offset + 1) + "])"));
+  }
+
+  private static String renderMemberArray(String partitionOid) {
+    return """
+    %1$s || ARRAY(SELECT indexrelid FROM pg_catalog.pg_index
+      JOIN pg_catalog.pg_class x ON x.oid = indexrelid
+      WHERE indrelid = %1$s AND x.relname !~ '^lockstep_' ORDER BY x.relname)
+    """
+        .formatted(partitionOid);
+  }
+
+  private Stream<Entry> streamEntries(int excludedShardId) {
+    return catalog.tables().stream()
+        .flatMap(table -> table.partitions().stream().map(partition -> new Entry(table, partition)))
+        .filter(entry -> entry.partition().shardId() != excludedShardId);
+  }
+
+  /** Describes the partitions from the metadata catalog, so their shards need not be available. */
+  String readNamesAndBounds(int localShardId, CatalogContext context) {
+    String rows =
+        streamEntries(localShardId)
+            .map(RemoteRelations::renderRow)
+            .collect(Collectors.joining(","));
+    String sql =
+        """
+        SELECT pg_catalog.json_object_agg(oid, pg_catalog.json_build_object('name', name,
+          'kind', 'r', 'parent', parent,
+          'pg_get_expr', 'FOR VALUES FROM (' || low || ') TO (' || high || ')'))
+        FROM (VALUES %s) AS partitions (oid, name, parent, low, high)
+        """
+            .formatted(rows);
+    return rows.isEmpty() ? "{}" : context.queryShards(Map.of(localShardId, sql)).getFirst();
+  }
+
+  private static String renderRow(Entry entry) {
+    return "(%d,%s,%s,%s,%s)"
+        .formatted(
+            entry.getVirtualOid(),
+            Sql.quoteLiteral(entry.partition().name()),
+            Sql.quoteLiteral(new ManagedRelation(entry.table(), null).getParentName()),
+            renderBound(entry.table().keyType(), entry.partition().lowerBound()),
+            renderBound(entry.table().keyType(), entry.partition().upperBound()));
+  }
+
+  /** Returns an expression for the text that pg_get_expr prints under the session's settings. */
+  private static String renderBound(KeyType type, long bound) {
+    if (bound == Long.MIN_VALUE || bound == Long.MAX_VALUE) {
+      return bound < 0 ? "'MINVALUE'" : "'MAXVALUE'";
+    }
+    return type == KeyType.INTEGER && bound >= 0
+        ? "'" + bound + "'"
+        : "quote_literal(" + KeyCodec.formatConstant(type, bound) + "::text)";
+  }
+
+  /** Reads the partitions, their indexes, sizes and statistics from their shards. */
+  String readDetails(int localShardId, CatalogContext context) {
+    Map<Integer, String> queries =
+        streamEntries(localShardId)
+            .collect(
+                Collectors.groupingBy(
+                    entry -> entry.partition().shardId(),
+                    Collectors.collectingAndThen(
+                        Collectors.toList(), RemoteRelations::renderDetailQuery)));
+    return "{" + String.join(",", context.queryShards(queries)) + "}";
+  }
+
+  private static String renderDetailQuery(List<Entry> entries) {
+    String rows =
+        entries.stream()
+            .map(entry -> "(" + entry.getVirtualOid() + "," + entry.renderRealOid() + ")")
+            .collect(Collectors.joining(","));
+    return """
+    SELECT '"' || virtual_oid + position - 1 || '":' || pg_catalog.json_build_object(
+      'name', c.relname, 'kind', c.relkind, 'partition', virtual_oid,
+      'parent', (pg_catalog.pg_identify_object('pg_class'::regclass, inhparent, 0)).identity,
+      'pages', c.relpages, 'tuples', c.reltuples,
+      'pg_get_expr', pg_get_expr(c.relpartbound, c.oid), 'pg_get_indexdef', pg_get_indexdef(c.oid),
+      'pg_relation_size', pg_relation_size(c.oid), 'pg_table_size', pg_table_size(c.oid),
+      'pg_indexes_size', pg_indexes_size(c.oid),
+      'pg_total_relation_size', pg_total_relation_size(c.oid))
+    FROM (VALUES %s) AS partitions (virtual_oid, real_oid),
+      pg_catalog.unnest(%s) WITH ORDINALITY AS members (oid, position)
+      JOIN pg_catalog.pg_class c USING (oid) JOIN pg_catalog.pg_inherits ON inhrelid = c.oid
+    """
+        .formatted(rows, renderMemberArray("real_oid"));
+  }
+}
