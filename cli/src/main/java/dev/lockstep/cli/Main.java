@@ -6,6 +6,7 @@ import dev.lockstep.cli.change.HistoryCommand;
 import dev.lockstep.cli.change.StatusCommand;
 import dev.lockstep.cli.change.WaitCommand;
 import dev.lockstep.cli.cluster.ClusterCommand;
+import dev.lockstep.cli.cluster.MetadataCommand;
 import dev.lockstep.cli.cluster.NodeCommand;
 import dev.lockstep.rpc.RpcException;
 import java.io.IOException;
@@ -37,6 +38,7 @@ import picocli.CommandLine.ScopeType;
       ControlCommand.Throttle.class,
       ClusterCommand.class,
       NodeCommand.class,
+      MetadataCommand.class,
     })
 public final class Main {
   /** The exit code of a request that is refused or invalid. */

@@ -1,0 +1,179 @@
+package dev.lockstep.metadata;
+
+import dev.lockstep.client.ShardMethods.ExportedState;
+import dev.lockstep.core.metadata.MetadataSnapshot;
+import dev.lockstep.core.metadata.ShardChange;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.ChangePhase;
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.CoordinatorLease;
+import dev.lockstep.core.model.Decision;
+import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.Outcome;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.SchemaRevision;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.TimelineEvent;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/**
+ * Reconstructs the metadata from what every shard has stored. A change is committed if any shard
+ * has evidence of its COMMIT, and aborted otherwise.
+ */
+final class SnapshotRebuilder {
+  /** Exceeds what the lost group can have allocated without any shard seeing it. */
+  static final long COUNTER_GAP = 1_000_000;
+
+  private final List<ExportedState> shards;
+  private final long timestampMillis;
+  private final Catalog newestCatalog;
+  private final long epoch;
+
+  /** {@code shards} has one element per shard. */
+  SnapshotRebuilder(List<ExportedState> shards, long timestampMillis) {
+    this.shards = shards;
+    this.timestampMillis = timestampMillis;
+    newestCatalog =
+        shards.stream()
+            .map(ExportedState::catalog)
+            .max(Comparator.comparingLong(Catalog::version))
+            .orElseThrow();
+    epoch = skipCounter(shards.stream().mapToLong(ExportedState::epoch));
+  }
+
+  MetadataSnapshot buildSnapshot(long position, List<ShardPlacement> placements) {
+    List<Change> changes =
+        shards.stream()
+            .flatMap(shard -> shard.changes().stream())
+            .collect(
+                Collectors.groupingBy(ShardChange::changeId, TreeMap::new, Collectors.toList()))
+            .values()
+            .stream()
+            .map(this::rebuildChange)
+            .sorted(Comparator.comparingLong(Change::targetVersion))
+            .toList();
+    List<Table> tables =
+        newestCatalog.tables().stream().map(table -> rebuildTable(table, changes)).toList();
+    // The epoch is a lower bound of each counter, so that a second recovery skips the first one's
+    // range.
+    long lastId =
+        epoch
+            + skipCounter(
+                tables.stream()
+                    .flatMapToLong(
+                        table ->
+                            LongStream.concat(
+                                LongStream.of(table.tableId()),
+                                table.partitions().stream().mapToLong(Partition::partitionId))));
+    long lastSchemaVersion = epoch + skipCounter(changes.stream().mapToLong(Change::targetVersion));
+    return new MetadataSnapshot(
+        MetadataSnapshot.FORMAT_VERSION,
+        position,
+        new CoordinatorLease(epoch, null, 0, 0),
+        0,
+        Map.of(),
+        placements,
+        new Catalog(newestCatalog.version() + COUNTER_GAP, tables),
+        lastId,
+        lastSchemaVersion,
+        changes,
+        List.of(),
+        List.of(),
+        List.of());
+  }
+
+  /** Returns a value above every value that a counter with {@code observedValues} can have had. */
+  static long skipCounter(LongStream observedValues) {
+    return observedValues.max().orElse(0) + COUNTER_GAP;
+  }
+
+  private Change rebuildChange(List<ShardChange> records) {
+    String changeId = records.getFirst().changeId();
+    Intent intent =
+        records.stream()
+            .map(ShardChange::intent)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(new Intent(changeId, 0, 0, "", 0, 0, ChangePlan.EMPTY, List.of()));
+    List<Decision> decisions =
+        records.stream().map(ShardChange::decision).filter(Objects::nonNull).toList();
+    if (decisions.stream().map(Decision::outcome).distinct().count() > 1) {
+      throw new IllegalStateException("shards hold conflicting decisions for change " + changeId);
+    }
+    Decision decision =
+        decisions.isEmpty()
+            ? new Decision(
+                Outcome.ABORT,
+                "the metadata was lost before any shard applied a decision",
+                epoch,
+                timestampMillis)
+            : decisions.getFirst();
+    TimelineEvent event =
+        new TimelineEvent(
+            decision.timestampMillis(),
+            TimelineEvent.Kind.DECIDED,
+            decision.epoch(),
+            decision.outcome() + " (recovered from the shards)");
+    return new Change(
+        changeId,
+        intent.tableId(),
+        intent.tableName(),
+        intent.sourceVersion(),
+        intent.targetVersion(),
+        intent.plan(),
+        ChangeOptions.DEFAULT,
+        ChangeControls.DEFAULT,
+        ChangePhase.FINISHED,
+        decision,
+        decision.epoch(),
+        List.of(event));
+  }
+
+  private Table rebuildTable(Table stored, List<Change> changes) {
+    Table table = stored.withPartitions(mergePartitions(stored.tableId()));
+    for (Change change : changes) {
+      // A shard swaps before it stores the catalog that contains the revision.
+      if (change.tableId() == table.tableId()
+          && change.hasOutcome(Outcome.COMMIT)
+          && change.targetVersion() > table.schemaVersion()) {
+        table =
+            table.withRevision(
+                new SchemaRevision(change.targetVersion(), change.changeId(), change.plan()));
+      }
+    }
+    return table;
+  }
+
+  /** A partition whose name or range belongs to a newer one was dropped, and its shard lags. */
+  private List<Partition> mergePartitions(long tableId) {
+    List<Partition> newestFirst =
+        shards.stream()
+            .flatMap(shard -> shard.catalog().findTable(tableId).stream())
+            .flatMap(table -> table.partitions().stream())
+            .sorted(Comparator.comparingLong(Partition::partitionId).reversed())
+            .toList();
+    NavigableMap<Long, Partition> byLowerBound = new TreeMap<>();
+    Set<String> names = new HashSet<>();
+    for (Partition partition : newestFirst) {
+      Map.Entry<Long, Partition> preceding = byLowerBound.lowerEntry(partition.upperBound());
+      if ((preceding == null || preceding.getValue().upperBound() <= partition.lowerBound())
+          && names.add(partition.name())) {
+        byLowerBound.put(partition.lowerBound(), partition);
+      }
+    }
+    return List.copyOf(byLowerBound.values());
+  }
+}

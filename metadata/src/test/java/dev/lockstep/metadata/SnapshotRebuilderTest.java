@@ -1,0 +1,85 @@
+package dev.lockstep.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.client.ShardMethods.ExportedState;
+import dev.lockstep.core.metadata.MetadataSnapshot;
+import dev.lockstep.core.metadata.ShardChange;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangePhase;
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.Decision;
+import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.Outcome;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.TableDefinition;
+import dev.lockstep.core.model.TableSchema;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SnapshotRebuilderTest {
+  private static final Decision COMMIT = new Decision(Outcome.COMMIT, null, 3, 0);
+
+  private static ShardChange createRecord(Decision decision) {
+    return new ShardChange(
+        "a",
+        new Intent("a", 0, 1, "events", 1, 2, ChangePlan.EMPTY, List.of()),
+        ChangeControls.DEFAULT,
+        ChangePhase.VOTING,
+        decision);
+  }
+
+  private static ExportedState createShard(
+      long catalogVersion, List<Partition> partitions, ShardChange... changes) {
+    Table table =
+        new Table(
+            1,
+            new TableDefinition("events", "", Map.of(), "day", KeyType.DATE),
+            1,
+            TableSchema.EMPTY,
+            List.of(),
+            partitions);
+    return new ExportedState(3, new Catalog(catalogVersion, List.of(table)), List.of(changes));
+  }
+
+  private static MetadataSnapshot rebuildSnapshot(ExportedState... shards) {
+    return new SnapshotRebuilder(List.of(shards), 0).buildSnapshot(10, List.of());
+  }
+
+  @Test
+  void commitOnOneShardCommitsTheChange() {
+    MetadataSnapshot snapshot =
+        rebuildSnapshot(
+            createShard(1, List.of(), createRecord(null)),
+            createShard(1, List.of(), createRecord(COMMIT)));
+    assertThat(snapshot.changes()).extracting(Change::state).containsExactly(ChangeState.COMMITTED);
+    assertThat(snapshot.catalog().tables()).extracting(Table::schemaVersion).containsExactly(2L);
+    assertThat(snapshot.lease().epoch()).isGreaterThan(3);
+  }
+
+  @Test
+  void missingDecisionMeansAbortAndItsVersionIsNotReused() {
+    MetadataSnapshot snapshot =
+        rebuildSnapshot(createShard(1, List.of(), createRecord(null)), createShard(1, List.of()));
+    assertThat(snapshot.changes()).extracting(Change::state).containsExactly(ChangeState.ABORTED);
+    assertThat(snapshot.catalog().tables()).extracting(Table::schemaVersion).containsExactly(1L);
+    assertThat(snapshot.lastSchemaVersion()).isGreaterThan(2);
+  }
+
+  @Test
+  void recreatedPartitionReplacesTheDroppedOneOfALaggingShard() {
+    Partition kept = new Partition(2, "first", 0, 10, 0);
+    Partition dropped = new Partition(3, "second", 10, 20, 0);
+    Partition recreated = new Partition(4, "third", 15, 30, 1);
+    MetadataSnapshot snapshot =
+        rebuildSnapshot(createShard(3, List.of(kept, dropped)), createShard(5, List.of(recreated)));
+    assertThat(snapshot.catalog().tables().getFirst().partitions())
+        .containsExactly(kept, recreated);
+  }
+}
