@@ -35,6 +35,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <format.mode>--dry-run --set-exit-if-changed</format.mode>
   </properties>
 
   <dependencyManagement>
@@ -177,7 +178,7 @@
   </build>
 
   <profiles>
-    <!-- Error Prone on all code and NullAway on source. -Dquick skips both. -->
+    <!-- The formatter and Error Prone on all code, and NullAway on source. -Dquick skips them. -->
     <profile>
       <id>lint</id>
       <activation>
@@ -187,6 +188,42 @@
       </activation>
       <build>
         <plugins>
+          <!-- The formatter runs as a process, because only then does it follow the toolchain. -->
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <inherited>false</inherited>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>copy</goal>
+                </goals>
+                <configuration>
+                  <artifact>com.google.googlejavaformat:google-java-format:1.37.0:jar:all-deps</artifact>
+                  <stripVersion>true</stripVersion>
+                </configuration>
+                <phase>package</phase>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <version>3.6.4</version>
+            <inherited>false</inherited>
+            <executions>
+              <execution>
+                <id>check-format</id>
+                <phase>verify</phase>
+                <goals>
+                  <goal>exec</goal>
+                </goals>
+                <configuration>
+                  <executable>java</executable>
+                  <commandlineArgs>bin/RunFormatter.java target/dependency/google-java-format-all-deps.jar ${format.mode}</commandlineArgs>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
