@@ -190,6 +190,23 @@
         <plugins>
           <!-- The formatter runs as a process, because only then does it follow the toolchain. -->
           <plugin>
+            <artifactId>maven-toolchains-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>select-formatter-jdk</id>
+                <inherited>false</inherited>
+                <phase>package</phase>
+                <goals>
+                  <goal>select-jdk-toolchain</goal>
+                </goals>
+                <configuration>
+                  <version>[25,26)</version>
+                  <useJdk>Never</useJdk>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
             <artifactId>maven-dependency-plugin</artifactId>
             <inherited>false</inherited>
             <executions>

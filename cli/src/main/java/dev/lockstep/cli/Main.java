@@ -1,5 +1,7 @@
 package dev.lockstep.cli;
 
+import dev.lockstep.cli.bench.BenchCommand;
+import dev.lockstep.cli.bench.DemoCommand;
 import dev.lockstep.cli.change.AlterCommand;
 import dev.lockstep.cli.change.ControlCommand;
 import dev.lockstep.cli.change.HistoryCommand;
@@ -27,6 +29,8 @@ import picocli.CommandLine.ScopeType;
     showDefaultValues = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      DemoCommand.class,
+      BenchCommand.class,
       AlterCommand.class,
       StatusCommand.class,
       WaitCommand.class,
@@ -39,6 +43,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       NodeCommand.class,
       MetadataCommand.class,
+      VerifyCommand.class,
     })
 public final class Main {
   /** The exit code of a request that is refused or invalid. */

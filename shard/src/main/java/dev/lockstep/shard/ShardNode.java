@@ -2,6 +2,8 @@ package dev.lockstep.shard;
 
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.shard.control.ControlService;
+import dev.lockstep.shard.data.DataServer;
 import dev.lockstep.shard.replica.HostedReplicas;
 import java.io.IOException;
 
@@ -12,7 +14,13 @@ public final class ShardNode {
   /** Starts the agent. Closing the result stops its PostgreSQL servers. */
   public static AutoCloseable start(NodeContext context) throws IOException {
     MetadataClient metadata = MetadataClient.createWithWitness(context);
-    PrimaryLifecycle lifecycle = _ -> () -> {};
-    return HostedReplicas.start(context, metadata, lifecycle);
+    DataServer dataServer = new DataServer(context);
+    HostedReplicas replicas =
+        HostedReplicas.start(context, metadata, new ControlService(context, metadata, dataServer));
+    return () -> {
+      try (dataServer) {
+        replicas.close();
+      }
+    };
   }
 }

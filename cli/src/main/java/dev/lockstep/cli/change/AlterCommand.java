@@ -63,7 +63,8 @@ public final class AlterCommand extends ChangeClientCommand {
     @Nullable Path file;
   }
 
-  static final class StrategyConverter implements ITypeConverter<Strategy> {
+  /** Parses the value of {@code --strategy}. */
+  public static final class StrategyConverter implements ITypeConverter<Strategy> {
     @Override
     public Strategy convert(String text) {
       return Stream.of(Strategy.values())

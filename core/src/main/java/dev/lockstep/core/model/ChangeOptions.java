@@ -11,4 +11,13 @@ public record ChangeOptions(
     Strategy strategy, RecoveryPolicy recovery, long shardTimeoutMillis, ChangeControls controls) {
   public static final ChangeOptions DEFAULT =
       new ChangeOptions(Strategy.AUTO, RecoveryPolicy.RESUME, 45_000, ChangeControls.DEFAULT);
+
+  /** Returns the default options with another strategy and rate limit. */
+  public static ChangeOptions ofStrategy(Strategy strategy, long maxRowsPerSecond) {
+    return new ChangeOptions(
+        strategy,
+        DEFAULT.recovery,
+        DEFAULT.shardTimeoutMillis,
+        new ChangeControls(false, maxRowsPerSecond, false));
+  }
 }

@@ -1,0 +1,128 @@
+package dev.lockstep.bench;
+
+import dev.lockstep.bench.load.EventTable;
+import dev.lockstep.bench.load.LatencyChart;
+import dev.lockstep.bench.load.LatencyChart.Marker;
+import dev.lockstep.bench.load.LatencyLog;
+import dev.lockstep.bench.load.LoadGenerator;
+import dev.lockstep.client.CatalogCache;
+import dev.lockstep.client.ChangeClient;
+import dev.lockstep.client.ChangeRequest;
+import dev.lockstep.client.ChangeStatus;
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.TableVerifier;
+import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.Table;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.HdrHistogram.Histogram;
+
+/**
+ * One schema change of a new table under traffic, with every answer and every write checked.
+ *
+ * @param warmup the traffic before the change; its last third gives the reference latency
+ */
+public record MainJob(
+    EventTable table,
+    LoadGenerator.Settings load,
+    Duration warmup,
+    StandardChange change,
+    ChangeOptions options,
+    int coordinatorKillCount) {
+  /** Traffic continues for this long after the change, which covers the start of the cleanup. */
+  private static final Duration COOLDOWN = Duration.ofSeconds(2);
+
+  /** The writes that were scheduled in one period. */
+  public record WriteLatency(
+      long writeCount, double p50Millis, double p99Millis, double maxMillis) {
+    static WriteLatency of(Histogram micros) {
+      return new WriteLatency(
+          micros.getTotalCount(),
+          micros.getValueAtPercentile(50) / 1e3,
+          micros.getValueAtPercentile(99) / 1e3,
+          micros.getMaxValue() / 1e3);
+    }
+  }
+
+  /**
+   * The measurements of a run.
+   *
+   * @param changeSeconds from the start of validation to the final status
+   * @param errors operations that failed, which is permitted
+   * @param violations wrong answers, lost writes and inconsistent shards
+   */
+  public record Report(
+      ChangeStatus status,
+      double changeSeconds,
+      int coordinatorKillCount,
+      WriteLatency before,
+      WriteLatency during,
+      WriteLatency after,
+      TableVerifier.Verification verification,
+      List<String> errors,
+      List<String> violations) {
+    public boolean isSuccess() {
+      return status.state() == ChangeState.COMMITTED && violations.isEmpty();
+    }
+  }
+
+  /** A report with its chart. */
+  public record Result(Report report, LatencyChart chart) {}
+
+  public Result run(
+      ClusterConnection cluster, Consumer<String> log, Consumer<ChangeStatus> observer)
+      throws SQLException, IOException, InterruptedException {
+    log.accept(
+        "loading %d partitions of %d rows"
+            .formatted(table.partitionCount(), table.rowsPerPartition()));
+    table.createAndLoad(cluster.getOperatorEndpoints());
+    CatalogCache cache = new CatalogCache(cluster.metadata());
+    ChangeClient client = new ChangeClient(cluster.metadata(), cluster.rpcClient(), cache);
+    CoordinatorKiller killer = new CoordinatorKiller(cluster, coordinatorKillCount, log);
+    log.accept("starting %d writes/s".formatted(load.writesPerSecond()));
+    try (LoadGenerator traffic =
+        new LoadGenerator(table, load, cluster.getApplicationEndpoints())) {
+      Thread.sleep(warmup);
+      List<String> statements = change.buildStatements(table.name());
+      statements.forEach(log);
+      var request = new ChangeRequest(ChangeRequest.generateId(), statements, Map.of(), options);
+      long startNanos = System.nanoTime();
+      client.submitChange(request, () -> log.accept("submitting change " + request.changeId()));
+      ChangeStatus status =
+          client.awaitOutcome(
+              request.changeId(), Duration.ofMinutes(5), observer.andThen(killer::observeStatus));
+      long endNanos = System.nanoTime();
+      log.accept(status.state() + "; checking the clients' record against every shard");
+      Thread.sleep(COOLDOWN);
+      List<String> violations = new ArrayList<>(traffic.findViolations(cluster));
+      Table changedTable = cache.refreshCatalog().findTable(table.name()).orElseThrow();
+      var verification = new TableVerifier(cluster, changedTable).verifyTable();
+      violations.addAll(verification.problems());
+      LatencyLog latencies = traffic.getWriteLatencies();
+      long interval = LatencyLog.INTERVAL_NANOS;
+      long stopNanos = endNanos + COOLDOWN.toNanos();
+      List<Marker> markers = new ArrayList<>(killer.getKills());
+      markers.add(new Marker(startNanos, "submit"));
+      markers.add(new Marker(endNanos, status.state().name()));
+      return new Result(
+          new Report(
+              status,
+              (endNanos - startNanos) / 1e9,
+              killer.getKills().size(),
+              WriteLatency.of(
+                  latencies.getHistogram(startNanos - warmup.toNanos() / 3, startNanos - interval)),
+              WriteLatency.of(latencies.getHistogram(startNanos, endNanos)),
+              WriteLatency.of(latencies.getHistogram(endNanos + interval, stopNanos)),
+              verification,
+              traffic.describeErrors(),
+              violations),
+          new LatencyChart(latencies, startNanos - warmup.toNanos(), stopNanos, markers));
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package dev.lockstep.bench.load;
+
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.List;
+
+/**
+ * One row of an {@link EventTable}. Every column derives from the two components.
+ *
+ * @param age the partition, in days before {@link #TODAY}
+ */
+record Event(int age, long eventId) {
+  static final LocalDate TODAY = LocalDate.of(2027, 1, 1);
+  static final String COLUMNS =
+      "event_date, shipment_id, event_id, occurred_at, carrier_code, location, payload";
+  static final int COLUMN_COUNT = 7;
+
+  private static final List<String> REGIONS =
+      List.of("US", "DE", "CN", "BR", "IN", "NL", "SG", "ZA");
+
+  static LocalDate getDate(int age) {
+    return TODAY.minusDays(age);
+  }
+
+  /** Returns a hash, so that arrival order differs from key order. */
+  long getShipmentId() {
+    return (eventId * 0x9E3779B97F4A7C15L) >>> 36;
+  }
+
+  /** Binds the primary key to the three parameters after {@code offset}. */
+  void bindKey(PreparedStatement statement, int offset) throws SQLException {
+    statement.setObject(offset + 1, getDate(age));
+    statement.setLong(offset + 2, getShipmentId());
+    statement.setLong(offset + 3, eventId);
+  }
+
+  /** Binds {@link #COLUMNS} to the parameters after {@code offset}. */
+  void bindRow(PreparedStatement statement, int offset) throws SQLException {
+    bindKey(statement, offset);
+    statement.setObject(offset + 4, getTime());
+    statement.setString(offset + 5, getCarrier());
+    statement.setString(offset + 6, getLocation());
+    statement.setObject(offset + 7, getPayload(), Types.OTHER);
+  }
+
+  String formatCopyLine() {
+    return getDate(age)
+        + "\t"
+        + getShipmentId()
+        + "\t"
+        + eventId
+        + "\t"
+        + getTime()
+        + "\t"
+        + getCarrier()
+        + "\t"
+        + getLocation()
+        + "\t"
+        + getPayload()
+        + "\n";
+  }
+
+  private OffsetDateTime getTime() {
+    return getDate(age)
+        .atStartOfDay()
+        .atOffset(ZoneOffset.UTC)
+        .plusSeconds(Math.floorMod(eventId, 86_400));
+  }
+
+  private String getCarrier() {
+    return "C" + (getShipmentId() % 40);
+  }
+
+  private String getLocation() {
+    return REGIONS.get(Math.floorMod(getShipmentId(), REGIONS.size()))
+        + "-"
+        + (getShipmentId() % 997);
+  }
+
+  private String getPayload() {
+    return "{\"status\": \"in_transit\", \"scanner\": \"dock-"
+        + (getShipmentId() % 5000)
+        + "\", \"weight_grams\": "
+        + (getShipmentId() % 30_000)
+        + "}";
+  }
+}

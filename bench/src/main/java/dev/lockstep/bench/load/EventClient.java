@@ -1,0 +1,162 @@
+package dev.lockstep.bench.load;
+
+import dev.lockstep.bench.load.WriteLedger.Outcome;
+import dev.lockstep.bench.load.WriteLedger.RevisionBounds;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+
+/** The operations of the workload on one connection. Each checks its answer. */
+final class EventClient {
+  private static final double TODAY_FRACTION = 0.9;
+  private static final int MAX_HOT_KEY_COUNT = 10_000;
+  private static final int HISTORY_DAYS = 7;
+  private static final String ROW = "(?, ?, ?, ?, ?, ?, ?)";
+  private static final String WHERE_KEY =
+      " WHERE event_date = ? AND shipment_id = ? AND event_id = ?";
+
+  private final EventTable table;
+  private final WriteLedger ledger;
+  private final Consumer<String> violations;
+  private final int rowsPerInsert;
+  private final PreparedStatement insert;
+  private final PreparedStatement update;
+  private final PreparedStatement upsert;
+  private final PreparedStatement pointRead;
+  private final PreparedStatement historyRead;
+
+  EventClient(
+      Connection connection,
+      EventTable table,
+      int rowsPerInsert,
+      WriteLedger ledger,
+      Consumer<String> violations)
+      throws SQLException {
+    this.table = table;
+    this.ledger = ledger;
+    this.violations = violations;
+    this.rowsPerInsert = rowsPerInsert;
+    String name = table.name();
+    String insertRow = "INSERT INTO " + name + " (" + Event.COLUMNS + ") VALUES " + ROW;
+    insert = connection.prepareStatement(insertRow + (", " + ROW).repeat(rowsPerInsert - 1));
+    update =
+        connection.prepareStatement("UPDATE " + name + " SET revision = revision + 1" + WHERE_KEY);
+    upsert =
+        connection.prepareStatement(
+            insertRow
+                + " ON CONFLICT (event_date, shipment_id, event_id) DO UPDATE SET revision = "
+                + name
+                + ".revision + 1");
+    pointRead = connection.prepareStatement("SELECT revision FROM " + name + WHERE_KEY);
+    historyRead =
+        connection.prepareStatement(
+            "SELECT event_date, location FROM "
+                + name
+                + " WHERE event_date >= ? AND shipment_id = ? AND event_id = ? AND event_date <="
+                + " ?");
+  }
+
+  /** Inserts new events of one day in one statement. */
+  void insertEvents() throws SQLException {
+    int age = drawAge();
+    List<Event> events = new ArrayList<>(rowsPerInsert);
+    for (int index = 0; index < rowsPerInsert; index++) {
+      events.add(ledger.allocateEvent(age));
+      events.getLast().bindRow(insert, index * Event.COLUMN_COUNT);
+    }
+    executeWrite(
+        insert,
+        rowsPerInsert,
+        outcome -> events.forEach(event -> ledger.recordInsert(event, outcome)));
+  }
+
+  void updateEvent() throws SQLException {
+    Event event = new Event(drawAge(), drawHotKey());
+    event.bindKey(update, 0);
+    incrementRevision(update, event);
+  }
+
+  void upsertEvent() throws SQLException {
+    Event event = new Event(drawAge(), -drawHotKey());
+    event.bindRow(upsert, 0);
+    incrementRevision(upsert, event);
+  }
+
+  /** Reads a hot row, which must reflect every update acknowledged before the read. */
+  void readEvent() throws SQLException {
+    Event event = new Event(drawAge(), drawHotKey());
+    RevisionBounds bounds = ledger.getBounds(event);
+    long minimum = bounds.minimum().get();
+    event.bindKey(pointRead, 0);
+    try (ResultSet rows = pointRead.executeQuery()) {
+      long revision = rows.next() ? rows.getLong(1) : 0;
+      if (revision < minimum || revision > bounds.maximum().get()) {
+        violations.accept(
+            "a read of %s returned revision %d; expected %d to %s"
+                .formatted(event, revision, minimum, bounds.maximum()));
+      }
+    }
+  }
+
+  /** Reads one shipment's events of a week, which lie on several shards. */
+  void readHistory() throws SQLException {
+    int newestAge = drawAge();
+    int dayCount = Math.min(HISTORY_DAYS, table.partitionCount() - newestAge);
+    Event oldest = new Event(newestAge + dayCount - 1, drawHotKey());
+    oldest.bindKey(historyRead, 0);
+    historyRead.setObject(4, Event.getDate(newestAge));
+    int rowCount = 0;
+    try (ResultSet rows = historyRead.executeQuery()) {
+      while (rows.next()) {
+        rowCount++;
+      }
+    }
+    checkRowCount(historyRead, rowCount, dayCount);
+  }
+
+  private void incrementRevision(PreparedStatement statement, Event event) throws SQLException {
+    RevisionBounds bounds = ledger.getBounds(event);
+    bounds.beginIncrement();
+    executeWrite(statement, 1, bounds::endIncrement);
+  }
+
+  private void executeWrite(
+      PreparedStatement statement, int expectedRowCount, Consumer<Outcome> recorder)
+      throws SQLException {
+    try {
+      checkRowCount(statement, statement.executeUpdate(), expectedRowCount);
+      recorder.accept(Outcome.ACKNOWLEDGED);
+    } catch (SQLException failure) {
+      String state = failure.getSQLState();
+      boolean unknown = state == null || state.startsWith("08") || state.equals("40003");
+      recorder.accept(unknown ? Outcome.UNKNOWN : Outcome.REFUSED);
+      throw failure;
+    }
+  }
+
+  private void checkRowCount(PreparedStatement statement, int actual, int expected) {
+    if (actual != expected) {
+      violations.accept("row count %d, expected %d: %s".formatted(actual, expected, statement));
+    }
+  }
+
+  private int drawAge() {
+    return table.partitionCount() == 1 || ThreadLocalRandom.current().nextDouble() < TODAY_FRACTION
+        ? 0
+        : drawZipf(table.partitionCount() - 1);
+  }
+
+  private int drawHotKey() {
+    return drawZipf(Math.min(MAX_HOT_KEY_COUNT, table.rowsPerPartition()));
+  }
+
+  /** Draws from 1 to {@code maximum}, with a probability close to inverse proportion. */
+  private static int drawZipf(int maximum) {
+    return (int) Math.pow(maximum + 1, ThreadLocalRandom.current().nextDouble());
+  }
+}

@@ -1,0 +1,193 @@
+package dev.lockstep.bench.load;
+
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.core.Namespaces;
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.postgres.ConnectionSource;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+
+/**
+ * Open-loop traffic on an {@link EventTable}. Operations are scheduled at a fixed rate, any idle
+ * connection takes the next one, and latency counts from the scheduled start. For every 1,000
+ * writes (850 inserts, 100 updates, 50 upserts) there are 20 point reads and one cross-shard read.
+ */
+public final class LoadGenerator implements AutoCloseable {
+  /** The shape of the traffic. */
+  public record Settings(int writesPerSecond, int connectionCount, int rowsPerInsert) {
+    public Settings {
+      if (writesPerSecond < 0 || connectionCount < 1 || rowsPerInsert < 1) {
+        throw new IllegalArgumentException(
+            "invalid load: writesPerSecond=%d, connectionCount=%d, rowsPerInsert=%d"
+                .formatted(writesPerSecond, connectionCount, rowsPerInsert));
+      }
+    }
+  }
+
+  private static final int CYCLE_LENGTH = 1021;
+  private static final int WRITES_PER_CYCLE = 1000;
+
+  /** Coprime to the cycle length, so that it permutes the operations of a cycle. */
+  private static final int CYCLE_STRIDE = 631;
+
+  private static final long RECONNECT_DELAY_NANOS = 100_000_000;
+  private static final int NETWORK_TIMEOUT_MILLIS = 90_000;
+
+  private final EventTable table;
+  private final Settings settings;
+  private final List<? extends ConnectionSource> servers;
+  private final WriteLedger ledger;
+  private final LatencyLog latencies = new LatencyLog();
+  private final Queue<String> violations = new ConcurrentLinkedQueue<>();
+  private final Map<String, Long> errorCounts = new ConcurrentSkipListMap<>();
+  private final Map<String, String> errorMessages = new ConcurrentHashMap<>();
+  private final ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor();
+  private final AtomicLong nextOperation = new AtomicLong();
+  private final long startNanos;
+  private volatile long stopNanos = Long.MAX_VALUE;
+
+  /** Starts the traffic on a table that holds only its initial rows. */
+  public LoadGenerator(
+      EventTable table, Settings settings, List<? extends ConnectionSource> servers) {
+    if (settings.writesPerSecond() > 0 && table.rowsPerPartition() == 0) {
+      throw new IllegalArgumentException("traffic requires at least one row per partition");
+    }
+    this.table = table;
+    this.settings = settings;
+    this.servers = servers;
+    this.ledger = new WriteLedger(table);
+    this.startNanos = System.nanoTime();
+    IntStream.range(0, settings.writesPerSecond() == 0 ? 0 : settings.connectionCount())
+        .forEach(index -> workers.execute(() -> runWorker(index)));
+  }
+
+  public LatencyLog getWriteLatencies() {
+    return latencies;
+  }
+
+  /** Returns the count and one message of the failed operations of each SQLSTATE. */
+  public List<String> describeErrors() {
+    return errorCounts.entrySet().stream()
+        .map(
+            entry ->
+                "%d x %s: %s"
+                    .formatted(entry.getValue(), entry.getKey(), errorMessages.get(entry.getKey())))
+        .toList();
+  }
+
+  /**
+   * Stops the traffic, and describes each wrong answer and each difference between the clients'
+   * record and the shards' PostgreSQL, read directly.
+   */
+  public List<String> findViolations(ClusterConnection cluster)
+      throws IOException, InterruptedException {
+    close();
+    long tableId =
+        cluster
+            .metadata()
+            .query(new Query.GetCatalog())
+            .findTable(table.name())
+            .orElseThrow()
+            .tableId();
+    List<String> found = new ArrayList<>(violations);
+    found.addAll(
+        new LedgerCheck(ledger)
+            .findViolations(
+                IntStream.range(0, cluster.config().shardCount())
+                    .mapToObj(cluster::getPrimaryEndpoint)
+                    .toList(),
+                Sql.qualifyName(Namespaces.getLive(tableId), table.name()),
+                table.partitionCount()));
+    return found;
+  }
+
+  private void runWorker(int workerIndex) {
+    for (int attempt = workerIndex; System.nanoTime() < stopNanos; attempt++) {
+      try (Connection connection = servers.get(attempt % servers.size()).openConnection()) {
+        connection.setNetworkTimeout(Runnable::run, NETWORK_TIMEOUT_MILLIS);
+        runOperations(connection);
+      } catch (SQLException failure) {
+        recordError(failure);
+        LockSupport.parkNanos(RECONNECT_DELAY_NANOS);
+      }
+    }
+  }
+
+  private void runOperations(Connection connection) throws SQLException {
+    EventClient client =
+        new EventClient(connection, table, settings.rowsPerInsert(), ledger, violations::add);
+    double intervalNanos = 1e9 * WRITES_PER_CYCLE / CYCLE_LENGTH / settings.writesPerSecond();
+    while (!connection.isClosed()) {
+      long operation = nextOperation.getAndIncrement();
+      long scheduledNanos = startNanos + (long) (operation * intervalNanos);
+      if (!waitUntil(scheduledNanos)) {
+        return;
+      }
+      int slot = (int) (operation * CYCLE_STRIDE % CYCLE_LENGTH);
+      try {
+        executeOperation(client, slot);
+      } catch (SQLException failure) {
+        recordError(failure);
+      }
+      if (slot < WRITES_PER_CYCLE) {
+        latencies.recordLatency(scheduledNanos, System.nanoTime());
+      }
+    }
+  }
+
+  /** Returns false if the traffic stops before {@code scheduledNanos}. */
+  private boolean waitUntil(long scheduledNanos) {
+    while (scheduledNanos < stopNanos) {
+      long remainingNanos = scheduledNanos - System.nanoTime();
+      if (remainingNanos <= 0) {
+        return true;
+      }
+      LockSupport.parkNanos(Math.min(remainingNanos, RECONNECT_DELAY_NANOS));
+    }
+    return false;
+  }
+
+  private static void executeOperation(EventClient client, int slot) throws SQLException {
+    if (slot < 850) {
+      client.insertEvents();
+    } else if (slot < 950) {
+      client.updateEvent();
+    } else if (slot < WRITES_PER_CYCLE) {
+      client.upsertEvent();
+    } else if (slot < CYCLE_LENGTH - 1) {
+      client.readEvent();
+    } else {
+      client.readHistory();
+    }
+  }
+
+  private void recordError(SQLException failure) {
+    String state = String.valueOf(failure.getSQLState());
+    errorMessages.putIfAbsent(state, String.valueOf(failure.getMessage()));
+    errorCounts.merge(state, 1L, Long::sum);
+  }
+
+  /** Stops scheduling, and waits for the operations that were already due. */
+  @Override
+  public void close() {
+    long now = System.nanoTime();
+    if (now < stopNanos) {
+      stopNanos = now;
+    }
+    workers.close();
+  }
+}

@@ -1,0 +1,104 @@
+package dev.lockstep.cli.bench;
+
+import dev.lockstep.bench.MainJob;
+import dev.lockstep.bench.StandardChange;
+import dev.lockstep.bench.load.EventTable;
+import dev.lockstep.bench.load.LoadGenerator;
+import dev.lockstep.cli.ClusterOption;
+import dev.lockstep.cli.JsonOption;
+import dev.lockstep.cli.change.AlterCommand.StrategyConverter;
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.ClusterLayout;
+import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.Strategy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code bench} command. */
+@Command(
+    name = "bench",
+    description = {
+      "Times one schema change of a new table under open-loop traffic, and checks every answer.",
+      "Without a cluster it runs on a temporary one."
+    })
+public final class BenchCommand implements Callable<Integer> {
+  @Mixin ClusterOption cluster = new ClusterOption();
+  @Mixin JsonOption output = new JsonOption();
+
+  @Option(names = "--shards", paramLabel = "N", description = "Shards of a temporary cluster.")
+  int shardCount = 3;
+
+  @Option(names = "--gateways", paramLabel = "N", description = "Gateways of a temporary cluster.")
+  int gatewayCount = 2;
+
+  @Option(names = "--table", paramLabel = "NAME", description = "The table to create.")
+  String tableName = "bench_events";
+
+  @Option(names = "--partitions", paramLabel = "N", description = "Daily partitions.")
+  int partitionCount = 51;
+
+  @Option(names = "--rows", paramLabel = "N", description = "Initial rows per partition.")
+  int rowsPerPartition = 50_000;
+
+  @Option(names = "--rate", paramLabel = "N", description = "Write statements per second.")
+  int writesPerSecond = 3000;
+
+  @Option(names = "--connections", paramLabel = "N", description = "Client connections.")
+  int connectionCount = 64;
+
+  @Option(names = "--rows-per-insert", paramLabel = "N", description = "Rows of each INSERT.")
+  int rowsPerInsert = 1;
+
+  @Option(names = "--warmup", paramLabel = "SECONDS", description = "Traffic before the change.")
+  int warmupSeconds = 15;
+
+  @Option(names = "--change", description = "A: a constant default. B: a generated column.")
+  StandardChange change = StandardChange.B;
+
+  @Option(names = "--strategy", converter = StrategyConverter.class, description = "As for alter.")
+  Strategy strategy = Strategy.AUTO;
+
+  @Option(names = "--max-rows-per-second", paramLabel = "N", description = "As for alter.")
+  long maxRowsPerSecond;
+
+  @Option(names = "--kills", paramLabel = "N", description = "Kills of the local coordinator.")
+  int coordinatorKillCount;
+
+  @Option(names = "--chart", paramLabel = "FILE", description = "Writes latency over time as SVG.")
+  @Nullable Path chartFile;
+
+  @Override
+  public Integer call() throws Exception {
+    MainJob.Result result =
+        runJob(
+            new MainJob(
+                new EventTable(tableName, partitionCount, rowsPerPartition),
+                new LoadGenerator.Settings(writesPerSecond, connectionCount, rowsPerInsert),
+                Duration.ofSeconds(warmupSeconds),
+                change,
+                ChangeOptions.ofStrategy(strategy, maxRowsPerSecond),
+                coordinatorKillCount));
+    output.printReport(result.report(), JobConsole::printReport);
+    if (chartFile != null) {
+      Files.writeString(chartFile, result.chart().renderSvg());
+    }
+    return result.report().isSuccess() ? 0 : 1;
+  }
+
+  private MainJob.Result runJob(MainJob job) throws Exception {
+    if (!cluster.isPresent()) {
+      return new JobConsole()
+          .runOnTemporaryCluster(
+              job, ClusterLayout.ofLocalNodes(shardCount, 3, 5, 3, gatewayCount));
+    }
+    try (ClusterConnection connection = cluster.openConnection()) {
+      return new JobConsole().runOnCluster(job, connection);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.lockstep.cli.bench;
+
+import dev.lockstep.bench.MainJob;
+import dev.lockstep.cli.change.ProgressDisplay;
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.ClusterLayout;
+import dev.lockstep.cluster.TemporaryCluster;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.Locale;
+import java.util.Objects;
+
+/** Runs a {@link MainJob} with progress on standard error, and prints its report. */
+final class JobConsole {
+  private static final int MAX_PRINTED_VIOLATIONS = 20;
+
+  private final long startNanos = System.nanoTime();
+  private final ProgressDisplay display = new ProgressDisplay();
+
+  MainJob.Result runOnTemporaryCluster(MainJob job, ClusterLayout layout)
+      throws IOException, InterruptedException, SQLException {
+    try (TemporaryCluster temporary = new TemporaryCluster(layout)) {
+      ClusterConnection cluster = temporary.getCluster().connection();
+      printLine(
+          "starting %d shards with %d copies each and %d metadata replicas in %s"
+              .formatted(
+                  layout.shardCount(),
+                  layout.replicaCount(),
+                  layout.metadataHosts().size(),
+                  cluster.directory()));
+      temporary.getCluster().start();
+      return runOnCluster(job, cluster);
+    }
+  }
+
+  MainJob.Result runOnCluster(MainJob job, ClusterConnection cluster)
+      throws IOException, InterruptedException, SQLException {
+    return job.run(cluster, this::printLine, display::showStatus);
+  }
+
+  void printLine(String text) {
+    display.close();
+    System.err.printf(Locale.ROOT, "[%5.1f s] %s%n", (System.nanoTime() - startNanos) / 1e9, text);
+  }
+
+  static void printReport(MainJob.Report report) {
+    report.errors().forEach(error -> System.out.println("client error: " + error));
+    report.violations().stream()
+        .limit(MAX_PRINTED_VIOLATIONS)
+        .forEach(violation -> System.out.println("VIOLATION: " + violation));
+    printLatency("before", report.before());
+    printLatency("during", report.during());
+    printLatency("after", report.after());
+    System.out.printf(
+        Locale.ROOT,
+        """
+        %s by %s in epoch %d, after %d coordinator kills %s
+        %d violations in %d partitions with %d rows
+        change time %.2f s, write p99 %.2f ms
+        """,
+        report.status().state(),
+        report.status().strategy(),
+        report.status().epoch(),
+        report.coordinatorKillCount(),
+        Objects.toString(report.status().reason(), ""),
+        report.violations().size(),
+        report.verification().partitionCount(),
+        report.verification().rowCount(),
+        report.changeSeconds(),
+        report.during().p99Millis());
+  }
+
+  private static void printLatency(String period, MainJob.WriteLatency latency) {
+    System.out.printf(
+        Locale.ROOT,
+        "%-6s the change: %9d writes, p50 %.2f ms, p99 %.2f ms, max %.1f ms%n",
+        period,
+        latency.writeCount(),
+        latency.p50Millis(),
+        latency.p99Millis(),
+        latency.maxMillis());
+  }
+}

@@ -1,0 +1,112 @@
+package dev.lockstep.postgres.table;
+
+import static dev.lockstep.core.Sql.qualifyName;
+import static dev.lockstep.core.Sql.quoteIdentifier;
+
+import dev.lockstep.core.Namespaces;
+import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.WriterLocks;
+import dev.lockstep.postgres.server.PostgresRole;
+import dev.lockstep.sql.Analyzer;
+import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.key.KeyCodec;
+import java.sql.Connection;
+import java.sql.SQLException;
+
+/** Creates and drops one managed table and its partitions, in the caller's transaction. */
+public record TableDdl(String namespace, String tableName) {
+  private static final String APPLICATION_ROLE = PostgresRole.APPLICATION.getRoleName();
+  private static final String GRANT_TABLE =
+      "GRANT SELECT, INSERT, UPDATE, DELETE, TRUNCATE ON %s TO " + APPLICATION_ROLE;
+
+  public static TableDdl ofManagedTable(long tableId, String tableName) {
+    return new TableDdl(Namespaces.getLive(tableId), tableName);
+  }
+
+  /** Returns the quoted, qualified name of the parent table. */
+  public String getTable() {
+    return qualifyName(namespace, tableName);
+  }
+
+  static Statement.CreatePartitionedTable parseStatement(String sql) throws SQLException {
+    if (Analyzer.analyzeStatement(sql) instanceof Statement.CreatePartitionedTable statement) {
+      return statement;
+    }
+    throw SqlStates.createRefusal("expected CREATE TABLE ... PARTITION BY RANGE (column)");
+  }
+
+  /** Creates the namespace and in it the parent table of a client's {@code createStatement}. */
+  public void createTable(Connection connection, String createStatement, SequenceStride stride)
+      throws SQLException {
+    String schema = quoteIdentifier(namespace);
+    Jdbc.execute(connection, "CREATE SCHEMA " + schema);
+    Jdbc.execute(
+        connection, parseStatement(createStatement).table().replaceIn(createStatement, getTable()));
+    Jdbc.execute(connection, GRANT_TABLE.formatted(getTable()));
+    Jdbc.execute(
+        connection,
+        "GRANT USAGE ON SCHEMA %1$s TO %2$s; GRANT USAGE, SELECT ON ALL SEQUENCES IN SCHEMA %1$s TO %2$s"
+            .formatted(schema, APPLICATION_ROLE));
+    for (String sequence :
+        Jdbc.queryList(
+            connection,
+            "SELECT relname FROM pg_class WHERE relkind = 'S' AND relnamespace = ?::regnamespace",
+            row -> row.getString(1),
+            schema)) {
+      stride.restrictSequence(connection, qualifyName(namespace, sequence));
+    }
+  }
+
+  /** Creates a table and then attaches it, which unlike PARTITION OF waits for no reader. */
+  public void createPartition(Connection connection, Partition partition, KeyType keyType)
+      throws SQLException {
+    String name = qualifyName(namespace, partition.name());
+    Jdbc.execute(
+        connection,
+        """
+        %1$s;
+        CREATE TABLE %2$s (LIKE %3$s INCLUDING DEFAULTS INCLUDING CONSTRAINTS INCLUDING GENERATED
+                           INCLUDING STORAGE INCLUDING COMPRESSION);
+        ALTER TABLE %3$s ATTACH PARTITION %2$s FOR VALUES FROM (%4$s) TO (%5$s);
+        %6$s
+        """
+            .formatted(
+                WriterLocks.SET_LONG_LOCK_TIMEOUT,
+                name,
+                getTable(),
+                formatBound(keyType, partition.lowerBound()),
+                formatBound(keyType, partition.upperBound()),
+                GRANT_TABLE.formatted(name)));
+  }
+
+  /** Drops a partition, or fails with 55P03 rather than hold up clients behind a long query. */
+  public void dropPartition(Connection connection, String partitionName) throws SQLException {
+    dropRelation(connection, qualifyName(namespace, partitionName));
+  }
+
+  /** Drops the table and its namespace, with the lock behavior of {@link #dropPartition}. */
+  public void dropTable(Connection connection) throws SQLException {
+    dropRelation(connection, getTable());
+    Jdbc.execute(connection, "DROP SCHEMA " + quoteIdentifier(namespace));
+  }
+
+  private void dropRelation(Connection connection, String relation) throws SQLException {
+    Jdbc.execute(
+        connection,
+        """
+        %1$s; LOCK TABLE ONLY %2$s, %3$s IN SHARE UPDATE EXCLUSIVE MODE;
+        SET LOCAL lock_timeout = '40ms'; DROP TABLE %3$s
+        """
+            .formatted(WriterLocks.SET_LONG_LOCK_TIMEOUT, getTable(), relation));
+  }
+
+  private static String formatBound(KeyType keyType, long bound) {
+    if (bound == Long.MIN_VALUE) {
+      return "MINVALUE";
+    }
+    return bound == Long.MAX_VALUE ? "MAXVALUE" : KeyCodec.formatConstant(keyType, bound);
+  }
+}

@@ -1,0 +1,107 @@
+package dev.lockstep.postgres.table;
+
+import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.TableDefinition;
+import dev.lockstep.core.model.TableSchema;
+import dev.lockstep.postgres.ConnectionSource;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.SessionSettings;
+import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.plan.ChangePlanner;
+import dev.lockstep.postgres.change.plan.SwapObstacles;
+import dev.lockstep.sql.Statement;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/** Validates a CREATE TABLE statement by running it in a transaction that rolls back. */
+public final class TableValidator {
+  /** What the catalog records of a new table. */
+  public record ValidTable(TableDefinition definition, TableSchema schema) {}
+
+  private static final Map<String, KeyType> KEY_TYPES =
+      Map.of(
+          "int2", KeyType.SMALLINT,
+          "int4", KeyType.INTEGER,
+          "int8", KeyType.BIGINT,
+          "date", KeyType.DATE,
+          "timestamp", KeyType.TIMESTAMP,
+          "timestamptz", KeyType.TIMESTAMPTZ);
+
+  private static final String QUERY_KEY_TYPE =
+      """
+      SELECT typname FROM pg_partitioned_table
+        JOIN pg_attribute ON attrelid = partrelid AND attnum = partattrs[0]
+        JOIN pg_type t ON t.oid = atttypid
+      WHERE partrelid = ?::regclass
+        AND EXISTS (SELECT FROM pg_index WHERE indrelid = partrelid AND indisprimary)
+      """;
+
+  /** Object ids from 16384 belong to objects that users created. */
+  private static final String QUERY_EXTERNAL_OBJECTS =
+      """
+      WITH RECURSIVE part(classid, objid) AS (
+        SELECT 'pg_class'::regclass::oid, ?::regclass::oid
+        UNION SELECT d.classid, d.objid FROM part p
+          JOIN pg_depend d ON (d.refclassid, d.refobjid) = (p.classid, p.objid) AND deptype <> 'n')
+      SELECT DISTINCT pg_describe_object(refclassid, refobjid, 0)
+      FROM part JOIN pg_depend USING (classid, objid)
+      WHERE refobjid >= 16384 AND refclassid <> 'pg_namespace'::regclass
+        AND (refclassid, refobjid) NOT IN (SELECT * FROM part)
+      """;
+
+  private TableValidator() {}
+
+  /** Throws PostgreSQL's error for invalid SQL, or 0A000 for a table that cannot be managed. */
+  public static ValidTable validateTable(
+      ConnectionSource source, String sql, Map<String, String> clientSettings, int shardCount)
+      throws SQLException {
+    Statement.CreatePartitionedTable statement = TableDdl.parseStatement(sql);
+    String name = statement.table().name();
+    String scratch = "lockstep_plan_" + UUID.randomUUID().toString().replace("-", "");
+    TableDdl ddl = new TableDdl(scratch, name);
+    // Closing the connection rolls the transaction back.
+    try (Connection connection = source.openConnection()) {
+      SessionSettings settings =
+          SessionSettings.resolveSettings(connection, clientSettings, "public");
+      connection.setAutoCommit(false);
+      // The last shard has the start value that is most likely to exceed a sequence's limit.
+      ddl.createTable(connection, sql, new SequenceStride(shardCount - 1, shardCount));
+      SwapObstacles.checkTable(
+          connection, new TableLayout(scratch, name, scratch, scratch, scratch));
+      checkSelfContained(connection, ddl);
+      return new ValidTable(
+          new TableDefinition(
+              name, sql, settings.values(), statement.keyColumn(), readKeyType(connection, ddl)),
+          ChangePlanner.readSchema(connection, ddl.getTable()));
+    }
+  }
+
+  private static void checkSelfContained(Connection connection, TableDdl ddl) throws SQLException {
+    List<String> objects =
+        Jdbc.queryList(connection, QUERY_EXTERNAL_OBJECTS, row -> row.getString(1), ddl.getTable());
+    if (!objects.isEmpty()) {
+      throw SqlStates.createRefusal(
+          "partitioned table \"%s\" cannot depend on objects that exist on one shard only: %s"
+              .formatted(ddl.tableName(), String.join(", ", objects)));
+    }
+  }
+
+  private static KeyType readKeyType(Connection connection, TableDdl ddl) throws SQLException {
+    String typeName =
+        Jdbc.queryOptional(connection, QUERY_KEY_TYPE, row -> row.getString(1), ddl.getTable())
+            .orElseThrow(
+                () ->
+                    SqlStates.createRefusal(
+                        "partitioned table \"" + ddl.tableName() + "\" requires a primary key"));
+    KeyType keyType = KEY_TYPES.get(typeName);
+    if (keyType == null) {
+      throw SqlStates.createRefusal(
+          "the partition key has type " + typeName + "; expected a date, timestamp or integer");
+    }
+    return keyType;
+  }
+}

@@ -1,0 +1,109 @@
+package dev.lockstep.shard.control;
+
+import dev.lockstep.core.metadata.ShardChange;
+import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.PartitionPhase;
+import dev.lockstep.core.model.PartitionProgress;
+import dev.lockstep.core.model.ShardPhase;
+import dev.lockstep.core.model.ShardReport;
+import dev.lockstep.core.participant.Participant;
+import dev.lockstep.postgres.change.BuildProgress;
+import dev.lockstep.postgres.change.ChangeEngine;
+import dev.lockstep.postgres.change.ChangeExecution;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The in-memory state of a change from its Begin to the end of its cleanup. Thread-safe. */
+final class LocalChange {
+  private static final BuildProgress.PartitionState PENDING =
+      new BuildProgress.PartitionState(PartitionPhase.PENDING, 0, 0);
+
+  private final ChangeExecution execution;
+  private volatile ShardChange record;
+  private volatile ShardPhase storedPhase = ShardPhase.IDLE;
+  private volatile @Nullable LeasedView sourceVersionLease;
+
+  LocalChange(ShardChange record, ChangeEngine engine) {
+    this.record = record;
+    this.execution = engine.openChange(Objects.requireNonNull(record.intent()));
+  }
+
+  ChangeExecution getExecution() {
+    return execution;
+  }
+
+  ShardChange getRecord() {
+    return record;
+  }
+
+  Intent getIntent() {
+    return Objects.requireNonNull(record.intent());
+  }
+
+  void setStoredPhase(ShardPhase phase) {
+    storedPhase = phase;
+  }
+
+  /** Returns the stored phase, or READY while a COPYING change could prepare. */
+  ShardPhase getPhase() {
+    ShardPhase phase = storedPhase;
+    return phase == ShardPhase.COPYING && execution.getProgress().ready()
+        ? ShardPhase.READY
+        : phase;
+  }
+
+  boolean isPrepared() {
+    return storedPhase == ShardPhase.PREPARED;
+  }
+
+  boolean isRunning() {
+    ShardPhase phase = storedPhase;
+    return phase == ShardPhase.COPYING || phase == ShardPhase.PREPARED;
+  }
+
+  /** Adopts the controls and the lease that a metadata read grants. Reads arrive in order. */
+  void observeView(LeasedView leased) {
+    ShardChange latest = leased.view().findChange(record.changeId()).orElse(null);
+    if (latest != null && latest.intent() != null) {
+      record = latest;
+      execution.setControls(latest.controls());
+    }
+    if (Participant.renewsSourceVersionLease(record.changeId(), leased.view())) {
+      sourceVersionLease = leased;
+    }
+  }
+
+  boolean holdsSourceVersionLease() {
+    LeasedView lease = sourceVersionLease;
+    return lease != null && lease.isValid();
+  }
+
+  /** Ends the lease after a swap attempt, whose outcome may be unknown. */
+  void revokeSourceVersionLease() {
+    sourceVersionLease = null;
+  }
+
+  ShardReport buildReport(ShardPhase phase) {
+    BuildProgress progress = execution.getProgress();
+    BuildProgress.Failure failure = progress.failure();
+    // A yes vote is final.
+    boolean votesNo = phase != ShardPhase.PREPARED && phase != ShardPhase.COMMITTED;
+    Intent intent = getIntent();
+    return new ShardReport(
+        intent.shardId(),
+        intent.changeId(),
+        phase,
+        failure != null && votesNo ? failure.message() : null,
+        progress.waitingFor(),
+        intent.partitions().stream()
+            .map(partition -> describePartition(partition, progress))
+            .toList());
+  }
+
+  private static PartitionProgress describePartition(Partition partition, BuildProgress progress) {
+    var state = progress.partitions().getOrDefault(partition.name(), PENDING);
+    return new PartitionProgress(
+        partition.partitionId(), state.phase(), state.copiedRows(), state.totalRows());
+  }
+}

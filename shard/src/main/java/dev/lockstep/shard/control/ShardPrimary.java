@@ -1,0 +1,126 @@
+package dev.lockstep.shard.control;
+
+import dev.lockstep.client.MetadataClient;
+import dev.lockstep.client.ShardMethods;
+import dev.lockstep.core.model.ShardPhase;
+import dev.lockstep.postgres.change.ChangeEngine;
+import dev.lockstep.postgres.state.StateStore;
+import dev.lockstep.postgres.state.StoredState.StoredChange;
+import dev.lockstep.rpc.PeriodicTask;
+import dev.lockstep.rpc.RequestDeclinedException;
+import dev.lockstep.shard.PrimaryContext;
+import dev.lockstep.shard.data.DataServer;
+import dev.lockstep.shard.data.DataService;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+
+/** The services that run while a replica is the primary of its shard in one term. */
+final class ShardPrimary implements AutoCloseable {
+  private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(5);
+
+  private final StateStore store;
+  private final LocalState state;
+  private final VersionAuthority authority;
+  private final DataService dataService;
+  private final StepHandler steps;
+  private final PreflightHandler preflight;
+  private final PeriodicTask leaseRenewal;
+  private final PeriodicTask follower;
+  private final PeriodicTask cleanup;
+
+  ShardPrimary(
+      PrimaryEnvironment environment,
+      StateStore store,
+      MetadataClient metadata,
+      DataServer dataServer)
+      throws SQLException, IOException {
+    PrimaryContext primary = environment.primary();
+    String name = "shard=" + primary.shardId();
+    ChangeEngine engine = new ChangeEngine(environment);
+    this.store = store;
+    state = new LocalState(store, engine);
+    ViewReader views = new ViewReader(metadata, primary, state);
+    leaseRenewal =
+        new PeriodicTask(name + " lease renewal", RENEWAL_INTERVAL, () -> renewLease(views));
+    authority = new VersionAuthority(state, views, primary.replication(), leaseRenewal::trigger);
+    dataService = dataServer.startService(primary, authority, environment.latencyMonitor());
+    steps =
+        new StepHandler(
+            primary,
+            state,
+            store,
+            views,
+            new TransitionRunner(primary.shardId(), state, store, dataService::getSwapGate),
+            new CatalogReconciler(state, store, environment));
+    preflight = new PreflightHandler(environment, engine, state, views, steps);
+    follower =
+        new PeriodicTask(name + " metadata follower", Duration.ofMinutes(1), steps::followMetadata);
+    cleanup = new PeriodicTask(name + " cleanup", CLEANUP_INTERVAL, this::cleanUpEndedChanges);
+    List.of(leaseRenewal, follower, cleanup).forEach(PeriodicTask::start);
+  }
+
+  StepHandler getSteps() {
+    return steps;
+  }
+
+  PreflightHandler getPreflight() {
+    return preflight;
+  }
+
+  /** Waits until the shard has applied {@code catalogVersion}. */
+  ShardMethods.SyncResult syncCatalog(long catalogVersion) throws InterruptedException {
+    leaseRenewal.trigger();
+    if (!state.awaitCondition(
+            () -> state.getStored().catalogVersion() >= catalogVersion, SYNC_TIMEOUT)
+        || !authority.confirmPrimary()) {
+      throw new RequestDeclinedException("the shard does not serve catalog " + catalogVersion);
+    }
+    return new ShardMethods.SyncResult(state.getStored().catalogVersion());
+  }
+
+  ShardMethods.ExportedState exportState() throws SQLException {
+    return new ShardMethods.ExportedState(
+        state.getStored().epoch(),
+        store.readCatalog(),
+        store.readAllChanges().stream().map(StoredChange::record).toList());
+  }
+
+  /** The follower has its own thread, so that a slow transition cannot delay a renewal. */
+  private void renewLease(ViewReader views) {
+    views.refreshView();
+    follower.trigger();
+  }
+
+  private void cleanUpEndedChanges() throws SQLException, InterruptedException {
+    SQLException lastFailure = null;
+    for (LocalChange change : state.getChanges()) {
+      ShardPhase phase = change.getPhase();
+      try {
+        if (phase == ShardPhase.COMMITTED || phase == ShardPhase.ABORTED) {
+          change.getExecution().cleanUp();
+          state.applyWrite(() -> store.clearMarker(change.getRecord().changeId()));
+          state.closeChange(change);
+        }
+      } catch (SQLException failure) {
+        lastFailure = failure;
+      }
+    }
+    if (lastFailure != null) {
+      throw lastFailure;
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    try (store) {
+      dataService.close();
+      List.of(leaseRenewal, follower, cleanup).forEach(PeriodicTask::close);
+    } finally {
+      state.getChanges().forEach(change -> change.getExecution().close());
+    }
+  }
+}
