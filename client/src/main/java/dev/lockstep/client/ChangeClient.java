@@ -202,13 +202,15 @@ public final class ChangeClient {
 
   private ChangeStatus describeChange(Change change) {
     return ChangeStatus.of(
-        change, change.state() == ChangeState.RUNNING ? readProgress(change.changeId()) : null);
+        change,
+        change.state() == ChangeState.RUNNING ? readProgress(change.changeId(), false) : null);
   }
 
-  private @Nullable ChangeProgress readProgress(String changeId) {
+  /** Returns the progress of a running change, or null if no coordinator reports it. */
+  public @Nullable ChangeProgress readProgress(String changeId, boolean includeShards) {
     try {
       String holder = metadata.query(new Query.GetSummary(), PROGRESS_TIMEOUT).lease().holder();
-      var request = new CoordinatorMethods.ProgressRequest(changeId, false);
+      var request = new CoordinatorMethods.ProgressRequest(changeId, includeShards);
       return holder == null
           ? null
           : rpc.call(holder, CoordinatorMethods.GET_PROGRESS, request, PROGRESS_TIMEOUT);

@@ -84,6 +84,11 @@ public record ClusterConnection(
                     .join());
   }
 
+  /** Returns the dashboard URL of each gateway. */
+  public List<String> getDashboardUrls() {
+    return config.getNodes(NodeRole.GATEWAY).stream().map(NodeConfig::getDashboardUrl).toList();
+  }
+
   /** Returns the operator's login at each gateway. */
   public List<SqlEndpoint> getOperatorEndpoints() {
     return getGatewayEndpoints(Passwords.OPERATOR_LOGIN, credentials.getPasswords().operator());

@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  * @param gateways the URLs of the operator's login
  */
 public record ClusterStatus(
-    List<String> gateways, List<String> applicationGateways, List<Node> nodes, List<Shard> shards) {
+    List<String> gateways,
+    List<String> applicationGateways,
+    List<String> dashboards,
+    List<Node> nodes,
+    List<Shard> shards) {
   /** A node; one that is paused has a {@code pid} but is not {@code up}. */
   public record Node(
       String name,
@@ -30,7 +34,8 @@ public record ClusterStatus(
       boolean up,
       boolean leader,
       @Nullable Long pid,
-      String dataDirectory) {}
+      String dataDirectory,
+      String metricsUrl) {}
 
   /** A shard; its primary is null during a failover and without a metadata quorum. */
   public record Shard(
@@ -47,6 +52,7 @@ public record ClusterStatus(
     return new ClusterStatus(
         formatUrls(connection.getOperatorEndpoints(), includePasswords),
         formatUrls(connection.getApplicationEndpoints(), includePasswords),
+        connection.getDashboardUrls(),
         nodes,
         readShards(connection, nodes, includePasswords));
   }
@@ -67,7 +73,8 @@ public record ClusterStatus(
             .map(NodeHealth::pid)
             .or(() -> local.findProcess().map(ProcessHandle::pid))
             .orElse(null),
-        health.map(NodeHealth::dataDirectory).orElse(local.getDataDirectory().toString()));
+        health.map(NodeHealth::dataDirectory).orElse(local.getDataDirectory().toString()),
+        "http://" + node.host() + ":" + node.getHttpPort() + "/metrics");
   }
 
   private static List<Shard> readShards(

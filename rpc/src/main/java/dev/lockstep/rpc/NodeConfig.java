@@ -57,6 +57,17 @@ public record NodeConfig(
     return basePort + 3 + index;
   }
 
+  /** Returns whether the node's ports are unreachable from other hosts. */
+  public boolean isLoopbackOnly() {
+    InetSocketAddress address = getBindAddress(basePort);
+    return !address.isUnresolved() && address.getAddress().isLoopbackAddress();
+  }
+
+  /** Returns the dashboard URL of a gateway. Only a loopback listener omits TLS. */
+  public String getDashboardUrl() {
+    return (isLoopbackOnly() ? "http://" : "https://") + host + ":" + getDashboardPort() + "/";
+  }
+
   public InetSocketAddress getBindAddress(int port) {
     return new InetSocketAddress(listenAddress, port);
   }

@@ -4,14 +4,17 @@ import dev.lockstep.cli.ClusterOption;
 import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.coordinator.CoordinatorNode;
 import dev.lockstep.coordinator.RpcTransport;
+import dev.lockstep.dashboard.Dashboard;
 import dev.lockstep.gateway.GatewayNode;
 import dev.lockstep.metadata.MetadataNode;
 import dev.lockstep.rpc.ClusterConfig;
 import dev.lockstep.rpc.MonitoringServer;
 import dev.lockstep.rpc.NodeConfig;
 import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.NodeRole;
 import dev.lockstep.shard.ShardNode;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,7 +45,12 @@ public final class NodeCommand {
         NodeContext.open(
             cluster.getPath(), name, dataDirectory == null ? defaultDirectory : dataDirectory);
     AutoCloseable role = startRole(context);
-    List<AutoCloseable> services = List.of(new MonitoringServer(context, role), role, context);
+    List<AutoCloseable> services = new ArrayList<>(List.of(role, context));
+    MonitoringServer.setHttpLimits();
+    if (node.role() == NodeRole.GATEWAY) {
+      services.addFirst(new Dashboard(context, cluster.getDirectory()));
+    }
+    services.addFirst(new MonitoringServer(context, role));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> closeServices(services)));
     LOG.info("node={} started", name);
     Thread.currentThread().join();

@@ -1,0 +1,47 @@
+package dev.lockstep.dashboard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.lockstep.rpc.Passwords;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * The bearer tokens of signed-in operators. They are not cookies, because a browser sends a cookie
+ * to every port of a host. Thread-safe.
+ */
+final class LoginSessions {
+  private static final Duration LIFETIME = Duration.ofHours(24);
+  private static final int MAX_SESSION_COUNT = 1_000;
+
+  private final Cache<String, Boolean> tokens =
+      Caffeine.newBuilder().expireAfterWrite(LIFETIME).maximumSize(MAX_SESSION_COUNT).build();
+  private final byte[] operatorPassword;
+
+  LoginSessions(String operatorPassword) {
+    this.operatorPassword = operatorPassword.getBytes(UTF_8);
+  }
+
+  /** Returns a new token if {@code user} and {@code password} are the operator's. */
+  Optional<String> openSession(String user, String password) {
+    if (!MessageDigest.isEqual(operatorPassword, password.getBytes(UTF_8))
+        || !user.equals(Passwords.OPERATOR_LOGIN)) {
+      return Optional.empty();
+    }
+    String token = UUID.randomUUID().toString();
+    tokens.put(token, true);
+    return Optional.of(token);
+  }
+
+  boolean isOpen(String token) {
+    return tokens.getIfPresent(token) != null;
+  }
+
+  void closeSession(String token) {
+    tokens.invalidate(token);
+  }
+}
