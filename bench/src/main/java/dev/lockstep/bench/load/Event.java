@@ -31,6 +31,11 @@ record Event(int age, long eventId) {
     return (eventId * 0x9E3779B97F4A7C15L) >>> 36;
   }
 
+  /** Returns 1, or 0 for a negative event id, whose row exists only after an upsert. */
+  long getInitialRevision() {
+    return eventId > 0 ? 1 : 0;
+  }
+
   /** Binds the primary key to the three parameters after {@code offset}. */
   void bindKey(PreparedStatement statement, int offset) throws SQLException {
     statement.setObject(offset + 1, getDate(age));

@@ -15,14 +15,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Compares a {@link WriteLedger} with the rows in each shard's PostgreSQL. Used once. */
 final class LedgerCheck {
-  private static final String QUERY_SUMMARIES =
-      """
-      SELECT ?::date - event_date, count(*), sum(event_id # shipment_id) FROM %s
-      WHERE event_id > 0 AND event_id <> ALL (?) GROUP BY event_date
-      """;
-
-  private static final String QUERY_REVISIONS =
-      "SELECT ?::date - event_date, event_id, revision FROM %s WHERE revision <> 1 OR event_id < 0";
 
   private final WriteLedger ledger;
   private final Map<Integer, PartitionSummary> summaries = new ConcurrentHashMap<>();
@@ -51,7 +43,8 @@ final class LedgerCheck {
         .getRevisions()
         .forEach(
             (event, bounds) -> {
-              long actual = revisions.getOrDefault(event, 0L);
+              // The partition's checksum covers the existence of an unmodified initial row.
+              long actual = revisions.getOrDefault(event, event.getInitialRevision());
               if (actual < bounds.minimum().get() || actual > bounds.maximum().get()) {
                 violations.add("%s has revision %d; expected %s".formatted(event, actual, bounds));
               }
@@ -65,7 +58,9 @@ final class LedgerCheck {
           summaries,
           Jdbc.queryList(
               connection,
-              QUERY_SUMMARIES.formatted(relation),
+              "SELECT ?::date - event_date, count(*), sum(event_id # shipment_id) FROM "
+                  + relation
+                  + " WHERE event_id > 0 AND event_id <> ALL (?) GROUP BY event_date",
               row -> Map.entry(row.getInt(1), new PartitionSummary(row.getLong(2), row.getLong(3))),
               Event.TODAY,
               ledger.getUnknownEventIds()));
@@ -73,7 +68,9 @@ final class LedgerCheck {
           revisions,
           Jdbc.queryList(
               connection,
-              QUERY_REVISIONS.formatted(relation),
+              "SELECT ?::date - event_date, event_id, revision FROM "
+                  + relation
+                  + " WHERE revision <> 1 OR event_id < 0",
               row -> Map.entry(new Event(row.getInt(1), row.getLong(2)), row.getLong(3)),
               Event.TODAY));
     }

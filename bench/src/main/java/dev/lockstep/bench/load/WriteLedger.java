@@ -76,7 +76,7 @@ final class WriteLedger {
 
   /** Returns the bounds of an initial row, or of an upserted row, whose event id is negative. */
   RevisionBounds getBounds(Event event) {
-    long initial = event.eventId() > 0 ? 1 : 0;
+    long initial = event.getInitialRevision();
     return revisions.computeIfAbsent(
         event, _ -> new RevisionBounds(new AtomicLong(initial), new AtomicLong(initial)));
   }
