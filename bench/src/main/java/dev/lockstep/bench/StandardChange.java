@@ -22,4 +22,8 @@ public enum StandardChange {
         "ALTER TABLE " + table + " ADD COLUMN " + columnDefinition,
         "CREATE INDEX %1$s_%2$s_idx ON %1$s (%2$s, occurred_at)".formatted(table, indexedColumn));
   }
+
+  String getColumnDefinition() {
+    return columnDefinition;
+  }
 }

@@ -23,6 +23,7 @@ class DifferentialDdlTest {
   @RegisterExtension static final TemporaryPostgres POSTGRES = new TemporaryPostgres();
 
   private static final int CHANGES_PER_SEED = 8;
+  private static final int WRITES_PER_PHASE = 10;
   private static final String SCHEMA =
       """
       CREATE TABLE t (day int, id int, a int, "C c" text, "order" varchar(9), PRIMARY KEY (day, id))
@@ -88,32 +89,35 @@ class DifferentialDdlTest {
     }
     ChangeExecution change = table.beginChange(plan);
     change.startBuild();
-    executeWrites(table, generator);
-    TableFixture.waitForOutcome(change);
-    executeWrites(table, generator);
+    // A row fails the change even if a later write removes it, so every state is a possible cause.
+    boolean wasEverInvalid = findNativeFailure(control, ddl).isPresent();
+    for (int index = 0; index < 2 * WRITES_PER_PHASE; index++) {
+      if (index == WRITES_PER_PHASE) {
+        TableFixture.waitForOutcome(change);
+      }
+      executeWrite(table, generator);
+      wasEverInvalid = wasEverInvalid || findNativeFailure(control, ddl).isPresent();
+    }
     try {
       change.prepare(TableFixture.NO_HOOK);
     } catch (SQLException rejection) {
-      // With several offending rows, the two may report different ones.
-      assertThat(findNativeFailure(control, ddl))
-          .as(TableFixture.waitForFailure(change).message())
-          .isPresent();
+      assertThat(wasEverInvalid).as(TableFixture.waitForFailure(change).message()).isTrue();
       table.abortAndCompare(change);
       return;
     }
-    executeWrites(table, generator);
+    for (int index = 0; index < WRITES_PER_PHASE; index++) {
+      executeWrite(table, generator);
+    }
     table.swapAndCompare(change);
   }
 
-  private static void executeWrites(TableFixture table, DdlGenerator generator) {
-    for (int index = 0; index < 10; index++) {
-      try {
-        table.executeOnBoth(generator.generateWrite());
-      } catch (SQLException rejection) {
-        assertThat(rejection.getSQLState())
-            .as(rejection.getMessage())
-            .matches("2[23]...|42703|428C9");
-      }
+  private static void executeWrite(TableFixture table, DdlGenerator generator) {
+    try {
+      table.executeOnBoth(generator.generateWrite());
+    } catch (SQLException rejection) {
+      assertThat(rejection.getSQLState())
+          .as(rejection.getMessage())
+          .matches("2[23]...|42703|428C9");
     }
   }
 

@@ -24,20 +24,23 @@ final class CaptureTriggers {
   /** The log column that holds an entry's effect on the partition's row count: 1, 0 or -1. */
   static final String DELTA = "lockstep_row_count_delta";
 
+  /** The log column that holds the ctid of the row version that the write created, if any. */
+  static final String LOCATION = "lockstep_row_location";
+
   /** Every name is qualified, because a SET search_path clause would slow each client write. */
   private static final String LOG_BODY =
       """
       BEGIN
         IF TG_OP OPERATOR(pg_catalog.=) 'INSERT' THEN
-          INSERT INTO %1$s VALUES (%3$s, 1);
+          INSERT INTO %1$s VALUES (%3$s, 1, NEW.ctid);
         ELSIF TG_OP OPERATOR(pg_catalog.=) 'DELETE' THEN
-          INSERT INTO %1$s VALUES (%2$s, -1);
+          INSERT INTO %1$s VALUES (%2$s, -1, NULL);
         ELSIF TG_OP OPERATOR(pg_catalog.=) 'TRUNCATE' THEN
           %4$s
         ELSIF pg_catalog.record_image_eq(ROW(%2$s), ROW(%3$s)) THEN
-          INSERT INTO %1$s VALUES (%2$s, 0);
+          INSERT INTO %1$s VALUES (%2$s, 0, NEW.ctid);
         ELSE
-          INSERT INTO %1$s VALUES (%2$s, -1), (%3$s, 1);
+          INSERT INTO %1$s VALUES (%2$s, -1, NULL), (%3$s, 1, NEW.ctid);
         END IF;
         RETURN NULL;
       END
@@ -79,11 +82,15 @@ final class CaptureTriggers {
   /** Returns the statements that create the log and the logging function. They block no client. */
   static List<String> buildLogStatements(PartitionTables partition, RowMapping mapping) {
     return List.of(
-        "CREATE TABLE %s WITH (autovacuum_enabled = false) AS SELECT %s, 0 AS %s FROM %s WITH NO DATA"
+        """
+        CREATE TABLE %s WITH (autovacuum_enabled = false) AS
+        SELECT %s, 0 AS %s, ctid AS %s FROM %s WITH NO DATA
+        """
             .formatted(
                 partition.getLogTable(),
                 VerbatimSql.joinIdentifiers(mapping.loggedColumns()),
                 DELTA,
+                LOCATION,
                 partition.getLiveTable()),
         buildLogFunction(partition, mapping, partition.getLogTable()));
   }

@@ -182,7 +182,7 @@ final class LogReplayer {
           // A mismatch means that a delete matched the copy of another live row.
           if (row.getLong("actual_growth") != row.getLong("expected_growth")) {
             throw new SQLException(
-                "two rows had the same new key (%s): a replay changed the row count by %d, expected %d"
+                "two rows had the same new key (%s), or VACUUM FULL moved rows: a replay changed the row count by %d, expected %d"
                     .formatted(
                         String.join(", ", context.mapping().locator().columns()),
                         row.getLong("actual_growth"),

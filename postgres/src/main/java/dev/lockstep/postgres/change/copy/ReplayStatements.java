@@ -84,16 +84,21 @@ record ReplayStatements(PartitionTables partition, RowMapping mapping) {
             buildKeyMatch("shadow", "locator", mapping.locator().columns()));
   }
 
-  /** Selects the live rows of those keys in {@code entries} that satisfy {@code condition}. */
+  /**
+   * Selects the visible row versions that the {@code entries} which satisfy {@code condition}
+   * created. A lookup by ctid avoids the index; the key comparison excludes another row that has
+   * since reused the ctid.
+   */
   String buildLoggedRowQuery(String entries, String condition) {
     return """
-    SELECT matched.* FROM (SELECT DISTINCT %s FROM %s WHERE %s >= 0 AND %s) logged,
-      LATERAL (SELECT * FROM %s live WHERE %s OFFSET 0) matched
+    SELECT live.* FROM (SELECT DISTINCT %1$s, %2$s FROM %3$s WHERE %4$s ORDER BY 1) logged,
+      LATERAL (SELECT * FROM %5$s version WHERE ctid = logged.%1$s OFFSET 0) live
+    WHERE %6$s
     """
         .formatted(
+            CaptureTriggers.LOCATION,
             VerbatimSql.joinIdentifiers(mapping.sourceKey()),
             entries,
-            CaptureTriggers.DELTA,
             condition,
             partition.getLiveTable(),
             buildKeyMatch("live", "logged", mapping.sourceKey()));

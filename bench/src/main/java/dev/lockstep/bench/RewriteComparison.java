@@ -1,0 +1,173 @@
+package dev.lockstep.bench;
+
+import dev.lockstep.bench.MainJob.WriteLatency;
+import dev.lockstep.bench.load.EventTable;
+import dev.lockstep.bench.load.LatencyLog;
+import dev.lockstep.bench.load.LoadGenerator;
+import dev.lockstep.client.CatalogCache;
+import dev.lockstep.client.ChangeClient;
+import dev.lockstep.client.ChangeRequest;
+import dev.lockstep.client.ChangeStatus;
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.SqlEndpoint;
+import dev.lockstep.core.Namespaces;
+import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.Strategy;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.server.PostgresRole;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Rewrites one table of a local one-shard cluster three ways, under the same traffic and
+ * replication: the roofline, change B by copy-and-swap, and pg_repack. pg_repack runs last, so all
+ * three build the same columns and indexes.
+ *
+ * @param warmup the traffic before each method; its last third gives the reference latency
+ */
+public record RewriteComparison(
+    EventTable table, LoadGenerator.Settings load, Duration warmup, Set<Method> methods) {
+  /** A way to rewrite the table. */
+  public enum Method {
+    ROOFLINE,
+    LOCKSTEP,
+    PG_REPACK
+  }
+
+  /** The result of one method. {@code walBytes} includes the traffic's WAL. */
+  public record Measurement(
+      Method method,
+      double seconds,
+      long rowCount,
+      long walBytes,
+      WriteLatency before,
+      WriteLatency during) {
+    public double getRowsPerSecond() {
+      return rowCount / seconds;
+    }
+  }
+
+  /**
+   * The results in order of execution, the failed client operations, and the wrong answers or lost
+   * writes.
+   */
+  public record Report(
+      List<Measurement> measurements, List<String> errors, List<String> violations) {}
+
+  @FunctionalInterface
+  private interface Rewrite {
+    void run() throws SQLException, IOException, InterruptedException;
+  }
+
+  private static final int ROOFLINE_WORKER_COUNT = 8;
+  private static final String QUERY_WAL_POSITION = "SELECT pg_current_wal_lsn() - '0/0'";
+
+  public Report run(ClusterConnection cluster, Consumer<String> log)
+      throws SQLException, IOException, InterruptedException {
+    log.accept(
+        "loading %d partitions of %d rows"
+            .formatted(table.partitionCount(), table.rowsPerPartition()));
+    table.createAndLoad(cluster.getOperatorEndpoints());
+    CatalogCache cache = new CatalogCache(cluster.metadata());
+    String liveTable =
+        Namespaces.getLive(cache.refreshCatalog().findTable(table.name()).orElseThrow().tableId())
+            + "."
+            + table.name();
+    SqlEndpoint agent = cluster.getPrimaryEndpoint(0);
+    SqlEndpoint admin =
+        new SqlEndpoint(
+            agent.host(),
+            agent.port(),
+            PostgresRole.ADMIN.getRoleName(),
+            cluster.credentials().getPasswords().postgresSuperuser(),
+            agent.caCertificateFile());
+    CopyRoofline roofline = new CopyRoofline(agent, liveTable, ROOFLINE_WORKER_COUNT);
+    List<Measurement> measurements = new ArrayList<>();
+    try (Connection connection = admin.openConnection();
+        LoadGenerator traffic = new LoadGenerator(table, load, cluster.getApplicationEndpoints())) {
+      for (Method method : new TreeSet<>(methods)) {
+        log.accept("measuring " + method);
+        Rewrite rewrite =
+            switch (method) {
+              case ROOFLINE -> roofline::copyPartitions;
+              case LOCKSTEP ->
+                  () -> runChange(new ChangeClient(cluster.metadata(), cluster.rpcClient(), cache));
+              case PG_REPACK -> () -> runPgRepack(admin, connection, liveTable);
+            };
+        measurements.add(
+            measureRewrite(method, rewrite, connection, liveTable, traffic.getWriteLatencies()));
+        if (method == Method.ROOFLINE) {
+          roofline.dropCopies();
+        }
+      }
+      List<String> violations = traffic.findViolations(cluster);
+      return new Report(measurements, traffic.describeErrors(), violations);
+    }
+  }
+
+  private Measurement measureRewrite(
+      Method method, Rewrite rewrite, Connection connection, String liveTable, LatencyLog latencies)
+      throws SQLException, IOException, InterruptedException {
+    Jdbc.execute(connection, "VACUUM (FREEZE, ANALYZE) " + liveTable);
+    Jdbc.execute(connection, "CHECKPOINT");
+    long rowCount =
+        Jdbc.queryOne(connection, "SELECT count(*) FROM " + liveTable, row -> row.getLong(1));
+    Thread.sleep(warmup);
+    long walStart = Jdbc.queryOne(connection, QUERY_WAL_POSITION, row -> row.getLong(1));
+    long startNanos = System.nanoTime();
+    rewrite.run();
+    long endNanos = System.nanoTime();
+    long walBytes = Jdbc.queryOne(connection, QUERY_WAL_POSITION, row -> row.getLong(1)) - walStart;
+    // Writes that were scheduled during the rewrite may still be waiting.
+    Thread.sleep(Duration.ofSeconds(2));
+    return new Measurement(
+        method,
+        (endNanos - startNanos) / 1e9,
+        rowCount,
+        walBytes,
+        WriteLatency.of(
+            latencies.getHistogram(
+                startNanos - warmup.toNanos() / 3, startNanos - LatencyLog.INTERVAL_NANOS)),
+        WriteLatency.of(latencies.getHistogram(startNanos, endNanos)));
+  }
+
+  private void runChange(ChangeClient client) throws InterruptedException {
+    var request =
+        new ChangeRequest(
+            ChangeRequest.generateId(),
+            StandardChange.B.buildStatements(table.name()),
+            Map.of(),
+            ChangeOptions.ofStrategy(Strategy.COPY, 0));
+    client.submitChange(request, () -> {});
+    ChangeStatus status =
+        client.awaitOutcome(request.changeId(), ChangeClient.DEFAULT_QUORUM_TIMEOUT, _ -> {});
+    if (status.state() != ChangeState.COMMITTED) {
+      throw new IllegalStateException(
+          "the change ended " + status.state() + ": " + status.reason());
+    }
+  }
+
+  private static void runPgRepack(SqlEndpoint admin, Connection connection, String liveTable)
+      throws SQLException, IOException, InterruptedException {
+    Jdbc.execute(connection, "CREATE EXTENSION pg_repack");
+    ProcessBuilder builder =
+        new ProcessBuilder("pg_repack", "--no-order", "--jobs=2", "--parent-table=" + liveTable)
+            .redirectErrorStream(true);
+    builder.environment().putAll(admin.getLibpqEnvironment());
+    Process process = builder.start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    if (process.waitFor() != 0) {
+      throw new IOException("pg_repack exited with code " + process.exitValue() + ": " + output);
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.lockstep.cli.bench;
+
+import dev.lockstep.bench.RewriteComparison;
+import dev.lockstep.bench.RewriteComparison.Measurement;
+import dev.lockstep.bench.RewriteComparison.Method;
+import dev.lockstep.bench.RewriteComparison.Report;
+import dev.lockstep.bench.load.EventTable;
+import dev.lockstep.bench.load.LoadGenerator;
+import dev.lockstep.cli.JsonOption;
+import dev.lockstep.cluster.ClusterLayout;
+import dev.lockstep.cluster.TemporaryCluster;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code bench rewrite} command. */
+@Command(
+    name = "rewrite",
+    description =
+        "Compares copy-and-swap with a bare parallel copy and with pg_repack, on a temporary shard"
+            + " with three copies.")
+final class BenchRewriteCommand implements Callable<Integer> {
+  @Mixin JsonOption output = new JsonOption();
+
+  @Option(names = "--partitions", paramLabel = "N", description = "Daily partitions.")
+  int partitionCount = 17;
+
+  @Option(names = "--rows", paramLabel = "N", description = "Initial rows per partition.")
+  int rowsPerPartition = 300_000;
+
+  @Option(names = "--rate", paramLabel = "N", description = "Write statements per second.")
+  int writesPerSecond = 3000;
+
+  @Option(names = "--connections", paramLabel = "N", description = "Client connections.")
+  int connectionCount = 64;
+
+  @Option(names = "--rows-per-insert", paramLabel = "N", description = "Rows of each INSERT.")
+  int rowsPerInsert = 1;
+
+  @Option(names = "--warmup", paramLabel = "SECONDS", description = "Traffic before each method.")
+  int warmupSeconds = 15;
+
+  @Option(
+      names = "--methods",
+      split = ",",
+      paramLabel = "METHOD",
+      description = "The methods to measure.")
+  Set<Method> methods = EnumSet.allOf(Method.class);
+
+  @Override
+  public Integer call() throws Exception {
+    var comparison =
+        new RewriteComparison(
+            new EventTable("bench_events", partitionCount, rowsPerPartition),
+            new LoadGenerator.Settings(writesPerSecond, connectionCount, rowsPerInsert),
+            Duration.ofSeconds(warmupSeconds),
+            methods);
+    try (TemporaryCluster temporary =
+        new TemporaryCluster(ClusterLayout.ofLocalNodes(1, 3, 5, 3, 2))) {
+      temporary.getCluster().start();
+      Report report =
+          comparison.run(temporary.getCluster().connection(), new JobConsole()::printLine);
+      output.printReport(report, BenchRewriteCommand::printReport);
+      return report.violations().isEmpty() ? 0 : 1;
+    }
+  }
+
+  private static void printReport(Report report) {
+    report.errors().forEach(error -> System.out.println("client error: " + error));
+    report.violations().forEach(violation -> System.out.println("VIOLATION: " + violation));
+    for (Measurement result : report.measurements()) {
+      System.out.printf(
+          Locale.ROOT,
+          "%-9s %6.2f s, %7.0f rows/s, WAL %5d MiB, write p99 %.2f -> %.2f ms, max %.1f ms%n",
+          result.method(),
+          result.seconds(),
+          result.getRowsPerSecond(),
+          result.walBytes() >> 20,
+          result.before().p99Millis(),
+          result.during().p99Millis(),
+          result.during().maxMillis());
+    }
+  }
+}
