@@ -5,9 +5,9 @@ import dev.lockstep.coordinator.failover.FailoverDriver;
 import dev.lockstep.core.coordinator.Coordinator;
 import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.rpc.LeaderCandidate;
+import dev.lockstep.rpc.Metrics;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RequestDeclinedException;
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -42,11 +42,12 @@ public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
   public static CoordinatorNode start(NodeContext context, CoordinatorTransport transport) {
     CoordinatorNode node = new CoordinatorNode(context, transport);
     context.rpcServer().register(CoordinatorMethods.GET_PROGRESS, node::getProgress);
-    GaugeWithCallback.builder()
-        .name("lockstep_coordinator_epoch")
-        .help("The epoch of the lease that this node holds, or 0")
-        .callback(callback -> callback.call((double) node.heldEpoch))
-        .register(context.metrics());
+    Metrics.registerGauge(
+        context.metrics(),
+        "lockstep_coordinator_epoch",
+        "The epoch of the lease that this node holds, or 0",
+        () -> (double) node.heldEpoch);
+    new ChangeMetrics(context.metrics(), node::listProgress).registerGauges();
     node.thread.start();
     return node;
   }
@@ -68,6 +69,10 @@ public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
             () ->
                 new RequestDeclinedException(
                     "this coordinator is not running change " + request.changeId()));
+  }
+
+  private synchronized List<ChangeProgress> listProgress() {
+    return coordinator.listProgress();
   }
 
   private void runEventLoop() {

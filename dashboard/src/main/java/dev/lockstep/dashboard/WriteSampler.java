@@ -18,7 +18,7 @@ final class WriteSampler implements AutoCloseable {
   static final RpcMethod<String, Samples> GET_SAMPLES =
       new RpcMethod<>("GetWriteSamples", String.class, Samples.class);
 
-  private static final String METRIC_NAME = "lockstep_gateway_statement_duration_seconds";
+  private static final String METRIC_NAME = "lockstep_gateway_request_duration_seconds";
   private static final int MAX_SAMPLE_COUNT = 600;
   private static final long INTERVAL_MILLIS = 1_000;
 

@@ -10,7 +10,9 @@ import dev.lockstep.gateway.routing.ShardDirectory;
 import dev.lockstep.gateway.routing.StatementCache;
 import dev.lockstep.gateway.session.GatewayServices;
 import dev.lockstep.gateway.session.MemoryBudget;
+import dev.lockstep.gateway.session.RequestMetrics;
 import dev.lockstep.gateway.session.SettingValidator;
+import dev.lockstep.rpc.Metrics;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.wire.SocketListener;
 import java.io.IOException;
@@ -33,11 +35,16 @@ public final class GatewayNode implements AutoCloseable {
             shards,
             new CrossShardExecutor(),
             new SettingValidator(),
+            new RequestMetrics(context.metrics()),
             new MemoryBudget(Runtime.getRuntime().maxMemory() / 3));
+    ClientServer clients = new ClientServer(services, context.credentials());
+    Metrics.registerGauge(
+        context.metrics(),
+        "lockstep_gateway_connections",
+        "Authenticated client connections",
+        clients::getConnectionCount);
     listener =
-        new SocketListener(
-            context.node().getBindAddress(context.node().getSqlPort()),
-            new ClientServer(services, context.credentials()));
+        new SocketListener(context.node().getBindAddress(context.node().getSqlPort()), clients);
   }
 
   public static GatewayNode start(NodeContext context) throws IOException {

@@ -3,6 +3,7 @@ package dev.lockstep.metadata;
 import dev.lockstep.client.MetadataMethods;
 import dev.lockstep.rpc.Json;
 import dev.lockstep.rpc.LeaderCandidate;
+import dev.lockstep.rpc.Metrics;
 import dev.lockstep.rpc.NodeContext;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,7 +35,26 @@ public final class MetadataNode implements LeaderCandidate, AutoCloseable {
             MetadataMethods.QUERY,
             request -> Json.MAPPER.valueToTree(node.replica.executeQuery(request.query())));
     context.rpcServer().register(RestoreRequest.METHOD, node::restoreReplica);
+    node.registerGauges();
     return node;
+  }
+
+  private void registerGauges() {
+    Metrics.registerGauge(
+        context.metrics(),
+        "lockstep_metadata_caught_up",
+        "1 if the replica has caught up since it started",
+        () -> replica.isCaughtUp() ? 1 : 0);
+    Metrics.registerGauge(
+        context.metrics(),
+        "lockstep_metadata_term",
+        "The current Raft term",
+        () -> (double) replica.getInfo().getCurrentTerm());
+    Metrics.registerGauge(
+        context.metrics(),
+        "lockstep_metadata_applied_index",
+        "The index of the last applied Raft log entry",
+        () -> (double) replica.getInfo().getLastAppliedIndex());
   }
 
   @Override

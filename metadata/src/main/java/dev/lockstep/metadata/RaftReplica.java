@@ -18,6 +18,7 @@ import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,14 @@ final class RaftReplica implements AutoCloseable {
       diskVerifier.markAsMember();
     }
     diskVerifier.start();
+  }
+
+  DivisionInfo getInfo() {
+    return division.getInfo();
+  }
+
+  boolean isCaughtUp() {
+    return gate.isOpen();
   }
 
   boolean isLeader() {

@@ -54,6 +54,7 @@ public final class MonitoringServer implements AutoCloseable {
           "1 if this node considers itself the leader of its role",
           () -> candidate.isLeader() ? 1 : 0);
     }
+    context.rpcServer().registerMetrics(context.metrics());
     server.start();
     context.rpcServer().register(NodeHealth.METHOD, _ -> health.get());
   }

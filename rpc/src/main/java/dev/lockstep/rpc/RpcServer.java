@@ -8,6 +8,9 @@ import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -28,6 +31,9 @@ public final class RpcServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
 
   private final Map<String, ServerMethodDefinition<?, ?>> methods = new ConcurrentHashMap<>();
+  private final Histogram durations =
+      Metrics.createLatencyHistogram(
+          "lockstep_rpc_duration_seconds", "Time spent serving control calls", "method", "outcome");
   private final Server server;
 
   /** Starts listening. A call to a method that is not registered yet is {@code NOT_EXECUTED}. */
@@ -66,11 +72,33 @@ public final class RpcServer implements AutoCloseable {
                 (request, observer) -> serveCall(method, handler, request, observer))));
   }
 
-  private static <Q, R> void serveCall(
+  void registerMetrics(PrometheusRegistry registry) {
+    registry.register(durations);
+  }
+
+  private <Q, R> R invokeHandler(String methodName, Handler<Q, R> handler, Q request)
+      throws Exception {
+    long startNanos = System.nanoTime();
+    String outcome = "failed";
+    try {
+      R response = handler.handleRequest(request);
+      outcome = "ok";
+      return response;
+    } catch (RequestDeclinedException refusal) {
+      outcome = "declined";
+      throw refusal;
+    } finally {
+      durations
+          .labelValues(methodName, outcome)
+          .observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
+    }
+  }
+
+  private <Q, R> void serveCall(
       RpcMethod<Q, R> method, Handler<Q, R> handler, Q request, StreamObserver<R> observer) {
     R response;
     try {
-      response = handler.handleRequest(request);
+      response = invokeHandler(method.name(), handler, request);
     } catch (RequestDeclinedException refusal) {
       observer.onError(
           Status.FAILED_PRECONDITION.withDescription(refusal.getMessage()).asException());

@@ -15,8 +15,11 @@ public final class ShardNode {
   public static AutoCloseable start(NodeContext context) throws IOException {
     MetadataClient metadata = MetadataClient.createWithWitness(context);
     DataServer dataServer = new DataServer(context);
-    HostedReplicas replicas =
-        HostedReplicas.start(context, metadata, new ControlService(context, metadata, dataServer));
+    ShardMetrics metrics = new ShardMetrics(context);
+    PrimaryLifecycle lifecycle =
+        metrics.observePrimaries(new ControlService(context, metadata, dataServer));
+    HostedReplicas replicas = HostedReplicas.start(context, metadata, lifecycle);
+    metrics.registerGauges(replicas);
     return () -> {
       try (dataServer) {
         replicas.close();

@@ -4,6 +4,7 @@ import dev.lockstep.core.metadata.CoordinatorView;
 import dev.lockstep.core.metadata.LeaseCommand;
 import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.core.model.CoordinatorLease;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +82,15 @@ public final class Coordinator {
     return holder == null
         ? Optional.empty()
         : holder.findDriver(changeId).map(driver -> driver.summarizeProgress(includeShards));
+  }
+
+  /** Returns the progress of all unfinished changes, if this candidate holds the lease. */
+  public List<ChangeProgress> listProgress() {
+    return view == null
+        ? List.of()
+        : view.changes().stream()
+            .flatMap(active -> findProgress(active.change().changeId(), false).stream())
+            .toList();
   }
 
   private boolean isAvailable(CoordinatorLease lease) {

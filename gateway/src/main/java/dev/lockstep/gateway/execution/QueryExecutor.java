@@ -89,6 +89,7 @@ final class QueryExecutor {
 
   private @Nullable Result attemptQuery(Router router, Execution execution) {
     PlannedQuery query = resolveAgainst(router, () -> execution.statement().planQuery(router));
+    session.getRequestTimer().markQuery(query.plan().isWrite());
     StatementContext context = new StatementContext(session, query.versions());
     Route route =
         resolveAgainst(router, () -> query.plan().resolveRoute(execution.parameters(), context));

@@ -75,6 +75,7 @@ final class MessageLoop {
       }
       channel.releaseMessage();
       if (endsCycle) {
+        session.getRequestTimer().finishRequest();
         sendReadyForQuery();
       }
     }
@@ -169,6 +170,7 @@ final class MessageLoop {
     } catch (PostgresException | LinkException earlierFailure) {
       error = ClientErrors.translateFailure(earlierFailure);
     }
+    session.getServices().metrics().recordError(error.getSqlState());
     if (error.isFatal()) {
       channel.flush();
       throw error;
@@ -186,6 +188,7 @@ final class MessageLoop {
             BackendType.READY_FOR_QUERY, new byte[] {(byte) session.getTransactionStatus()}));
     channel.flush();
     channel.peekType();
+    session.getRequestTimer().startRequest();
     session.getCancellation().clearRequest();
   }
 }

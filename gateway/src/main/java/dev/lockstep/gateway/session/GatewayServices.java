@@ -16,4 +16,5 @@ public record GatewayServices(
     ShardDirectory shards,
     CrossShardExecutor crossShard,
     SettingValidator settingValidator,
+    RequestMetrics metrics,
     MemoryBudget memory) {}

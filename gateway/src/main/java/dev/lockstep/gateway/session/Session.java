@@ -35,6 +35,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
   private final GatewayServices services;
   private final ClientChannel channel;
   private final String login;
+  private final RequestMetrics.Timer requestTimer;
   private final Cancellation cancellation = new Cancellation();
   private SessionSettings settings = new SessionSettings(Map.of());
   private @Nullable Transaction transaction;
@@ -44,6 +45,11 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
     this.services = services;
     this.channel = channel;
     this.login = login;
+    this.requestTimer = services.metrics().createTimer();
+  }
+
+  public RequestMetrics.Timer getRequestTimer() {
+    return requestTimer;
   }
 
   public GatewayServices getServices() {
