@@ -144,6 +144,12 @@
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
+          <configuration>
+            <environmentVariables>
+              <!-- Test clusters are too short-lived to benefit from the optimizing compiler. -->
+              <LOCKSTEP_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</LOCKSTEP_JAVA_OPTIONS>
+            </environmentVariables>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>

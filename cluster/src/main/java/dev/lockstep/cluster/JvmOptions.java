@@ -4,6 +4,7 @@ import dev.lockstep.rpc.NodeRole;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The command lines of Lockstep's Java processes. */
 public final class JvmOptions {
@@ -18,22 +19,30 @@ public final class JvmOptions {
 
   private JvmOptions() {}
 
-  /** Returns the options of a node that shares its machine with many others. */
+  /**
+   * Returns the options of a node that shares its machine with many others, followed by those in
+   * LOCKSTEP_JAVA_OPTIONS. The optimizing compiler runs only where there is client traffic: see
+   * journal/jvm-footprint.md.
+   */
   static List<String> getNodeOptions(NodeRole role) {
-    String processors =
-        "-XX:ActiveProcessorCount=" + Math.min(4, Runtime.getRuntime().availableProcessors());
-    return switch (role) {
-      case SHARD ->
-          List.of(
-              "-XX:+UseSerialGC",
-              "-Xms16m",
-              "-Xmx384m",
-              "-XX:TrimNativeHeapInterval=5000",
-              "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=1",
-              processors);
-      case METADATA, COORDINATOR -> List.of("-XX:+UseSerialGC", "-Xms64m", "-Xmx512m", processors);
-      case GATEWAY -> List.of("-Xms256m", "-Xmx768m", "-XX:MaxGCPauseMillis=5");
-    };
+    String small =
+        "-XX:+UseSerialGC -XX:CICompilerCount=2 -XX:ActiveProcessorCount="
+            + Math.min(4, Runtime.getRuntime().availableProcessors());
+    String options =
+        switch (role) {
+          case SHARD ->
+              small
+                  + " -Xms16m -Xmx384m -XX:TrimNativeHeapInterval=5000"
+                  + " -Dio.grpc.netty.shaded.io.netty.eventLoopThreads=1"
+                  + " -XX:Tier4InvocationThreshold=50000 -XX:Tier4MinInvocationThreshold=10000"
+                  + " -XX:Tier4CompileThreshold=150000 -XX:Tier4BackEdgeThreshold=400000";
+          case METADATA, COORDINATOR -> small + " -Xms64m -Xmx512m -XX:TieredStopAtLevel=1";
+          case GATEWAY -> "-Xms256m -Xmx768m -XX:MaxGCPauseMillis=5";
+        };
+    return Stream.of(
+            (options + " " + System.getenv().getOrDefault("LOCKSTEP_JAVA_OPTIONS", ""))
+                .split("\\s+"))
+        .toList();
   }
 
   /** Returns a builder that runs the command line on this JVM's runtime and class path. */
