@@ -67,6 +67,12 @@ public final class RpcTransport implements CoordinatorTransport {
           command.getClass().getSimpleName(),
           change.phase(),
           change.decision());
+    } else if (result instanceof CommandResult.Rejected rejection) {
+      LOG.info(
+          "command={} rejected: {} {}",
+          command.getClass().getSimpleName(),
+          rejection.code(),
+          rejection.message());
     }
     return result;
   }

@@ -76,7 +76,7 @@ final class DiskVerifier implements AutoCloseable {
       markAsMember();
       gate.open();
       LOG.info("index={} caught up", division.getInfo().getLastAppliedIndex());
-    } catch (InterruptedException _) {
+    } catch (InterruptedException | RequestDeclinedException _) {
       LOG.info("stopped before catching up");
     } catch (IOException failure) {
       LOG.error("cannot write {}; this replica will not answer", getMemberFile(), failure);
@@ -141,6 +141,9 @@ final class DiskVerifier implements AutoCloseable {
   }
 
   private ReplicaSurvey.Status getLocalStatus() {
+    if (!division.getInfo().isAlive()) {
+      throw new RequestDeclinedException("the Raft server has stopped");
+    }
     TermIndex last = division.getRaftLog().getLastEntryTermIndex();
     if (last == null) {
       last = division.getStateMachine().getLastAppliedTermIndex();

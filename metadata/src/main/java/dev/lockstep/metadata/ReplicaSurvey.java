@@ -51,8 +51,9 @@ record ReplicaSurvey(
 
   /** Returns whether the cluster is new: every log is empty and no shard node has read one. */
   boolean permitsBootstrap() {
+    // A sole replica elects itself without a vote, which appends an entry to its empty log.
     return hasAllPeers()
-        && streamReplicas().allMatch(status -> status.lastIndex() < 0)
+        && (replicaCount == 1 || streamReplicas().allMatch(status -> status.lastIndex() < 0))
         && hasWitnessMajority()
         && getWitnessedPosition() == 0;
   }

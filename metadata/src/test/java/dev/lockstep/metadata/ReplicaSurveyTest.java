@@ -30,6 +30,15 @@ class ReplicaSurveyTest {
   }
 
   @Test
+  void soleReplicaBootstrapsAfterElectingItself() {
+    Status elected = new Status(false, false, 1, 1, 0);
+    assertThat(new ReplicaSurvey(1, elected, List.of(), 1, List.of(0L), 0).findWaitReason())
+        .isNull();
+    assertThat(new ReplicaSurvey(1, elected, List.of(), 1, List.of(7L), 0).findWaitReason())
+        .contains("position 7");
+  }
+
+  @Test
   void oldDiskSupportsNeitherAnOldCandidateNorADeposedLeader() {
     ReplicaSurvey survey = createSurvey(OLD, List.of(OLD, OLD, CURRENT), List.of(), 0);
     assertThat(survey.findWaitReason()).isNull();

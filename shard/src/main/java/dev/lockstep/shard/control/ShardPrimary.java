@@ -82,7 +82,9 @@ final class ShardPrimary implements AutoCloseable {
     return new ShardMethods.SyncResult(state.getStored().catalogVersion());
   }
 
-  ShardMethods.ExportedState exportState() throws SQLException {
+  ShardMethods.ExportedState exportState() throws SQLException, InterruptedException {
+    // A catalog that omitted a partition which exists here would make the shard drop it.
+    steps.followMetadata();
     return new ShardMethods.ExportedState(
         state.getStored().epoch(),
         store.readCatalog(),

@@ -47,6 +47,8 @@ public final class ChangeSimulation {
     cluster.metadata.setWriteFault(
         command ->
             command instanceof ChangeCommand.Submit || command instanceof ChangeCommand.SetPaused);
+    // Requests that the metadata accepted earlier commit within this time.
+    scheduler.runFor(50);
     for (ActiveChange active : cluster.checker.getMetadata().activeChanges()) {
       cluster.metadata.applyCommand(
           new ChangeCommand.SetPaused(active.change().changeId(), false, 0));

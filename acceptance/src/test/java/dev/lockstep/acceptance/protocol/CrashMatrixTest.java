@@ -1,0 +1,143 @@
+package dev.lockstep.acceptance.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.core.metadata.ChangeCommand;
+import dev.lockstep.core.metadata.CoordinatorCommand;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.RecoveryPolicy;
+import dev.lockstep.core.model.Step;
+import dev.lockstep.rpc.NodeRole;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Kills a process before and after each durable transition of a change, under writes. The change
+ * must reach its outcome while the process is still dead.
+ */
+class CrashMatrixTest {
+  private static final List<Class<?>> COMMIT_TRANSITIONS =
+      List.of(
+          CoordinatorCommand.RecordIntents.class,
+          Step.Begin.class,
+          CoordinatorCommand.OpenVote.class,
+          Step.Prepare.class,
+          CoordinatorCommand.DecideCommit.class,
+          Step.Commit.class,
+          ChangeCommand.Finish.class);
+  private static final List<Class<?>> ABORT_TRANSITIONS =
+      List.of(CoordinatorCommand.DecideAbort.class, Step.Abort.class);
+  private static final int SHARD_ID = 0;
+
+  @AutoClose private static ProtocolCluster protocol;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    protocol = new ProtocolCluster(3, 6);
+  }
+
+  static Stream<Arguments> listCrashPoints() {
+    return Stream.concat(COMMIT_TRANSITIONS.stream(), ABORT_TRANSITIONS.stream())
+        .flatMap(
+            transition ->
+                Stream.of(Breakpoint.Mode.BEFORE, Breakpoint.Mode.AFTER)
+                    .map(mode -> Arguments.of(mode, transition)));
+  }
+
+  @Test
+  void matrixCoversEveryStepAndCoordinatorCommand() {
+    assertThat(Stream.concat(COMMIT_TRANSITIONS.stream(), ABORT_TRANSITIONS.stream()))
+        .contains(CoordinatorCommand.class.getPermittedSubclasses())
+        .contains(Step.ChangeStep.class.getPermittedSubclasses());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCrashPoints")
+  void changeSurvivesTheLossOfTheCoordinator(Breakpoint.Mode mode, Class<?> transition)
+      throws Exception {
+    runWithCrash("coordinator", mode, transition, leaseHolder -> leaseHolder);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCrashPoints")
+  void changeSurvivesTheLossOfTheMetadataLeader(Breakpoint.Mode mode, Class<?> transition)
+      throws Exception {
+    runWithCrash(
+        "metadata",
+        mode,
+        transition,
+        _ ->
+            ProtocolCluster.awaitCondition()
+                .until(
+                    () -> protocol.getCluster().findLeader(NodeRole.METADATA), Optional::isPresent)
+                .orElseThrow());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCrashPoints")
+  void changeSurvivesTheLossOfAShardPrimary(Breakpoint.Mode mode, Class<?> transition)
+      throws Exception {
+    runWithCrash(
+        "shard",
+        mode,
+        transition,
+        _ ->
+            ProtocolCluster.awaitCondition()
+                .until(
+                    () ->
+                        protocol
+                            .getMetadata()
+                            .query(new Query.GetTopology())
+                            .getShard(SHARD_ID)
+                            .primary(),
+                    Objects::nonNull));
+  }
+
+  private static void runWithCrash(
+      String victimRole,
+      Breakpoint.Mode mode,
+      Class<?> transition,
+      UnaryOperator<String> selectVictim)
+      throws Exception {
+    String changeId =
+        String.join("_", victimRole, mode.name(), transition.getSimpleName())
+            .toLowerCase(Locale.ROOT);
+    boolean commits = COMMIT_TRANSITIONS.contains(transition);
+    CompletableFuture<String> hit =
+        protocol.setBreakpoint(
+            protocol.getCoordinators(),
+            new Breakpoint(changeId, transition.getSimpleName(), mode, SHARD_ID));
+    protocol.submitChange(
+        changeId, commits ? "int DEFAULT 1" : "int CHECK (day <> 1)", RecoveryPolicy.RESUME);
+    String victim = selectVictim.apply(hit.get());
+    ProcessHandle process = protocol.getCluster().getNode(victim).findProcess().orElseThrow();
+    Change change;
+    try {
+      protocol.getCluster().getNode(victim).kill();
+      assertThat(process.isAlive()).isFalse();
+      long killedAtMillis = System.currentTimeMillis();
+      protocol.releaseBreakpoints();
+      change =
+          protocol.waitForOutcome(changeId, commits ? ChangeState.COMMITTED : ChangeState.ABORTED);
+      System.out.printf(
+          "%s: %s %d ms after the kill%n",
+          changeId, change.state(), System.currentTimeMillis() - killedAtMillis);
+    } finally {
+      protocol.restartNode(victim);
+    }
+    protocol.assertPromises(change);
+  }
+}

@@ -1,0 +1,237 @@
+package dev.lockstep.acceptance.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.lockstep.client.CatalogCache;
+import dev.lockstep.client.ChangeClient;
+import dev.lockstep.client.ChangeRequest;
+import dev.lockstep.client.MetadataClient;
+import dev.lockstep.core.Namespaces;
+import dev.lockstep.core.metadata.CatalogCommand;
+import dev.lockstep.core.metadata.CommandResult;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.RecoveryPolicy;
+import dev.lockstep.core.model.Strategy;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.rpc.NodeConfig;
+import dev.lockstep.rpc.NodeRole;
+import dev.lockstep.rpc.Parallel;
+import dev.lockstep.rpc.RpcClient;
+import dev.lockstep.testkit.TestCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.awaitility.core.ConditionFactory;
+
+/**
+ * A replicated cluster with breakpoint coordinators, the table {@code events} and a writer. Each
+ * change adds a column that is named after the change id.
+ */
+final class ProtocolCluster implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  private final TestCluster cluster;
+  private final int shardCount;
+  private final ChangeClient changes;
+  private final RecordingWriter writer;
+
+  ProtocolCluster(int shardCount, int partitionCount) throws Exception {
+    this.shardCount = shardCount;
+    cluster = TestCluster.startReplicated(shardCount);
+    changes = new ChangeClient(getMetadata(), getRpcClient(), new CatalogCache(getMetadata()));
+    Parallel.forEach(getCoordinators(), node -> restartNode(node.name()));
+    try (Connection connection = cluster.connectToGateway()) {
+      Jdbc.execute(
+          connection,
+          "CREATE TABLE events (day int, id bigint, PRIMARY KEY (day, id)) PARTITION BY RANGE"
+              + " (day)");
+    }
+    assertThat(
+            getMetadata()
+                .execute(
+                    new CatalogCommand.CreatePartitions(
+                        "partitions",
+                        getTable().tableId(),
+                        IntStream.range(0, partitionCount)
+                            .mapToObj(
+                                day ->
+                                    new CatalogCommand.NewPartition(
+                                        "events_" + day, day, day + 1L, null))
+                            .toList()),
+                    TIMEOUT))
+        .isInstanceOf(CommandResult.Accepted.class);
+    writer = new RecordingWriter(cluster, partitionCount);
+    waitForWritesToEveryShard();
+  }
+
+  static ConditionFactory awaitCondition() {
+    return await()
+        .atMost(TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(100))
+        .ignoreExceptions();
+  }
+
+  TestCluster getCluster() {
+    return cluster;
+  }
+
+  MetadataClient getMetadata() {
+    return cluster.getConnection().metadata();
+  }
+
+  Table getTable() {
+    return getMetadata().query(new Query.GetCatalog(), TIMEOUT).findTable("events").orElseThrow();
+  }
+
+  void restartNode(String name) throws IOException, InterruptedException {
+    if (cluster.getNode(name).config().role() == NodeRole.COORDINATOR) {
+      BreakpointCoordinator.replaceProcess(cluster.getNode(name));
+    }
+    cluster.startNodes(name);
+  }
+
+  /**
+   * Sets {@code breakpoint} on the given coordinators; the result names the first one that hits it.
+   */
+  CompletableFuture<String> setBreakpoint(List<NodeConfig> coordinators, Breakpoint breakpoint) {
+    CompletableFuture<String> hit = new CompletableFuture<>();
+    for (NodeConfig node : coordinators) {
+      getRpcClient().call(node.name(), BreakpointCoordinator.SET, breakpoint, TIMEOUT);
+      var _ =
+          getRpcClient()
+              .callAsync(node.name(), BreakpointCoordinator.WAIT_FOR_HIT, "", TIMEOUT)
+              .thenAccept(hit::complete);
+    }
+    return hit.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  void releaseBreakpoints() {
+    getRpcClient().collectReplies(getCoordinators(), BreakpointCoordinator.RELEASE, "", TIMEOUT);
+  }
+
+  List<NodeConfig> getCoordinators() {
+    return cluster.getConnection().config().getNodes(NodeRole.COORDINATOR);
+  }
+
+  /** Submits a copy-and-swap; {@code columnDefinition} follows the name of the new column. */
+  Change submitChange(String changeId, String columnDefinition, RecoveryPolicy recovery)
+      throws InterruptedException {
+    ChangeOptions options =
+        new ChangeOptions(
+            Strategy.COPY,
+            recovery,
+            ChangeOptions.DEFAULT.shardTimeoutMillis(),
+            ChangeControls.DEFAULT);
+    return changes.submitChange(
+        new ChangeRequest(
+            changeId,
+            List.of("ALTER TABLE events ADD COLUMN " + changeId + " " + columnDefinition),
+            Map.of(),
+            options),
+        () -> {});
+  }
+
+  Change waitForOutcome(String changeId, ChangeState expectedState) {
+    Change change =
+        awaitCondition()
+            .until(
+                () -> getMetadata().query(new Query.GetChange(changeId)).findFirst().orElseThrow(),
+                current -> current.state() != ChangeState.RUNNING);
+    assertThat(change.state()).as("%s", change).isEqualTo(expectedState);
+    return change;
+  }
+
+  /** Waits until the shards have cleaned up, and asserts the schema of every partition on them. */
+  void assertSettled(Change change, IntStream shardIds) {
+    for (int shardId : shardIds.toArray()) {
+      awaitCondition()
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          queryShard(
+                              shardId,
+                              """
+                              SELECT change_id FROM lockstep.change_state WHERE marked
+                              UNION ALL SELECT nspname FROM pg_namespace WHERE nspname ~ '^lockstep_t[0-9]+_'
+                              UNION ALL SELECT tgname FROM pg_trigger
+                              WHERE tgrelid IN (SELECT oid FROM pg_class WHERE relname LIKE 'events%')
+                              """))
+                      .as("leftovers on shard %d", shardId)
+                      .isEmpty());
+      assertThat(
+              queryShard(
+                  shardId,
+                  """
+                  SELECT DISTINCT EXISTS (SELECT FROM pg_attribute WHERE attrelid = relid AND attname = '%s')::text
+                  FROM pg_partition_tree('%s.events')
+                  """
+                      .formatted(
+                          change.plan().resultingSchema().columns().getLast().name(),
+                          Namespaces.getLive(change.tableId()))))
+          .as("new column on shard %d", shardId)
+          .containsExactly(Boolean.toString(change.state() == ChangeState.COMMITTED));
+    }
+  }
+
+  /** Asserts P1, P5, P6 and P8 by reading every shard's PostgreSQL directly. */
+  void assertPromises(Change change) {
+    waitForWritesToEveryShard();
+    assertSettled(change, IntStream.range(0, shardCount));
+    Set<Long> missingIds = writer.getAcknowledgedIds();
+    for (int shardId = 0; shardId < shardCount; shardId++) {
+      queryShard(shardId, "SELECT id FROM " + Namespaces.getLive(change.tableId()) + ".events")
+          .forEach(id -> missingIds.remove(Long.valueOf(id)));
+      assertThat(
+              queryShard(
+                  shardId,
+                  "SELECT step_epoch FROM lockstep.step_audit WHERE applied AND step_epoch IS NOT"
+                      + " NULL ORDER BY sequence_number"))
+          .map(Long::valueOf)
+          .as("epochs of the steps that shard %d applied", shardId)
+          .isNotEmpty()
+          .isSorted();
+    }
+    assertThat(missingIds).as("acknowledged rows that are missing").isEmpty();
+  }
+
+  /** Returns the first column of a query on the shard's primary, retrying through a switchover. */
+  List<String> queryShard(int shardId, String sql) {
+    return awaitCondition()
+        .until(
+            () -> {
+              try (Connection connection = cluster.connectToShard(shardId)) {
+                return Jdbc.queryList(connection, sql, row -> row.getString(1));
+              }
+            },
+            Objects::nonNull);
+  }
+
+  private void waitForWritesToEveryShard() {
+    int expectedCount = writer.getAcknowledgedIds().size() + 2 * shardCount;
+    awaitCondition().until(() -> writer.getAcknowledgedIds().size() >= expectedCount);
+  }
+
+  private RpcClient getRpcClient() {
+    return cluster.getConnection().rpcClient();
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+    cluster.close();
+  }
+}
