@@ -100,10 +100,15 @@ record SettingExecutor(Session session) {
                           : parameter)
               .toList();
       Message row = querySetting(shardSession, BoundStatement.ofSql(sql, parameters, Formats.TEXT));
+      String name = requireNonNull(DataRows.decodeText(row, 0));
+      if (name.equals(SEARCH_PATH)) {
+        // The call has removed the internal namespaces, and the agent adds them only to a changed
+        // path.
+        session.assignSetting(SEARCH_PATH, "pg_catalog", true);
+        shardSession.executeSql("").awaitCompletion();
+      }
       session.assignSetting(
-          requireNonNull(DataRows.decodeText(row, 0)),
-          DataRows.decodeText(row, 1),
-          "t".equals(DataRows.decodeText(row, 2)));
+          name, DataRows.decodeText(row, 1), "t".equals(DataRows.decodeText(row, 2)));
     }
   }
 

@@ -8,10 +8,12 @@ import dev.lockstep.gateway.execution.Result;
 import dev.lockstep.gateway.execution.StatementExecutor;
 import dev.lockstep.gateway.routing.AnalyzedStatement;
 import dev.lockstep.gateway.session.ClientChannel;
+import dev.lockstep.gateway.session.ClientErrors;
 import dev.lockstep.gateway.session.CommandTags;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.wire.BackendType;
 import dev.lockstep.wire.Formats;
@@ -219,16 +221,21 @@ final class ExtendedProtocol {
     PreparedStatement prepared = portal.prepared;
     long catalogVersion = getCatalogVersion();
     portal.started = true;
-    Result result =
-        executor.executeStatement(
-            new Execution(
-                prepared.statement,
-                portal.parameters,
-                portal.resultFormats,
-                rowLimit,
-                prepared.named,
-                describes ? Execution.NOT_DESCRIBED : prepared.getDescribedCatalogVersion(),
-                pipelined));
+    Result result;
+    try {
+      result =
+          executor.executeStatement(
+              new Execution(
+                  prepared.statement,
+                  portal.parameters,
+                  portal.resultFormats,
+                  rowLimit,
+                  prepared.named,
+                  describes ? Execution.NOT_DESCRIBED : prepared.getDescribedCatalogVersion(),
+                  pipelined));
+    } catch (PostgresException | SqlException error) {
+      throw prepared.translateError(ClientErrors.translateFailure(error));
+    }
     portal.result = result;
     applyDeallocation(prepared.statement.getStatement());
     if (describes) {

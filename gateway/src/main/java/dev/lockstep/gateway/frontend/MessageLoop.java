@@ -54,6 +54,9 @@ final class MessageLoop {
     for (byte type = channel.peekType();
         type != FrontendType.TERMINATE;
         type = channel.peekType()) {
+      if (type == FrontendType.QUERY && channel.getDeferredCount() > 0) {
+        completePipeline();
+      }
       skippingToSync &= type != FrontendType.SYNC;
       boolean endsCycle =
           !skippingToSync
@@ -78,6 +81,16 @@ final class MessageLoop {
         session.getRequestTimer().finishRequest();
         sendReadyForQuery();
       }
+    }
+  }
+
+  /** After a failed write, a Query is skipped like every other message before Sync. */
+  private void completePipeline() {
+    try {
+      session.completeDeferredWrites();
+    } catch (PostgresException | LinkException failure) {
+      reportError(failure);
+      skippingToSync = true;
     }
   }
 
@@ -114,7 +127,6 @@ final class MessageLoop {
   }
 
   private void handleQuery(String script) {
-    session.completeDeferredWrites();
     extended.closeUnnamed();
     int semicolonIndex = script.indexOf(';');
     List<String> texts =

@@ -64,9 +64,24 @@ final class PreparedStatement {
         && description != null
         && !Arrays.equals(rowDescription.body(), description.body())
         && !getColumns(rowDescription).equals(getColumns(description))) {
-      throw new PostgresException("0A000", "cached plan must not change result type")
-          .withField(PostgresException.ROUTINE_FIELD, "RevalidateCachedQuery");
+      throw createResultTypeError();
     }
+  }
+
+  /**
+   * Result formats that no longer match the column count also stem from an outdated description.
+   */
+  PostgresException translateError(PostgresException error) {
+    return rowDescription != null
+            && error.getSqlState().equals("08P01")
+            && String.valueOf(error.getMessage()).contains("result formats")
+        ? createResultTypeError()
+        : error;
+  }
+
+  private static PostgresException createResultTypeError() {
+    return new PostgresException("0A000", "cached plan must not change result type")
+        .withField(PostgresException.ROUTINE_FIELD, "RevalidateCachedQuery");
   }
 
   private static List<Map.Entry<String, Integer>> getColumns(Message description) {

@@ -61,17 +61,21 @@ public final class CrossShardExecutor {
   private PreparedRead prepareRead(
       Route.CrossShard route, QueryContext context, StatementBinder binder) {
     ResolvedQuery query = route.query();
-    if (query.hasUnmanagedRelations() && context.hasPrivateSnapshot()) {
-      ShardSession session = context.getSessions(List.of(0), true).getFirst();
-      return PreparedRead.prepareRead(query, new ShardPlanningSession(session, binder, true));
-    }
+
     StatementTemplate key =
         binder.createTemplate(query.syntax().tokens().getSource(), Access.READ, false);
     PreparedRead prepared = plans.getIfPresent(key);
     if (prepared == null) {
-      try (ShardSession session = context.openScratchSession(route.getMergeShardId())) {
-        prepared =
-            PreparedRead.prepareRead(query, new ShardPlanningSession(session, binder, false));
+      if (context.hasPrivateSnapshot()) {
+        // Another session would miss the transaction's DDL and wait for its table locks.
+        ShardSession session =
+            context.getSessions(List.of(route.getMergeShardId()), true).getFirst();
+        prepared = PreparedRead.prepareRead(query, new ShardPlanningSession(session, binder, true));
+      } else {
+        try (ShardSession session = context.openScratchSession(route.getMergeShardId())) {
+          prepared =
+              PreparedRead.prepareRead(query, new ShardPlanningSession(session, binder, false));
+        }
       }
       // The versions in the key do not cover the columns of an unpartitioned table.
       if (!query.hasUnmanagedRelations() && !query.sources().isEmpty()) {

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
@@ -73,7 +74,7 @@ record CatalogEditor(Session session) {
         }
       }
     }
-    syncShards(getAllShardIds());
+    syncShards(getAllShardIds(), SYNC_TIMEOUT);
   }
 
   /** Types and functions that clients define exist only on the home shard, so it is avoided. */
@@ -105,7 +106,8 @@ record CatalogEditor(Session session) {
             .filter(partition -> names.contains(partition.name()))
             .map(Partition::shardId)
             .distinct()
-            .toList());
+            .toList(),
+        SYNC_TIMEOUT);
   }
 
   private List<CatalogCommand.NewPartition> evaluatePartitions(
@@ -165,7 +167,17 @@ record CatalogEditor(Session session) {
             ? new CatalogCommand.DropTable(generateRequestId(), tableId)
             : new CatalogCommand.DropPartition(
                 generateRequestId(), tableId, partition.partitionId()));
-    syncShards(partition == null ? getAllShardIds() : List.of(partition.shardId()));
+    if (!syncShards(
+        partition == null ? getAllShardIds() : List.of(partition.shardId()),
+        Backoff.HOLD_TIMEOUT)) {
+      throw new SqlException(
+          ClientErrors.OUTCOME_UNKNOWN,
+          "the drop of \"%s\" is recorded, but a shard has not applied it within %d s"
+              .formatted(
+                  partition == null ? relation.table().name() : partition.name(),
+                  Backoff.HOLD_TIMEOUT.toSeconds()),
+          "It completes when the shard is available and no transaction uses the table.");
+    }
   }
 
   /** Returns those of {@code names} that relations in schema public of the home shard have. */
@@ -222,15 +234,25 @@ record CatalogEditor(Session session) {
     session.refreshCatalog();
   }
 
-  /** A shard that does not answer applies the catalog before it serves a statement routed by it. */
-  private void syncShards(List<Integer> shardIds) {
+  /**
+   * Returns whether all shards have applied the catalog. The others create its relations before
+   * they serve a statement routed by it.
+   */
+  private boolean syncShards(List<Integer> shardIds, Duration timeout) {
     long catalogVersion = getRouter().getCatalog().version();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      shardIds.forEach(shardId -> executor.execute(() -> syncShard(shardId, catalogVersion)));
+      return shardIds.stream()
+          .map(
+              shardId ->
+                  CompletableFuture.supplyAsync(
+                      () -> syncShard(shardId, catalogVersion, timeout), executor))
+          .toList()
+          .stream()
+          .allMatch(CompletableFuture::join);
     }
   }
 
-  private void syncShard(int shardId, long catalogVersion) {
+  private boolean syncShard(int shardId, long catalogVersion, Duration timeout) {
     try {
       session
           .getServices()
@@ -239,13 +261,15 @@ record CatalogEditor(Session session) {
               shardId,
               ShardMethods.SYNC_CATALOG,
               new ShardMethods.SyncRequest(shardId, catalogVersion),
-              SYNC_TIMEOUT);
+              timeout);
+      return true;
     } catch (RpcException failure) {
       LOG.warn(
           "shard={} has not applied catalog version {}: {}",
           shardId,
           catalogVersion,
           failure.getMessage());
+      return false;
     }
   }
 

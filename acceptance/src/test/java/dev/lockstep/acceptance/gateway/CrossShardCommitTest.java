@@ -1,0 +1,144 @@
+package dev.lockstep.acceptance.gateway;
+
+import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.testkit.CommandOutput;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Statements that write to three shards are atomic while their gateway fails or a swap is due. */
+@Timeout(300)
+class CrossShardCommitTest {
+  @RegisterExtension static final GatewayFixture GATEWAY = new GatewayFixture();
+  private static final int WRITER_COUNT = 8;
+
+  private final AtomicLong lastWriteId = new AtomicLong();
+  private final Set<Long> acknowledgedIds = ConcurrentHashMap.newKeySet();
+  private final Set<Long> rolledBackIds = ConcurrentHashMap.newKeySet();
+  private volatile boolean stopped;
+
+  @Test
+  void survivesGatewayCrashes() throws Exception {
+    runWithWriters(
+        "crash",
+        () -> {
+          assertThat(GATEWAY.getCluster().runCli("cluster", "kill", "gateway-1").exitCode())
+              .isZero();
+          GATEWAY.getCluster().startNodes("gateway-1");
+          return null;
+        });
+  }
+
+  @Test
+  void survivesAGatewayThatResumesAfterShardsResolvedItsTransactions() throws Exception {
+    runWithWriters(
+        "pause",
+        () -> {
+          assertThat(GATEWAY.getCluster().runCli("cluster", "pause", "gateway-1").exitCode())
+              .isZero();
+          awaitNoPreparedTransactions();
+          assertThat(GATEWAY.getCluster().runCli("cluster", "resume", "gateway-1").exitCode())
+              .isZero();
+          return null;
+        });
+  }
+
+  @Test
+  void survivesSwaps() throws Exception {
+    runWithWriters(
+        "swap",
+        () -> {
+          CommandOutput output =
+              GATEWAY
+                  .getCluster()
+                  .runCli("alter", "--strategy", "copy", "-c", "CREATE INDEX ON swap (write_id)");
+          assertThat(output.exitCode()).as(output.toString()).isZero();
+          return null;
+        });
+  }
+
+  private void runWithWriters(String table, Callable<Void> fault) throws Exception {
+    try (Connection connection = GATEWAY.openConnection(0)) {
+      Jdbc.execute(
+          connection,
+          GatewayFixture.getTableDdl(table)
+              .replace(
+                  "id int PRIMARY KEY", "id int, write_id bigint, PRIMARY KEY (id, write_id)"));
+      try (ExecutorService executor = Executors.newCachedThreadPool()) {
+        IntStream.range(0, WRITER_COUNT).forEach(_ -> executor.execute(() -> writeRows(table)));
+        try {
+          for (int iteration = 0; iteration < 3; iteration++) {
+            int targetCount = acknowledgedIds.size() + 100;
+            await()
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> acknowledgedIds.size() >= targetCount);
+            fault.call();
+          }
+        } finally {
+          stopped = true;
+        }
+      }
+      awaitNoPreparedTransactions();
+      assertThat(
+              Jdbc.queryList(
+                  connection,
+                  "SELECT write_id FROM " + table + " GROUP BY write_id HAVING count(*) <> 3",
+                  row -> row.getLong(1)))
+          .isEmpty();
+      Set<Long> storedIds =
+          new HashSet<>(
+              Jdbc.queryList(connection, "SELECT write_id FROM " + table, row -> row.getLong(1)));
+      assertThat(acknowledgedIds).allMatch(storedIds::contains);
+      assertThat(rolledBackIds).noneMatch(storedIds::contains);
+    }
+  }
+
+  private void writeRows(String table) {
+    while (!stopped) {
+      long writeId = 0;
+      try (Connection connection = GATEWAY.openConnection(1)) {
+        while (!stopped) {
+          writeId = lastWriteId.incrementAndGet();
+          Jdbc.update(
+              connection,
+              "INSERT INTO " + table + " VALUES (1, ?), (1001, ?), (2001, ?)",
+              writeId,
+              writeId,
+              writeId);
+          acknowledgedIds.add(writeId);
+        }
+      } catch (SQLException failure) {
+        if ("40001".equals(failure.getSQLState())) {
+          rolledBackIds.add(writeId);
+        }
+        LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+      }
+    }
+  }
+
+  private static void awaitNoPreparedTransactions() throws SQLException {
+    for (int shardId = 0; shardId < 3; shardId++) {
+      try (Connection shard = GATEWAY.getCluster().connectToShard(shardId)) {
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> queryText(shard, "SELECT count(*) FROM pg_prepared_xacts").equals("0"));
+      }
+    }
+  }
+}

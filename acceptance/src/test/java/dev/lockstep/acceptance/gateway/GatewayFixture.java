@@ -1,0 +1,73 @@
+package dev.lockstep.acceptance.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.cluster.SqlEndpoint;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.testkit.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/** A cluster of three shards and two gateways for the tests of one class. */
+final class GatewayFixture implements BeforeAllCallback, AfterAllCallback {
+  private TestCluster cluster;
+
+  /** Returns DDL for a table whose ids 0-999, 1000-1999 and 2000-2999 are on different shards. */
+  static String getTableDdl(String name) {
+    return """
+    CREATE TABLE %1$s (id int PRIMARY KEY, note text, amount int DEFAULT 0) PARTITION BY RANGE (id);
+    CREATE TABLE %1$s_0 PARTITION OF %1$s FOR VALUES FROM (0) TO (1000);
+    CREATE TABLE %1$s_1 PARTITION OF %1$s FOR VALUES FROM (1000) TO (2000);
+    CREATE TABLE %1$s_2 PARTITION OF %1$s FOR VALUES FROM (2000) TO (3000);
+    """
+        .formatted(name);
+  }
+
+  static String queryText(Connection connection, String sql) throws SQLException {
+    return Jdbc.queryOne(connection, sql, row -> String.valueOf(row.getString(1)));
+  }
+
+  static void assertSqlState(String expectedState, ThrowingCallable action) {
+    assertThatThrownBy(action)
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            error ->
+                assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo(expectedState));
+  }
+
+  TestCluster getCluster() {
+    return cluster;
+  }
+
+  SqlEndpoint getEndpoint(int gatewayIndex) {
+    return cluster.getConnection().getOperatorEndpoints().get(gatewayIndex);
+  }
+
+  Connection openConnection(int gatewayIndex) throws SQLException {
+    return getEndpoint(gatewayIndex).openConnection();
+  }
+
+  /** Creates a table by {@link #getTableDdl} and returns the connection, to the first gateway. */
+  Connection createTable(String name) throws SQLException {
+    Connection connection = openConnection(0);
+    Jdbc.execute(connection, getTableDdl(name));
+    return connection;
+  }
+
+  @Override
+  public void beforeAll(ExtensionContext context) throws Exception {
+    cluster = TestCluster.startMinimal(3);
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) {
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+}

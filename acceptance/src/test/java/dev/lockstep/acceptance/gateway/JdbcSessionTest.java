@@ -1,0 +1,195 @@
+package dev.lockstep.acceptance.gateway;
+
+import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
+import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.lockstep.cluster.SqlEndpoint;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.wire.BackendType;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.postgresql.PGConnection;
+
+/** Sessions, logins and limits, as pgjdbc sees them. */
+@Timeout(180)
+class JdbcSessionTest {
+  @RegisterExtension static final GatewayFixture GATEWAY = new GatewayFixture();
+
+  @Test
+  void commitsABatchOnAllShardsOrNone() throws Exception {
+    try (Connection connection = GATEWAY.createTable("batch");
+        PreparedStatement insert = connection.prepareStatement("INSERT INTO batch VALUES (?, ?)")) {
+      addRows(insert, 3001);
+      assertSqlState("23505", insert::executeBatch);
+      Jdbc.execute(connection, "TRUNCATE batch");
+      connection.setAutoCommit(false);
+      addRows(insert, 3001);
+      assertSqlState("23505", insert::executeBatch);
+      connection.rollback();
+      assertThat(queryText(connection, "SELECT count(*) FROM batch")).isEqualTo("0");
+      addRows(insert, 3000);
+      assertThat(insert.executeBatch()).hasSize(3000).containsOnly(1);
+      connection.commit();
+      assertThat(queryText(connection, "SELECT count(*) FROM batch")).isEqualTo("3000");
+    }
+  }
+
+  private static void addRows(PreparedStatement insert, int rowCount) throws SQLException {
+    for (int index = 0; index < rowCount; index++) {
+      insert.setInt(1, index * 1001 % 3000);
+      insert.setString(2, "note " + index);
+      insert.addBatch();
+    }
+  }
+
+  @Test
+  void copiesBinaryRowsOutAndIn() throws Exception {
+    try (Connection connection = GATEWAY.createTable("copied")) {
+      Jdbc.execute(
+          connection,
+          "INSERT INTO copied SELECT n, repeat('x', n), n FROM generate_series(0, 2999) AS n");
+      var copies = connection.unwrap(PGConnection.class).getCopyAPI();
+      ByteArrayOutputStream data = new ByteArrayOutputStream();
+      assertThat(copies.copyOut("COPY copied TO STDOUT (FORMAT binary)", data)).isEqualTo(3000);
+      Jdbc.execute(connection, "TRUNCATE copied");
+      assertThat(
+              copies.copyIn(
+                  "COPY copied FROM STDIN (FORMAT binary)",
+                  new ByteArrayInputStream(data.toByteArray())))
+          .isEqualTo(3000);
+      assertThat(
+              queryText(
+                  connection,
+                  "SELECT count(*) FROM copied WHERE length(note) = id AND amount = id"))
+          .isEqualTo("3000");
+    }
+  }
+
+  @Test
+  void cancelsAWriteThatWaitsForALock() throws Exception {
+    try (Connection holder = GATEWAY.createTable("locked");
+        Connection waiter = GATEWAY.openConnection(1);
+        PreparedStatement update =
+            waiter.prepareStatement("UPDATE locked SET amount = 2 WHERE id = 1001")) {
+      Jdbc.execute(holder, "INSERT INTO locked VALUES (1001)");
+      holder.setAutoCommit(false);
+      Jdbc.execute(holder, "UPDATE locked SET amount = 1");
+      update.setQueryTimeout(2);
+      assertSqlState("57014", update::executeUpdate);
+      holder.commit();
+      assertThat(queryText(waiter, "SELECT amount FROM locked")).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void isolatesSessionStateBetweenClients() throws Exception {
+    try (Connection first = GATEWAY.openConnection(0);
+        Connection second = GATEWAY.openConnection(0)) {
+      Jdbc.execute(
+          first,
+          "CREATE FUNCTION set_hidden() RETURNS text LANGUAGE sql AS $$ SELECT"
+              + " set_config('bytea_output', 'escape', false) $$");
+      String defaultValue = queryText(second, "SHOW work_mem");
+      Jdbc.execute(first, "SET work_mem = '7MB'");
+      for (int iteration = 0; iteration < 20; iteration++) {
+        assertThat(queryText(first, "SELECT current_setting('work_mem'), set_hidden()"))
+            .isEqualTo("7MB");
+        assertThat(
+                queryText(
+                    second,
+                    "SELECT current_setting('work_mem') || current_setting('bytea_output')"))
+            .isEqualTo(defaultValue + "hex");
+      }
+      assertSqlState("0A000", () -> Jdbc.execute(first, "SET synchronous_commit = off"));
+      assertSqlState(
+          "0A000",
+          () ->
+              Jdbc.execute(
+                  first, "SELECT set_config('standard_conforming_strings', 'off', false)"));
+    }
+  }
+
+  @Test
+  void holdsAnAdvisoryLockUntilTheConnectionCloses() throws Exception {
+    try (Connection other = GATEWAY.openConnection(1)) {
+      try (Connection holder = GATEWAY.openConnection(0)) {
+        Jdbc.execute(holder, "SELECT pg_advisory_lock(7)");
+        assertSqlState("22012", () -> Jdbc.execute(holder, "SELECT 1 / 0"));
+        assertThat(queryText(other, "SELECT pg_try_advisory_lock(7)")).isEqualTo("f");
+      }
+      await().until(() -> queryText(other, "SELECT pg_try_advisory_lock(7)::text").equals("true"));
+    }
+  }
+
+  @Test
+  void refusesInvalidLogins() {
+    SqlEndpoint endpoint = GATEWAY.getEndpoint(0);
+    assertSqlState("28P01", () -> endpoint.openConnection(Map.of("password", "wrong")));
+    assertSqlState("28P01", () -> endpoint.openConnection(Map.of("user", "unknown")));
+    assertSqlState("42704", () -> endpoint.openConnection(Map.of("options", "-c missing=1")));
+  }
+
+  @Test
+  void restrictsTheApplicationLogin() throws Exception {
+    GATEWAY.createTable("guarded").close();
+    try (Connection application =
+        GATEWAY.getCluster().getConnection().getApplicationEndpoints().getLast().openConnection()) {
+      assertThat(Jdbc.update(application, "INSERT INTO guarded VALUES (1), (1001)")).isEqualTo(2);
+      for (String sql :
+          List.of(
+              "ALTER TABLE guarded ADD extra int",
+              "CREATE INDEX ON guarded (note)",
+              "DROP TABLE guarded_0",
+              "SELECT * FROM lockstep_transaction.decision_v1",
+              "SET ROLE lockstep_agent")) {
+        assertSqlState("42501", () -> Jdbc.execute(application, sql));
+      }
+      assertThat(queryText(application, "SELECT has_schema_privilege('lockstep', 'USAGE')"))
+          .isEqualTo("f");
+    }
+  }
+
+  @Test
+  void refusesAnOversizedStatementAndKeepsTheConnection() throws Exception {
+    try (Connection connection = GATEWAY.openConnection(0)) {
+      String text = "x".repeat(5 << 20);
+      assertSqlState("54000", () -> Jdbc.execute(connection, "SELECT '" + text + "'"));
+      int length = Jdbc.queryOne(connection, "SELECT length(?)", row -> row.getInt(1), text);
+      assertThat(length).isEqualTo(text.length());
+    }
+  }
+
+  @Test
+  void servesOthersWhileAClientDoesNotReadAResultLargerThanTheHeap() throws Exception {
+    try (Connection connection = GATEWAY.createTable("streamed");
+        Connection shard = GATEWAY.getCluster().connectToShard(0)) {
+      Jdbc.execute(connection, "INSERT INTO streamed SELECT generate_series(0, 2999), 'x'");
+      String blockedCount =
+          "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'ClientWrite'";
+      try (ProtocolClient slowClient =
+          new ProtocolClient(
+              GATEWAY.getEndpoint(0).openConnection(ProtocolClient.DRIVER_PROPERTIES))) {
+        slowClient
+            .sendQuery("SELECT repeat(note, 1000000) FROM streamed")
+            .readUntil(BackendType.ROW_DESCRIPTION);
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .during(Duration.ofSeconds(1))
+            .until(() -> queryText(shard, blockedCount).equals("1"));
+        assertThat(queryText(connection, "SELECT count(*) FROM streamed")).isEqualTo("3000");
+      }
+      await().atMost(Duration.ofMinutes(1)).until(() -> queryText(shard, blockedCount).equals("0"));
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package dev.lockstep.acceptance.gateway;
+
+import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.server.PostgresInstallation;
+import dev.lockstep.testkit.CommandOutput;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs psql, pgbench and psycopg 3 against a gateway, over verified TLS. */
+class LibpqClientTest {
+  @RegisterExtension static final GatewayFixture GATEWAY = new GatewayFixture();
+  private static final String PYTHON = "/usr/bin/python3";
+
+  private static String findProgram(String name) throws IOException {
+    return PostgresInstallation.findInstallation().binDirectory().resolve(name).toString();
+  }
+
+  private static String runClient(String... command) throws Exception {
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().putAll(GATEWAY.getEndpoint(0).getLibpqEnvironment());
+    CommandOutput output = CommandOutput.runProcess(builder);
+    assertThat(output.exitCode()).as(output.toString()).isZero();
+    return output.stdout();
+  }
+
+  @Test
+  void runsAPsqlScript(@TempDir Path directory) throws Exception {
+    Path script =
+        Files.writeString(
+            directory.resolve("script.sql"),
+            GatewayFixture.getTableDdl("scripted")
+                + """
+                COPY scripted (id, note) FROM STDIN CSV;
+                1,first
+                2001,second
+                \\.
+                ALTER TABLE scripted ADD doubled int GENERATED ALWAYS AS (id * 2) STORED;
+                SELECT note, doubled FROM scripted ORDER BY id;
+                \\copy scripted TO STDOUT CSV
+                """);
+    assertThat(
+            runClient(
+                    findProgram("psql"), "-XAtq", "-v", "ON_ERROR_STOP=1", "-f", script.toString())
+                .lines())
+        .containsExactlyInAnyOrder("first|2", "second|4002", "1,first,0", "2001,second,0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"simple", "extended", "prepared"})
+  void runsPgbench(String protocol, @TempDir Path directory) throws Exception {
+    String table = "bench_" + protocol;
+    Path script =
+        Files.writeString(
+            directory.resolve("script.sql"),
+            """
+            \\set source random(0, 9)
+            \\set target random(1990, 2009)
+            UPDATE %1$s SET amount = amount + 1 WHERE id = :source;
+            BEGIN;
+            UPDATE %1$s SET amount = amount - 5 WHERE id = :source;
+            UPDATE %1$s SET amount = amount + 5 WHERE id = :target;
+            SELECT amount FROM %1$s WHERE id = :target;
+            END;
+            """
+                .formatted(table));
+    try (Connection connection = GATEWAY.createTable(table)) {
+      Jdbc.execute(connection, "INSERT INTO " + table + " SELECT generate_series(0, 2999)");
+      assertThat(
+              runClient(
+                  findProgram("pgbench"),
+                  "-n",
+                  "-c",
+                  "8",
+                  "-t",
+                  "50",
+                  "-M",
+                  protocol,
+                  "-f",
+                  script.toString()))
+          .contains("400/400");
+      assertThat(queryText(connection, "SELECT sum(amount) FROM " + table)).isEqualTo("400");
+    }
+  }
+
+  @Test
+  void runsPsycopg() throws Exception {
+    assumeTrue(
+        Files.isExecutable(Path.of(PYTHON))
+            && CommandOutput.runProcess(new ProcessBuilder(PYTHON, "-c", "import psycopg"))
+                    .exitCode()
+                == 0,
+        "psycopg 3 is not installed");
+    assertThat(
+            runClient(
+                PYTHON, Path.of(getClass().getResource("psycopg_client.py").toURI()).toString()))
+        .isEqualTo("passed\n");
+  }
+}

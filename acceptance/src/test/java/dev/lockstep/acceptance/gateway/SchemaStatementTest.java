@@ -1,0 +1,154 @@
+package dev.lockstep.acceptance.gateway;
+
+import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
+import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.cluster.SqlEndpoint;
+import dev.lockstep.postgres.Jdbc;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.util.List;
+import java.util.Map;
+import org.flywaydb.core.Flyway;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** DDL through a gateway, and its effect on the sessions of another gateway. */
+@Timeout(180)
+class SchemaStatementTest {
+  @RegisterExtension static final GatewayFixture GATEWAY = new GatewayFixture();
+
+  @Test
+  void runsATransactionBlockAsOneChange() throws Exception {
+    try (Connection connection = GATEWAY.createTable("block");
+        var statement = connection.createStatement()) {
+      statement.execute("BEGIN; ALTER TABLE block ADD discarded int; ROLLBACK");
+      statement.execute("BEGIN; ALTER TABLE block ADD extra int");
+      assertSqlState("0A000", () -> statement.execute("SELECT * FROM block"));
+      statement.execute("ROLLBACK");
+      statement.execute(
+          "BEGIN; ALTER TABLE block ADD extra int DEFAULT 5; CREATE INDEX block_extra ON block"
+              + " (extra)");
+      statement.execute("COMMIT");
+      assertThat(
+              Jdbc.queryList(
+                  connection,
+                  "SELECT 'change id: ' || id FROM lockstep.changes WHERE \"table\" = 'block' AND"
+                      + " state = 'COMMITTED' AND cardinality(statements) = 2",
+                  row -> row.getString(1)))
+          .containsExactly(statement.getWarnings().getMessage());
+      assertThat(queryText(connection, "INSERT INTO block VALUES (1) RETURNING block::text"))
+          .isEqualTo("(1,,0,5)");
+      statement.execute("DROP INDEX block_extra");
+      assertSqlState("42704", () -> statement.execute("DROP INDEX block_extra"));
+    }
+  }
+
+  @Test
+  void reportsAnAbortedChange() throws Exception {
+    try (Connection connection = GATEWAY.createTable("aborted")) {
+      Jdbc.execute(connection, "INSERT INTO aborted VALUES (1, '1'), (2001, 'not a number')");
+      assertSqlState("42703", () -> Jdbc.execute(connection, "ALTER TABLE aborted DROP missing"));
+      assertThatThrownBy(
+              () ->
+                  Jdbc.execute(
+                      connection, "ALTER TABLE aborted ALTER note TYPE int USING note::int"))
+          .hasMessageContaining("not a number");
+      assertThat(queryText(connection, "SELECT pg_typeof(note) FROM aborted WHERE id = 1"))
+          .isEqualTo("text");
+    }
+  }
+
+  @Test
+  void keepsPreparedStatementsWorkingAcrossAChange() throws Exception {
+    try (Connection operator = GATEWAY.createTable("prepared");
+        Connection client = GATEWAY.getEndpoint(1).openConnection(Map.of("prepareThreshold", "1"));
+        PreparedStatement insert =
+            client.prepareStatement("INSERT INTO prepared (id, amount) VALUES (?, 7) RETURNING *");
+        PreparedStatement select =
+            client.prepareStatement("SELECT * FROM prepared WHERE id >= ?")) {
+      for (int id = 0; id < 6; id++) {
+        if (id == 3) {
+          Jdbc.execute(operator, "ALTER TABLE prepared ADD extra int, ALTER amount TYPE bigint");
+        }
+        for (PreparedStatement statement : List.of(insert, select)) {
+          statement.setInt(1, id);
+          try (ResultSet rows = statement.executeQuery()) {
+            assertThat(rows.next()).isTrue();
+            assertThat(rows.getLong("amount")).isEqualTo(7);
+            assertThat(rows.getMetaData().getColumnCount()).isEqualTo(id < 3 ? 3 : 4);
+            assertThat(rows.next()).isFalse();
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void showsATransactionOnlyOneSchema() throws Exception {
+    try (Connection operator = GATEWAY.createTable("pinned");
+        Connection reader = GATEWAY.openConnection(1);
+        Connection unrelated = GATEWAY.openConnection(1)) {
+      Jdbc.execute(operator, "INSERT INTO pinned VALUES (1), (1001), (2001)");
+      Jdbc.execute(reader, "BEGIN; SELECT * FROM pinned WHERE id = 1");
+      Jdbc.execute(unrelated, "BEGIN; SELECT 1");
+      Jdbc.execute(operator, "ALTER TABLE pinned ALTER amount TYPE bigint");
+      assertSqlState("40001", () -> Jdbc.execute(reader, "SELECT * FROM pinned WHERE id = 1001"));
+      assertThat(queryText(unrelated, "SELECT count(*) FROM pinned")).isEqualTo("3");
+    }
+  }
+
+  @Test
+  void createsAndDropsPartitions() throws Exception {
+    try (Connection operator = GATEWAY.createTable("ranged");
+        Connection other = GATEWAY.openConnection(1)) {
+      String create = "CREATE TABLE %s PARTITION OF ranged FOR VALUES FROM (3000) TO (MAXVALUE)";
+      assertSqlState("23514", () -> Jdbc.execute(other, "INSERT INTO ranged VALUES (3000)"));
+      Jdbc.execute(operator, create.formatted("ranged_3"));
+      Jdbc.execute(other, "INSERT INTO ranged VALUES (3000), (1)");
+      Jdbc.execute(other, create.formatted("IF NOT EXISTS ranged_3"));
+      assertSqlState("42P07", () -> Jdbc.execute(other, create.formatted("ranged_3")));
+      assertSqlState("42P17", () -> Jdbc.execute(other, create.formatted("overlapping")));
+      Jdbc.execute(operator, "DROP TABLE IF EXISTS ranged_3, missing");
+      assertThat(queryText(other, "SELECT count(*) FROM ranged")).isEqualTo("1");
+      Jdbc.execute(operator, "DROP TABLE ranged");
+      assertSqlState("42P01", () -> Jdbc.execute(other, "SELECT * FROM ranged"));
+    }
+  }
+
+  @Test
+  void runsFlywayMigrations(@TempDir Path directory) throws Exception {
+    Files.writeString(
+        directory.resolve("V1__create.sql"),
+        "CREATE TABLE carrier (id serial PRIMARY KEY, name text);\n"
+            + GatewayFixture.getTableDdl("migrated"));
+    Files.writeString(
+        directory.resolve("V2__load.sql"),
+        "INSERT INTO carrier (name) VALUES ('rail');\n"
+            + "INSERT INTO migrated VALUES (1), (1001), (2001);");
+    Files.writeString(
+        directory.resolve("V3__alter.sql"),
+        "ALTER TABLE migrated ADD carrier_id int DEFAULT 1;\n"
+            + "CREATE INDEX migrated_carrier ON migrated (carrier_id);");
+    SqlEndpoint endpoint = GATEWAY.getEndpoint(0);
+    Flyway flyway =
+        Flyway.configure()
+            .dataSource(endpoint.getJdbcUrl(), endpoint.user(), endpoint.password())
+            .locations("filesystem:" + directory)
+            .baselineOnMigrate(true)
+            .baselineVersion("0")
+            .load();
+    assertThat(flyway.migrate().migrationsExecuted).isEqualTo(3);
+    assertThat(flyway.migrate().migrationsExecuted).isZero();
+    try (Connection connection = GATEWAY.openConnection(1)) {
+      assertThat(queryText(connection, "SELECT sum(carrier_id) FROM migrated")).isEqualTo("3");
+    }
+  }
+}
