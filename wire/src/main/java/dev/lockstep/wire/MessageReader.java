@@ -8,7 +8,14 @@ import java.nio.ByteBuffer;
 
 /** Reads framed messages from a stream through a fixed buffer. Not thread-safe. */
 public final class MessageReader {
+  /** Receives consecutive parts of a message body. */
+  @FunctionalInterface
+  public interface ChunkConsumer {
+    void acceptChunk(byte[] chunk) throws IOException;
+  }
+
   private static final int HEADER_BYTES = 5;
+  private static final int CHUNK_BYTES = 64 << 10;
 
   private final InputStream input;
   private final ByteBuffer buffer = ByteBuffer.allocate(16 << 10).limit(0);
@@ -45,20 +52,36 @@ public final class MessageReader {
 
   /** Reads a message of any length; check {@link #peekBodyLength} first for an untrusted peer. */
   public Message readMessage() throws IOException {
-    byte[] body = new byte[peekBodyLength()];
-    byte type = peekType();
-    buffer.position(buffer.position() + HEADER_BYTES);
-    if (body.length <= buffer.capacity()) {
-      fillBuffer(body.length);
+    return new Message(peekType(), readBytes(readHeader()));
+  }
+
+  /** Passes the body of the next message to {@code consumer} in chunks of bounded size. */
+  public void readChunks(ChunkConsumer consumer) throws IOException {
+    for (int remaining = readHeader(); remaining > 0; remaining -= CHUNK_BYTES) {
+      consumer.acceptChunk(readBytes(Math.min(remaining, CHUNK_BYTES)));
     }
-    int bufferedLength = Math.min(body.length, buffer.remaining());
-    buffer.get(body, 0, bufferedLength);
-    int missingLength = body.length - bufferedLength;
+  }
+
+  /** Returns the length of the body. */
+  private int readHeader() throws IOException {
+    int length = peekBodyLength();
+    buffer.position(buffer.position() + HEADER_BYTES);
+    return length;
+  }
+
+  private byte[] readBytes(int length) throws IOException {
+    if (length <= buffer.capacity()) {
+      fillBuffer(length);
+    }
+    byte[] bytes = new byte[length];
+    int bufferedLength = Math.min(length, buffer.remaining());
+    buffer.get(bytes, 0, bufferedLength);
+    int missingLength = length - bufferedLength;
     if (missingLength > 0
-        && input.readNBytes(body, bufferedLength, missingLength) < missingLength) {
+        && input.readNBytes(bytes, bufferedLength, missingLength) < missingLength) {
       throw new EOFException("connection closed inside a message");
     }
-    return new Message(type, body);
+    return bytes;
   }
 
   /** Discards the next message in constant memory. */

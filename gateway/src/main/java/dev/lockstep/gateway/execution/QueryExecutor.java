@@ -143,10 +143,16 @@ final class QueryExecutor {
     Map<String, String> batchSettings = session.getSessionSettings().getBatchValues();
     if (transaction.isSingleStatement()
         && batchSettings != null
+        && query.batchKey() != null
         && isBatchable(execution, query, statement)) {
+      int rowHash = query.batchKey().computeHash(execution.parameters());
       try {
         return BufferedResult.decodeReply(
-            session.getServices().shards().getLink(shardId).executeWrite(statement, batchSettings),
+            session
+                .getServices()
+                .shards()
+                .getLink(shardId)
+                .executeWrite(statement, rowHash, batchSettings),
             session);
       } catch (LinkException failure) {
         if (failure.getKind() != LinkException.Kind.REQUIRES_SESSION) {
@@ -188,9 +194,7 @@ final class QueryExecutor {
     boolean hasKnownColumns =
         execution.describedCatalogVersion() == Execution.NOT_DESCRIBED
             || execution.describedCatalogVersion() == query.versions().catalogVersion();
-    return query.plan().isWrite()
-        && hasKnownColumns
-        && !query.versions().tables().isEmpty()
+    return hasKnownColumns
         && !execution.getTraits().callsUnknownFunction()
         && getSize(statement) <= MAX_BATCHED_WRITE_BYTES;
   }

@@ -48,12 +48,16 @@ public final class AnalyzedStatement {
   public PlannedQuery planQuery(Router router) {
     PlannedQuery planned = lastPlan;
     if (planned == null || planned.versions().catalogVersion() != router.getCatalog().version()) {
-      QueryPlan plan = router.planQuery((Statement.Query) statement);
+      Statement.Query query = (Statement.Query) statement;
+      QueryPlan plan = router.planQuery(query);
       Access access =
           traits.locksExistingRows() ? Access.WRITE : plan.isWrite() ? Access.APPEND : Access.READ;
       planned =
           new PlannedQuery(
-              plan, PlannedQuery.getVersions(router.getCatalog(), plan.getTables()), access);
+              plan,
+              PlannedQuery.getVersions(router.getCatalog(), plan.getTables()),
+              access,
+              BatchKey.analyzeWrite(query.tokens(), access, plan.getTables()));
       lastPlan = planned;
     }
     return planned;

@@ -6,9 +6,15 @@ import dev.lockstep.sql.route.QueryPlan;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.Versions;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A query plan with the properties that all its shard requests share. */
-public record PlannedQuery(QueryPlan plan, Versions versions, Access access) {
+/**
+ * A query plan with the properties that all its shard requests share.
+ *
+ * @param batchKey null unless the query is a write that can be batched
+ */
+public record PlannedQuery(
+    QueryPlan plan, Versions versions, Access access, @Nullable BatchKey batchKey) {
   public static Versions getVersions(Catalog catalog, List<Table> tables) {
     return new Versions(
         catalog.version(),

@@ -96,6 +96,11 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
   }
 
   @Override
+  public void reserveMemory(long byteCount) {
+    channel.getMemory().reserveBytes(byteCount);
+  }
+
+  @Override
   public void handleNotice(Message notice) {
     channel.sendMessage(notice);
   }

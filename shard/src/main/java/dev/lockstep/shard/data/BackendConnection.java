@@ -1,5 +1,7 @@
 package dev.lockstep.shard.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.wire.BackendType;
 import dev.lockstep.wire.FrontendType;
@@ -9,7 +11,6 @@ import dev.lockstep.wire.MessageWriter;
 import dev.lockstep.wire.PayloadWriter;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.Sockets;
-import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
 import java.io.IOException;
@@ -28,7 +29,12 @@ import java.util.Map;
  */
 final class BackendConnection implements AutoCloseable {
   private static final int MAX_PREPARED_STATEMENTS = 256;
+  private static final int MAX_PREPARED_SQL_LENGTH = 16 << 10;
+  private static final int MAX_TOTAL_SQL_LENGTH = 256 << 10;
   private static final int LOGIN_TIMEOUT_MILLIS = 10_000;
+
+  /** Above the size of any RowDescription or ParameterDescription. */
+  private static final int MAX_MESSAGE_BYTES = 320 << 10;
 
   /** The versions are part of the key because a prepared statement cannot change its types. */
   private record StatementKey(
@@ -126,15 +132,13 @@ final class BackendConnection implements AutoCloseable {
     }
   }
 
-  /** Discards the pending responses and rolls back the implicit transaction of a pipeline. */
+  /** Discards the pending responses of a pipeline and rolls back its transaction. */
   void rollBackPipeline() throws IOException {
-    BoundStatement rollback = BoundStatement.ofSql("ROLLBACK");
-    sendBind(rollback.template(), 0, "", rollback.bindings());
-    sendExecute("", 0);
     sendSync();
     while (readMessage().type() != BackendType.READY_FOR_QUERY) {
-      // An error also rolls the transaction back.
+      // The rollback makes results and errors irrelevant.
     }
+    runScript("ROLLBACK");
   }
 
   void sendQuery(String sql) {
@@ -145,7 +149,7 @@ final class BackendConnection implements AutoCloseable {
   void sendBind(
       StatementTemplate template, long ddlGeneration, String portalName, byte[] bindings) {
     String statementName = "";
-    if (template.reusable()) {
+    if (template.reusable() && template.sql().length() <= MAX_PREPARED_SQL_LENGTH) {
       statementName = prepareStatement(template, ddlGeneration);
     } else {
       sendUnnamedParse(template);
@@ -160,7 +164,9 @@ final class BackendConnection implements AutoCloseable {
             template.sql(), template.parameterTypes(), template.versions().tables(), ddlGeneration);
     String name = statementNames.get(key);
     if (name == null) {
-      if (statementNames.size() == MAX_PREPARED_STATEMENTS) {
+      while (statementNames.size() >= MAX_PREPARED_STATEMENTS
+          || statementNames.keySet().stream().mapToInt(cached -> cached.sql().length()).sum()
+              > MAX_TOTAL_SQL_LENGTH) {
         sendClose(FrontendType.TARGET_STATEMENT, statementNames.pollFirstEntry().getValue());
       }
       name = "s" + statementCount++;
@@ -215,10 +221,43 @@ final class BackendConnection implements AutoCloseable {
     return reader.hasAvailableInput();
   }
 
+  /** Sends the buffered messages, and returns whether {@link #readMessage} would truncate a row. */
+  boolean isLargeRowNext() throws IOException {
+    writer.flush();
+    return reader.peekBodyLength() > MAX_MESSAGE_BYTES
+        && (reader.peekType() == BackendType.DATA_ROW
+            || reader.peekType() == BackendType.COPY_DATA);
+  }
+
+  /** Copies the next message to {@code output} in constant memory. */
+  void transferMessage(MessageWriter output) throws IOException {
+    output.writeByte(reader.peekType()).writeInt(Integer.BYTES + reader.peekBodyLength());
+    reader.readChunks(
+        chunk -> {
+          output.writeBytes(chunk);
+          output.flushIfFull();
+        });
+  }
+
+  /** Reads a message of which only the first {@link #MAX_MESSAGE_BYTES} are kept. */
+  private Message readTruncatedMessage() throws IOException {
+    byte type = reader.peekType();
+    PayloadWriter prefix = new PayloadWriter(MAX_MESSAGE_BYTES);
+    reader.readChunks(
+        chunk ->
+            prefix.writeBytes(chunk, 0, Math.min(chunk.length, MAX_MESSAGE_BYTES - prefix.size())));
+    if (type != BackendType.ERROR_RESPONSE && type != BackendType.NOTICE_RESPONSE) {
+      return new Message(type, prefix.toByteArray());
+    }
+    byte[] fields = (new String(prefix.toByteArray(), UTF_8) + "\0\0").getBytes(UTF_8);
+    return PostgresException.decode(new Message(type, fields)).toMessage(type);
+  }
+
   /** Sends the buffered messages and reads one. A FATAL error is an IOException. */
   Message readMessage() throws IOException {
     writer.flush();
-    Message message = reader.readMessage();
+    Message message =
+        reader.peekBodyLength() > MAX_MESSAGE_BYTES ? readTruncatedMessage() : reader.readMessage();
     switch (message.type()) {
       case BackendType.READY_FOR_QUERY -> transactionStatus = message.body()[0];
       case BackendType.PARSE_COMPLETE -> unconfirmedStatements.poll();
@@ -244,6 +283,10 @@ final class BackendConnection implements AutoCloseable {
     // PostgreSQL skips every message between the error and Sync.
     unconfirmedStatements.forEach(statementNames::remove);
     unconfirmedStatements.clear();
+    if (error.getSqlState().equals("26000")) {
+      // A function has run DEALLOCATE.
+      statementNames.clear();
+    }
   }
 
   /** Returns once PostgreSQL has signalled the backend. */

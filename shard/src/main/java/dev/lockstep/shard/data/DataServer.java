@@ -26,6 +26,7 @@ public final class DataServer implements AutoCloseable {
 
   private final NodeContext node;
   private final Map<Integer, DataService> services = new ConcurrentHashMap<>();
+  private final RequestMemory requestMemory = new RequestMemory();
   private final SocketListener listener;
 
   public DataServer(NodeContext node) throws IOException {
@@ -41,7 +42,7 @@ public final class DataServer implements AutoCloseable {
   public DataService startService(
       PrimaryContext primary, ServingAuthority authority, WriteLatencyMonitor latencyMonitor)
       throws SQLException {
-    DataService service = new DataService(node, primary, authority, latencyMonitor);
+    DataService service = new DataService(node, primary, authority, latencyMonitor, requestMemory);
     services.put(primary.shardId(), service);
     return service;
   }

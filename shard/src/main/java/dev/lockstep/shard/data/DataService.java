@@ -4,6 +4,7 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.PeriodicTask;
 import dev.lockstep.shard.PrimaryContext;
 import dev.lockstep.wire.MessageReader;
 import dev.lockstep.wire.MessageWriter;
@@ -23,19 +24,16 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Serves client statements while a local replica is the primary of its shard. Thread-safe. */
 public final class DataService implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(DataService.class);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
 
   /** How long a swap waits for admitted write transactions before it aborts them. */
   private static final Duration SWAP_GRACE = Duration.ofMillis(50);
 
   /** The part of max_connections that is left to batches, schema changes and supervision. */
-  private static final int RESERVED_CONNECTIONS = 36;
+  private static final int RESERVED_CONNECTIONS = 50;
 
   private final int shardId;
   private final WriteLatencyMonitor latencyMonitor;
@@ -44,6 +42,8 @@ public final class DataService implements AutoCloseable {
   private final ConnectionPool sessionPool;
   private final ConnectionPool batchPool;
   private final WriteBatcher batcher;
+  private final RequestMemory requestMemory;
+  private final PeriodicTask maintenance;
   private final DecisionStore decisions;
   private final PreparedTransactionResolver resolver;
   private final AtomicLong ddlGeneration = new AtomicLong();
@@ -55,7 +55,8 @@ public final class DataService implements AutoCloseable {
       NodeContext node,
       PrimaryContext primary,
       ServingAuthority authority,
-      WriteLatencyMonitor latencyMonitor)
+      WriteLatencyMonitor latencyMonitor,
+      RequestMemory requestMemory)
       throws SQLException {
     int maxConnections;
     try (Connection connection = primary.agentLogin().openConnection()) {
@@ -64,6 +65,7 @@ public final class DataService implements AutoCloseable {
     }
     this.shardId = primary.shardId();
     this.latencyMonitor = latencyMonitor;
+    this.requestMemory = requestMemory;
     admission = new Admission(primary, authority);
     sessionPool =
         new ConnectionPool(
@@ -72,7 +74,13 @@ public final class DataService implements AutoCloseable {
     decisions = new DecisionStore(primary);
     resolver = new PreparedTransactionResolver(node, primary);
     batcher = new WriteBatcher(this, batchPool);
-    Thread.startVirtualThread(this::runMaintenance);
+    maintenance =
+        new PeriodicTask(
+            "shard=" + shardId + " data path maintenance",
+            MAINTENANCE_INTERVAL,
+            this::runMaintenance);
+    maintenance.start();
+    resolver.start();
   }
 
   /** Returns the gate that a swap of the table must close. */
@@ -81,6 +89,7 @@ public final class DataService implements AutoCloseable {
       @Override
       public void closeGate() throws InterruptedException {
         gate.closeTable(tableId, SWAP_GRACE);
+        Thread.startVirtualThread(() -> expirePreparedBlockers(tableId));
       }
 
       @Override
@@ -88,6 +97,14 @@ public final class DataService implements AutoCloseable {
         gate.reopenTable(tableId);
       }
     };
+  }
+
+  /** A prepared transaction has left the gate, but holds table locks until it is resolved. */
+  private void expirePreparedBlockers(long tableId) {
+    LockSupport.parkNanos(SWAP_GRACE.toNanos());
+    if (gate.isClosed(tableId)) {
+      resolver.expireAllTransactions();
+    }
   }
 
   /** Serves one link until it closes. {@code socket} is the TCP socket below {@code output}. */
@@ -123,18 +140,14 @@ public final class DataService implements AutoCloseable {
     }
   }
 
-  private void runMaintenance() {
-    while (!closed) {
-      sessionPool.closeIdleConnections();
-      batchPool.closeIdleConnections();
-      try {
-        resolver.resolveExpiredTransactions();
-        decisions.deleteObsoleteRecords();
-      } catch (SQLException | RuntimeException failure) {
-        LOG.warn("shard={} transaction maintenance failed: {}", shardId, failure.toString());
-      }
-      LockSupport.parkNanos(MAINTENANCE_INTERVAL.toNanos());
-    }
+  private void runMaintenance() throws SQLException {
+    sessionPool.closeIdleConnections();
+    batchPool.closeIdleConnections();
+    decisions.deleteObsoleteRecords();
+  }
+
+  RequestMemory getRequestMemory() {
+    return requestMemory;
   }
 
   boolean isClosed() {
@@ -178,6 +191,8 @@ public final class DataService implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    maintenance.close();
+    resolver.close();
     sessionPool.close();
     batchPool.close();
     sockets.forEach(Sockets::closeQuietly);

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 
 /**
  * The write-once outcomes of the cross-shard transactions that this shard decides. A commit record
@@ -45,7 +46,10 @@ final class DecisionStore {
       GRANT USAGE ON SCHEMA lockstep_transaction TO PUBLIC
       """;
 
+  private static final int MAX_CONCURRENT_RESOLUTIONS = 4;
+
   private final PrimaryContext primary;
+  private final Semaphore connectionPermits = new Semaphore(MAX_CONCURRENT_RESOLUTIONS);
   private final Queue<String> obsoleteHashes = new ConcurrentLinkedQueue<>();
 
   DecisionStore(PrimaryContext primary) {
@@ -65,6 +69,7 @@ final class DecisionStore {
   /** Returns whether the transaction has committed; if it has not, it never will. */
   boolean resolveOutcome(String tokenHash) throws SQLException {
     boolean committed;
+    connectionPermits.acquireUninterruptibly();
     try (Connection connection = primary.agentLogin().openConnection()) {
       Jdbc.execute(connection, LOCAL_COMMIT + "; SET lock_timeout = '1s'");
       committed =
@@ -77,6 +82,8 @@ final class DecisionStore {
               """,
               row -> row.getBoolean(1),
               tokenHash);
+    } finally {
+      connectionPermits.release();
     }
     if (!primary.replication().confirmReplication(REPLICATION_TIMEOUT)) {
       throw new SQLException("the decision on shard " + primary.shardId() + " has not replicated");

@@ -3,6 +3,7 @@ package dev.lockstep.shard.data;
 import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.PeriodicTask;
 import dev.lockstep.rpc.RpcMethod;
 import dev.lockstep.shard.PrimaryContext;
 import dev.lockstep.wire.link.GlobalTransactionId;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -24,13 +26,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Finishes the prepared transactions that their gateway has not finished in time. It needs neither
  * the gateway nor the metadata: it asks every replica of the deciding shard, and only a primary
- * that can replicate answers.
+ * that can replicate answers. Thread-safe.
  */
-final class PreparedTransactionResolver {
+final class PreparedTransactionResolver implements AutoCloseable {
   static final RpcMethod<GlobalTransactionId, Resolution> RESOLVE_TRANSACTION =
       new RpcMethod<>("ResolveTransaction", GlobalTransactionId.class, Resolution.class);
 
   private static final Logger LOG = LoggerFactory.getLogger(PreparedTransactionResolver.class);
+  private static final Duration SCAN_INTERVAL = Duration.ofMillis(500);
   private static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RPC_TIMEOUT = Duration.ofSeconds(4);
 
@@ -39,6 +42,9 @@ final class PreparedTransactionResolver {
   private final NodeContext node;
   private final PrimaryContext primary;
   private final AtomicBoolean scanRequested = new AtomicBoolean(true);
+  private final AtomicBoolean allExpired = new AtomicBoolean();
+  private final Set<GlobalTransactionId> expiredIds = ConcurrentHashMap.newKeySet();
+  private final PeriodicTask task;
 
   /** When a scan first saw each prepared transaction. Used only by the scanning thread. */
   private final Map<GlobalTransactionId, Long> firstSeenNanos = new HashMap<>();
@@ -46,18 +52,49 @@ final class PreparedTransactionResolver {
   PreparedTransactionResolver(NodeContext node, PrimaryContext primary) {
     this.node = node;
     this.primary = primary;
+    task =
+        new PeriodicTask(
+            "shard=" + primary.shardId() + " transaction resolution",
+            SCAN_INTERVAL,
+            this::resolveExpiredTransactions);
   }
 
-  /** Thread-safe. */
+  void start() {
+    task.start();
+  }
+
+  /** Resolves a transaction without waiting for its gateway. */
+  void expireTransaction(GlobalTransactionId globalId) {
+    expiredIds.add(globalId);
+    requestScan();
+    task.trigger();
+  }
+
+  /** Resolves all transactions that are prepared now without waiting for their gateways. */
+  void expireAllTransactions() {
+    allExpired.set(true);
+    requestScan();
+    task.trigger();
+  }
+
+  @Override
+  public void close() {
+    task.close();
+  }
+
+  /** Must be called after each PREPARE TRANSACTION. */
   void requestScan() {
     scanRequested.set(true);
   }
 
   /** Called periodically by one thread; does nothing while no transaction can be prepared. */
-  void resolveExpiredTransactions() throws SQLException {
+  private void resolveExpiredTransactions() throws SQLException {
     if (!scanRequested.getAndSet(false) && firstSeenNanos.isEmpty()) {
       return;
     }
+    boolean resolvesAll = allExpired.getAndSet(false);
+    Set<GlobalTransactionId> expired = Set.copyOf(expiredIds);
+    expiredIds.removeAll(expired);
     try (Connection connection = primary.applicationLogin().openConnection()) {
       Set<GlobalTransactionId> globalIds =
           Jdbc.queryList(
@@ -72,7 +109,8 @@ final class PreparedTransactionResolver {
       long now = System.nanoTime();
       Map<GlobalTransactionId, CompletableFuture<Resolution>> outcomes = new HashMap<>();
       for (GlobalTransactionId globalId : globalIds) {
-        if (now - firstSeenNanos.computeIfAbsent(globalId, _ -> now) > GATEWAY_TIMEOUT.toNanos()) {
+        long ageNanos = now - firstSeenNanos.computeIfAbsent(globalId, _ -> now);
+        if (resolvesAll || expired.contains(globalId) || ageNanos > GATEWAY_TIMEOUT.toNanos()) {
           outcomes.put(globalId, requestOutcome(globalId));
         }
       }

@@ -41,6 +41,9 @@ final class SessionLinkHandler {
   private @Nullable LinkException terminalFailure;
   private boolean ddlExecuted;
 
+  /** The transaction that this link may have prepared and has not finished. */
+  private @Nullable GlobalTransactionId preparedId;
+
   SessionLinkHandler(
       DataService service, GatedSession session, MessageReader reader, MessageWriter writer) {
     this.service = service;
@@ -51,32 +54,60 @@ final class SessionLinkHandler {
 
   /** Runs until the link fails or closes. */
   void serveRequests() throws IOException, InterruptedException {
-    while (true) {
-      Message request = reader.readMessage();
-      switch (request.type()) {
-        case LinkProtocol.SETTINGS -> settings = LinkProtocol.decodeSettings(request.openPayload());
-        case LinkProtocol.PIN -> session.pinConnection();
-        case LinkProtocol.DELETE_DECISION ->
-            GlobalTransactionId.parse(request.openPayload().readString())
-                .ifPresent(service.getDecisions()::scheduleDeletion);
-        // The remainder of a COPY that has already failed.
-        case FrontendType.COPY_DATA, FrontendType.COPY_DONE, FrontendType.COPY_FAIL -> {}
-        default -> answerRequest(request);
+    try {
+      while (true) {
+        receiveRequest();
+        if (!reader.hasBufferedInput()) {
+          writer.flush();
+        }
+        // A prepared transaction keeps the connection: statements that wait for its locks could
+        // otherwise occupy the whole pool and block its second phase.
+        if (preparedId == null) {
+          session.releaseIdleConnection();
+        }
       }
-      if (!reader.hasBufferedInput()) {
-        writer.flush();
-      }
-      // A prepared transaction keeps the connection: statements that wait for its locks could
-      // otherwise occupy the whole pool and block its second phase.
-      if (!isPrepareRequest(request)) {
-        session.releaseIdleConnection();
+    } finally {
+      if (preparedId != null) {
+        service.getResolver().expireTransaction(preparedId);
       }
     }
   }
 
-  private static boolean isPrepareRequest(Message request) {
-    return request.type() == LinkProtocol.END_TRANSACTION
-        && request.openPayload().readString().equals(TransactionAction.PREPARE.name());
+  private void receiveRequest() throws IOException, InterruptedException {
+    int length = reader.peekBodyLength();
+    if (reader.peekType() == FrontendType.COPY_DATA) {
+      // The remainder of a COPY that has already failed.
+      reader.skipMessage();
+    } else if (service.getRequestMemory().tryReserve(length)) {
+      try {
+        dispatchRequest(reader.readMessage());
+      } finally {
+        service.getRequestMemory().releaseReservation(length);
+      }
+    } else {
+      reader.skipMessage();
+      sendFailure(RequestMemory.createExhaustedFailure());
+    }
+  }
+
+  private void dispatchRequest(Message request) throws InterruptedException {
+    switch (request.type()) {
+      case LinkProtocol.SETTINGS -> settings = LinkProtocol.decodeSettings(request.openPayload());
+      case LinkProtocol.PIN -> session.pinConnection();
+      case LinkProtocol.DELETE_DECISION ->
+          GlobalTransactionId.parse(request.openPayload().readString())
+              .ifPresent(service.getDecisions()::scheduleDeletion);
+      case FrontendType.COPY_DONE, FrontendType.COPY_FAIL -> {}
+      default -> answerRequest(request);
+    }
+  }
+
+  private void sendFailure(LinkException failure) {
+    writer.writeMessage(failure.toMessage());
+    if (failure.getKind() != LinkException.Kind.STALE) {
+      terminalFailure = failure;
+      session.close();
+    }
   }
 
   private void answerRequest(Message request) throws InterruptedException {
@@ -100,16 +131,12 @@ final class SessionLinkHandler {
       }
     }
     if (failure != null) {
-      writer.writeMessage(failure.toMessage());
-      if (failure.getKind() != LinkException.Kind.STALE) {
-        terminalFailure = failure;
-        session.close();
-      }
+      sendFailure(failure);
     }
     session.exitAfterResponse();
     if (ddlExecuted) {
       service.getDdlGeneration().incrementAndGet();
-      ddlExecuted = session.isInTransaction() || isPrepareRequest(request);
+      ddlExecuted = session.isInTransaction() || preparedId != null;
     }
   }
 
@@ -161,9 +188,9 @@ final class SessionLinkHandler {
   }
 
   private void relayResponse(BackendConnection connection) throws IOException {
-    for (Message message = connection.readMessage();
+    for (Message message = readAfterLargeRows(connection);
         message.type() != BackendType.READY_FOR_QUERY;
-        message = connection.readMessage()) {
+        message = readAfterLargeRows(connection)) {
       switch (message.type()) {
         case BackendType.BIND_COMPLETE -> session.exitAfterBind();
         case BackendType.COPY_IN_RESPONSE -> relayCopyInput(connection, message);
@@ -189,6 +216,19 @@ final class SessionLinkHandler {
     }
   }
 
+  /** Streams the rows that are too large to buffer, and returns the next other message. */
+  private Message readAfterLargeRows(BackendConnection connection) throws IOException {
+    while (connection.isLargeRowNext()) {
+      try {
+        connection.transferMessage(writer);
+      } catch (IOException failure) {
+        // The gateway has received a part of a message, so the link cannot carry another.
+        throw new UncheckedIOException(failure);
+      }
+    }
+    return connection.readMessage();
+  }
+
   private void relayMessage(Message message) {
     writer.writeMessage(message);
     try {
@@ -206,11 +246,12 @@ final class SessionLinkHandler {
     writer.writeMessage(copyInResponse);
     writer.flush();
     while (true) {
-      Message input = reader.readMessage();
-      connection.sendMessage(input);
-      if (input.type() != FrontendType.COPY_DATA) {
+      if (reader.peekType() != FrontendType.COPY_DATA) {
+        connection.sendMessage(reader.readMessage());
         return;
       }
+      reader.readChunks(
+          chunk -> connection.sendMessage(new Message(FrontendType.COPY_DATA, chunk)));
       while (connection.hasAvailableInput()) {
         Message output = connection.readMessage();
         if (output.type() == BackendType.ERROR_RESPONSE) {
@@ -236,7 +277,7 @@ final class SessionLinkHandler {
         }
         case COMMIT -> commitTransaction(lease, "COMMIT");
         case PREPARE -> {
-          service.getResolver().requestScan();
+          preparedId = GlobalTransactionId.parse(argument).orElseThrow();
           try {
             commitTransaction(lease, "PREPARE TRANSACTION " + literal);
           } finally {
@@ -275,7 +316,8 @@ final class SessionLinkHandler {
           LinkException.Kind.ABORTED,
           "the transaction on shard " + service.getShardId() + " has failed");
     }
-    lease.runCommit(() -> connection.runScript(command));
+    // A function may have changed the setting, and an acknowledged commit must have replicated.
+    lease.runCommit(() -> connection.runScript("SET synchronous_commit = on;" + command));
     if (session.hasWrittenTables()) {
       service.getLatencyMonitor().recordWrite(System.nanoTime() - startNanos);
     }
@@ -293,5 +335,6 @@ final class SessionLinkHandler {
       service.getAdmission().recordUnreplicatedCommit();
       service.getAdmission().checkServing();
     }
+    preparedId = null;
   }
 }

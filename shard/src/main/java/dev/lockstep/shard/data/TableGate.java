@@ -41,6 +41,10 @@ final class TableGate {
     return false;
   }
 
+  synchronized boolean isClosed(long tableId) {
+    return getState(tableId).closeCount > 0;
+  }
+
   synchronized void exitTables(ConnectionLease holder, Collection<Long> tableIds) {
     for (long tableId : tableIds) {
       TableState state = getState(tableId);

@@ -1,7 +1,6 @@
 package dev.lockstep.shard.data;
 
-import dev.lockstep.wire.BackendType;
-import dev.lockstep.wire.FrontendType;
+import dev.lockstep.shard.data.WritePipeline.Failure;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.LinkException;
@@ -14,21 +13,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Commits the writes of different clients in one transaction, and gives each the result that it
  * would have had alone. After an error the transaction is rolled back and the writes before the
  * failed one are committed first, so an error is reported only if it occurs against committed data.
+ * A write that waits for a row lock is returned to the gateway, which repeats it in a session.
  * Replies are buffered, not flushed. Not thread-safe.
  */
 final class WriteBatch {
-  /** A write that exceeds a timeout is sent back, so that it delays the others only that long. */
-  private static final Map<String, String> TIMEOUTS =
-      Map.of("lock_timeout", "50ms", "statement_timeout", "200ms");
+  private static final Map<String, String> BATCH_SETTINGS =
+      Map.of("lock_timeout", "20ms", "statement_timeout", "500ms");
 
-  private static final Set<String> TIMEOUT_STATES = Set.of("55P03", "57014", "40P01");
-  private static final int MAX_RESULT_BYTES = 256 << 10;
+  /** Applies after one row lock has timed out, because later writes may wait for the same row. */
+  private static final String REDUCED_LOCK_TIMEOUT = "1ms";
+
+  private static final int MAX_TABLE_LOCK_TIMEOUTS = 25;
   private static final Message REQUIRES_SESSION =
       new LinkException(LinkException.Kind.REQUIRES_SESSION, "the write exceeds a limit of batches")
           .toMessage();
@@ -36,21 +36,21 @@ final class WriteBatch {
   private final DataService service;
   private final ConnectionPool pool;
   private final List<WriteRequest> unanswered;
-  private final Runnable executionListener;
   private final Consumer<WriteRequest> versionMismatchHandler;
+  private final Map<String, String> settings;
+  private int tableLockTimeoutCount;
 
-  /** {@code executionListener} runs when only the final commit remains. */
   WriteBatch(
       DataService service,
       ConnectionPool pool,
       List<WriteRequest> requests,
-      Runnable executionListener,
       Consumer<WriteRequest> versionMismatchHandler) {
     this.service = service;
     this.pool = pool;
     this.unanswered = new ArrayList<>(requests);
-    this.executionListener = executionListener;
     this.versionMismatchHandler = versionMismatchHandler;
+    settings = new HashMap<>(requests.getFirst().settings());
+    settings.putAll(BATCH_SETTINGS);
   }
 
   /** Answers every write or passes it to the version mismatch handler. */
@@ -62,7 +62,10 @@ final class WriteBatch {
       service.getAdmission().checkServing();
       service.getGate().enterTables(lease, tableIds);
       try {
-        commitAdmittedWrites(lease);
+        unanswered.removeIf(this::deferUnlessCurrent);
+        for (int writeCount = unanswered.size(); writeCount > 0; ) {
+          writeCount = runTransaction(lease, writeCount);
+        }
       } catch (IOException | RuntimeException failure) {
         lease.getConnection().close();
         throw failure;
@@ -80,16 +83,6 @@ final class WriteBatch {
     }
   }
 
-  private void commitAdmittedWrites(ConnectionLease lease) throws IOException {
-    Map<String, String> settings = new HashMap<>(unanswered.getFirst().settings());
-    settings.putAll(TIMEOUTS);
-    unanswered.removeIf(this::deferUnlessCurrent);
-    lease.getConnection().applySettings(settings, service.getAdmission().getLiveNamespaces());
-    for (int writeCount = unanswered.size(); writeCount > 0; ) {
-      writeCount = runTransaction(lease, writeCount);
-    }
-  }
-
   private boolean deferUnlessCurrent(WriteRequest request) {
     if (service.getAdmission().checkVersions(request.getVersions())
         == ServingAuthority.Verdict.CURRENT) {
@@ -104,27 +97,17 @@ final class WriteBatch {
    */
   private int runTransaction(ConnectionLease lease, int writeCount) throws IOException {
     BackendConnection connection = lease.getConnection();
-    List<List<Message>> results = new ArrayList<>(writeCount);
-    Message error = executeWrites(connection, writeCount, results);
-    if (error != null) {
-      if (!results.isEmpty()) {
-        return results.size();
-      }
-      answerWrites(1, error);
-      return unanswered.size();
-    }
-    if (writeCount == unanswered.size()) {
-      executionListener.run();
+    connection.applySettings(Map.copyOf(settings), service.getAdmission().getLiveNamespaces());
+    WritePipeline.Responses responses =
+        executeWrites(connection, unanswered.subList(0, writeCount));
+    if (responses.failure() != null) {
+      return handleFailure(responses.results().size(), responses.failure());
     }
     try {
-      connection.sendSync();
-      lease.runCommit(connection::awaitReady);
-      answerWrites(results);
-    } catch (PostgresException commitError) {
-      if (writeCount > 1) {
-        return writeCount / 2;
-      }
-      answerWrites(1, translateError(commitError));
+      lease.runCommit(() -> connection.runScript("COMMIT"));
+      answerWrites(responses.results());
+    } catch (PostgresException rolledBack) {
+      answerWrites(writeCount, REQUIRES_SESSION);
     } catch (LinkException unknownOutcome) {
       answerWrites(writeCount, unknownOutcome.toMessage());
       throw unknownOutcome;
@@ -132,54 +115,34 @@ final class WriteBatch {
     return unanswered.size();
   }
 
-  /**
-   * Adds the result of each successful write. After a failure, rolls back and returns its reply.
-   */
-  private @Nullable Message executeWrites(
-      BackendConnection connection, int writeCount, List<List<Message>> results)
-      throws IOException {
-    for (WriteRequest request : unanswered.subList(0, writeCount)) {
-      connection.sendBind(
-          request.statement().template(),
-          service.getDdlGeneration().get(),
-          "",
-          request.statement().bindings());
-      connection.sendDescribe(FrontendType.TARGET_PORTAL, "");
-      connection.sendExecute("", 0);
-    }
-    connection.sendFlush();
-    List<Message> result = new ArrayList<>(1);
-    int resultBytes = 0;
-    while (results.size() < writeCount) {
-      Message message = connection.readMessage();
-      resultBytes += message.body().length;
-      if (message.type() == BackendType.ERROR_RESPONSE) {
-        connection.sendSync();
-        connection.awaitReady();
-        return translateError(PostgresException.decode(message));
-      } else if (resultBytes > MAX_RESULT_BYTES) {
-        connection.rollBackPipeline();
-        return REQUIRES_SESSION;
-      }
-      switch (message.type()) {
-        case BackendType.ROW_DESCRIPTION, BackendType.DATA_ROW, BackendType.NOTICE_RESPONSE ->
-            result.add(message);
-        case BackendType.COMMAND_COMPLETE -> {
-          result.add(message);
-          results.add(result);
-          result = new ArrayList<>(1);
-          resultBytes = 0;
-        }
-        default -> {}
-      }
-    }
-    return null;
+  private WritePipeline.Responses executeWrites(
+      BackendConnection connection, List<WriteRequest> writes) throws IOException {
+    return WritePipeline.executeStatements(
+        connection,
+        writes.stream().map(WriteRequest::statement).toList(),
+        service.getDdlGeneration().get());
   }
 
-  private static Message translateError(PostgresException error) {
-    return TIMEOUT_STATES.contains(error.getSqlState())
-        ? REQUIRES_SESSION
-        : error.toMessage(BackendType.ERROR_RESPONSE);
+  /** Returns the write count for the next attempt. */
+  private int handleFailure(int writeIndex, Failure failure) {
+    switch (failure) {
+      case Failure.Rejected _ when writeIndex > 0 -> {
+        return writeIndex;
+      }
+      case Failure.Rejected(Message error) -> answerWrites(1, error);
+      case Failure.LimitExceeded _ -> returnToGateway(writeIndex);
+      case Failure.TableLocked _ when tableLockTimeoutCount < MAX_TABLE_LOCK_TIMEOUTS ->
+          tableLockTimeoutCount++;
+      case Failure.TableLocked _, Failure.RowLocked _ -> {
+        settings.put("lock_timeout", REDUCED_LOCK_TIMEOUT);
+        returnToGateway(writeIndex);
+      }
+    }
+    return unanswered.size();
+  }
+
+  private void returnToGateway(int writeIndex) {
+    unanswered.remove(writeIndex).appendReply(List.of(REQUIRES_SESSION));
   }
 
   private void answerWrites(int writeCount, Message reply) {

@@ -2,112 +2,80 @@ package dev.lockstep.shard.data;
 
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.SharedWriter;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Groups concurrent autocommit writes into transactions. A write never waits for a batch to fill:
- * batches form only while all connections are busy.
+ * batches form only while the connections of its queue are busy.
  *
- * <p>At most one batch at a time executes statements that lock existing rows. It can then wait only
- * for batches that are committing, so batches do not deadlock each other. Thread-safe.
+ * <p>Inserts share one queue with concurrent batches. A write that locks an existing row goes to
+ * the queue that its row hash selects, and each such queue runs one batch at a time. Batches
+ * therefore do not wait for each other's row locks, however busy a key is. Thread-safe.
  */
 final class WriteBatcher {
-  static final int MAX_CONCURRENT_BATCHES = 4;
-  private static final int MAX_QUEUED_WRITES = 32_768;
-  private static final int MAX_BATCH_WRITES = 256;
-
-  /** Below the socket buffer size, because a batch is sent before its results are read. */
-  private static final int MAX_BATCH_BYTES = 96 << 10;
+  private static final int ROW_QUEUE_COUNT = 3;
+  private static final int BASE_APPEND_CONCURRENCY = 2;
+  private static final int MAX_APPEND_CONCURRENCY = 8;
+  static final int MAX_CONCURRENT_BATCHES = ROW_QUEUE_COUNT + MAX_APPEND_CONCURRENCY;
 
   private final DataService service;
   private final ConnectionPool pool;
-  private final Deque<WriteRequest> queue = new ArrayDeque<>();
-  private int runningBatchCount;
-  private boolean rowLockingBatchExecuting;
+
+  /** The row queues, then the append queue. */
+  private final List<WriteQueue> queues = new ArrayList<>();
 
   WriteBatcher(DataService service, ConnectionPool pool) {
     this.service = service;
     this.pool = pool;
+    for (int index = 0; index < ROW_QUEUE_COUNT; index++) {
+      queues.add(new WriteQueue(1, 1));
+    }
+    queues.add(new WriteQueue(BASE_APPEND_CONCURRENCY, MAX_APPEND_CONCURRENCY));
   }
 
   /** Queues a write; it runs after the next call of {@link #startBatches}. */
-  synchronized void enqueueWrite(WriteRequest request) {
-    if (queue.size() < MAX_QUEUED_WRITES) {
-      queue.add(request);
-    } else {
+  void enqueueWrite(WriteRequest request) {
+    int queueIndex =
+        request.locksExistingRows()
+            ? Math.floorMod(request.rowHash(), ROW_QUEUE_COUNT)
+            : ROW_QUEUE_COUNT;
+    if (!queues.get(queueIndex).offerWrite(request)) {
       rejectWrite(
           request,
           new LinkException(
               LinkException.Kind.OVERLOADED,
-              "shard %d has %d queued writes".formatted(service.getShardId(), MAX_QUEUED_WRITES)));
+              "the queued writes of shard %d exceed %d MiB"
+                  .formatted(service.getShardId(), WriteQueue.MAX_QUEUED_BYTES >> 20)));
     }
   }
 
-  synchronized void startBatches() {
-    while (runningBatchCount < MAX_CONCURRENT_BATCHES) {
-      List<WriteRequest> requests = removeCompatibleWrites();
+  void startBatches() {
+    queues.forEach(this::startBatches);
+  }
+
+  private void startBatches(WriteQueue queue) {
+    while (true) {
+      List<WriteRequest> requests = queue.beginBatch();
       if (requests.isEmpty()) {
         return;
       }
-      boolean locksRows = requests.stream().anyMatch(WriteRequest::locksExistingRows);
-      rowLockingBatchExecuting |= locksRows;
-      runningBatchCount++;
-      Thread.startVirtualThread(() -> runBatch(requests, locksRows));
+      Thread.startVirtualThread(() -> runBatch(queue, requests));
     }
   }
 
-  private List<WriteRequest> removeCompatibleWrites() {
-    List<WriteRequest> requests = new ArrayList<>();
-    List<WriteRequest> skipped = new ArrayList<>();
-    int byteCount = 0;
-    while (!queue.isEmpty() && requests.size() < MAX_BATCH_WRITES && byteCount < MAX_BATCH_BYTES) {
-      WriteRequest request = queue.remove();
-      if ((rowLockingBatchExecuting && request.locksExistingRows())
-          || (!requests.isEmpty() && !request.settings().equals(requests.getLast().settings()))) {
-        skipped.add(request);
-      } else {
-        requests.add(request);
-        byteCount +=
-            request.statement().bindings().length + request.statement().template().sql().length();
-      }
-    }
-    skipped.reversed().forEach(queue::addFirst);
-    return requests;
-  }
-
-  private void runBatch(List<WriteRequest> requests, boolean locksRows) {
-    AtomicBoolean executing = new AtomicBoolean(locksRows);
-    Runnable executionListener =
-        () -> {
-          if (executing.getAndSet(false)) {
-            endRowLockingExecution();
-          }
-        };
+  private void runBatch(WriteQueue queue, List<WriteRequest> requests) {
     try {
-      new WriteBatch(service, pool, requests, executionListener, this::deferWrite).commitWrites();
+      new WriteBatch(service, pool, requests, this::deferWrite).commitWrites();
     } finally {
-      endBatch();
-      executionListener.run();
+      queue.endBatch();
+      startBatches(queue);
     }
     // Each flush has its own thread, so a gateway that does not read delays no other.
     List<SharedWriter> writers =
         requests.stream().map(WriteRequest::replyWriter).distinct().toList();
     writers.stream().skip(1).forEach(writer -> Thread.startVirtualThread(writer::flush));
     writers.getFirst().flush();
-  }
-
-  private synchronized void endRowLockingExecution() {
-    rowLockingBatchExecuting = false;
-    startBatches();
-  }
-
-  private synchronized void endBatch() {
-    runningBatchCount--;
-    startBatches();
   }
 
   /** Queues a write again once the shard has caught up with its versions, or rejects it. */

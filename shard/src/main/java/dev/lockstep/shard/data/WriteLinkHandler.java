@@ -34,10 +34,12 @@ final class WriteLinkHandler {
       } else {
         long requestId = payload.readLong();
         Definition definition = slots[payload.readUnsignedShort()];
+        int rowHash = payload.readInt();
         batcher.enqueueWrite(
             new WriteRequest(
                 requestId,
                 new BoundStatement(definition.template(), payload.readRemainder()),
+                rowHash,
                 definition.settings(),
                 writer,
                 System.nanoTime()));

@@ -13,11 +13,17 @@ import java.util.Map;
 record WriteRequest(
     long requestId,
     BoundStatement statement,
+    int rowHash,
     Map<String, String> settings,
     SharedWriter replyWriter,
     long arrivalNanos) {
   Versions getVersions() {
     return statement.template().versions();
+  }
+
+  /** Returns an upper estimate of the bytes that are sent to PostgreSQL. */
+  int getByteCount() {
+    return statement.bindings().length + statement.template().sql().length();
   }
 
   boolean locksExistingRows() {

@@ -39,7 +39,7 @@ public record PostgresTuning(Map<String, String> settings, int walSegmentMegabyt
 
     // A standby refuses values below its primary's, so these depend on the cluster file alone.
     settings.put("max_connections", "200");
-    settings.put("max_prepared_transactions", "100");
+    settings.put("max_prepared_transactions", "200");
     settings.put("max_locks_per_transaction", shardCount < 16 ? "512" : "96");
 
     settings.put("shared_buffers", formatSize(memoryMegabytes / 4, 128, 16_384));

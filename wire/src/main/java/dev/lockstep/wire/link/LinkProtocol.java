@@ -57,7 +57,7 @@ public final class LinkProtocol {
   /** Write link: slot index, template, settings. No response. */
   public static final byte DEFINE_TEMPLATE = 'P';
 
-  /** Write link: request id, slot index, bindings. */
+  /** Write link: request id, slot index, row hash, bindings. */
   public static final byte WRITE = 'W';
 
   /** From the agent: request id, then framed backend messages or a framed {@link #FAILURE}. */

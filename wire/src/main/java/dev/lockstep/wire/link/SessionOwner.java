@@ -9,4 +9,11 @@ public interface SessionOwner {
   Map<String, String> getSettings();
 
   void handleNotice(Message notice);
+
+  /**
+   * Reserves memory for a large row, or releases it if {@code byteCount} is negative.
+   *
+   * @throws SqlException if the memory is not available
+   */
+  default void reserveMemory(long byteCount) {}
 }

@@ -68,14 +68,16 @@ public final class ShardLink implements AutoCloseable {
   /**
    * Commits one write, possibly in one transaction with concurrent writes.
    *
+   * @param rowHash a hash of the primary key of the existing row that the statement locks, if any
    * @return the RowDescription and DataRows, if any, and the CommandComplete
    * @throws PostgresException if the statement failed
    * @throws LinkException if the shard did not report the statement's result
    */
-  public List<Message> executeWrite(BoundStatement statement, Map<String, String> settings) {
+  public List<Message> executeWrite(
+      BoundStatement statement, int rowHash, Map<String, String> settings) {
     WriteLink link = writeLink;
     return (link == null || link.isClosed() ? openWriteLink() : link)
-        .executeWrite(statement, settings);
+        .executeWrite(statement, rowHash, settings);
   }
 
   private synchronized WriteLink openWriteLink() {

@@ -1,9 +1,12 @@
 package dev.lockstep.wire.link;
 
+import dev.lockstep.sql.SqlException;
 import dev.lockstep.wire.BackendType;
 import dev.lockstep.wire.FrontendType;
 import dev.lockstep.wire.Message;
+import dev.lockstep.wire.MessageReader;
 import dev.lockstep.wire.MessageWriter;
+import dev.lockstep.wire.PostgresException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -23,6 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardSession implements AutoCloseable {
   public static final int MAX_PIPELINED_BYTES = 48 << 10;
+  private static final int UNRESERVED_ROW_BYTES = 64 << 10;
+
+  /** The copies of a row that exist on its way to the client. */
+  private static final int ROW_COPY_COUNT = 3;
 
   private final ShardLink link;
   private final LinkConnection connection;
@@ -34,6 +41,7 @@ public final class ShardSession implements AutoCloseable {
   private final AtomicBoolean retired = new AtomicBoolean();
 
   private @Nullable Map<String, String> sentSettings;
+  private long reservedBytes;
   private boolean inTransaction;
   private boolean reusable = true;
   private volatile boolean closed;
@@ -213,11 +221,30 @@ public final class ShardSession implements AutoCloseable {
     }
     try {
       flush();
-      return connection.reader().readMessage();
+      return readWithinBudget(connection.reader());
     } catch (IOException failure) {
       link.closeSocket(connection.socket());
       return link.createFailure(LinkException.Kind.OUTCOME_UNKNOWN, failure).toMessage();
     }
+  }
+
+  /** Reserves memory for the largest message so far; replaces one that does not fit by an error. */
+  private Message readWithinBudget(MessageReader reader) throws IOException {
+    long requiredBytes = (long) ROW_COPY_COUNT * (reader.peekBodyLength() - UNRESERVED_ROW_BYTES);
+    if (requiredBytes > reservedBytes) {
+      try {
+        owner.reserveMemory(requiredBytes - reservedBytes);
+        reservedBytes = requiredBytes;
+      } catch (SqlException refusal) {
+        String text =
+            "out of memory: a result row of %d bytes exceeds the gateway's free memory"
+                .formatted(reader.peekBodyLength());
+        reader.skipMessage();
+        return new PostgresException(refusal.getSqlState(), text)
+            .toMessage(BackendType.ERROR_RESPONSE);
+      }
+    }
+    return reader.readMessage();
   }
 
   /** Ends the session. The shard rolls back an open transaction and stops a running statement. */
@@ -227,6 +254,9 @@ public final class ShardSession implements AutoCloseable {
       return;
     }
     closed = true;
+    if (reservedBytes > 0) {
+      owner.reserveMemory(-reservedBytes);
+    }
     if (!retired.getAndSet(true) && reusable && !inTransaction && pendingResponses.isEmpty()) {
       link.releaseConnection(connection);
       return;

@@ -45,7 +45,7 @@ final class WriteLink {
     return closed;
   }
 
-  List<Message> executeWrite(BoundStatement statement, Map<String, String> settings) {
+  List<Message> executeWrite(BoundStatement statement, int rowHash, Map<String, String> settings) {
     long requestId = lastRequestId.incrementAndGet();
     CompletableFuture<PayloadReader> reply = new CompletableFuture<>();
     pendingReplies.put(requestId, reply);
@@ -67,7 +67,7 @@ final class WriteLink {
             output.endMessage();
           }
           output.beginMessage(LinkProtocol.WRITE).writeLong(requestId).writeShort(slotIndex);
-          output.writeBytes(statement.bindings()).endMessage();
+          output.writeInt(rowHash).writeBytes(statement.bindings()).endMessage();
         });
     writer.flush();
     try {

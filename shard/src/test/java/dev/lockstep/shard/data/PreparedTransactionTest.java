@@ -1,0 +1,94 @@
+package dev.lockstep.shard.data;
+
+import static dev.lockstep.wire.link.Access.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.GlobalTransactionId;
+import dev.lockstep.wire.link.ShardSession;
+import dev.lockstep.wire.link.TransactionAction;
+import java.sql.SQLException;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** One shard acts as both the prepared and the deciding participant. */
+@Timeout(120)
+class PreparedTransactionTest {
+  @RegisterExtension static final DataPathFixture SHARD = new DataPathFixture();
+  private final String commitToken = UUID.randomUUID().toString();
+  private final GlobalTransactionId globalId = GlobalTransactionId.fromToken(0, commitToken);
+  private ShardSession decider;
+  private ShardSession participant;
+
+  @BeforeEach
+  void prepareTransaction() {
+    decider = SHARD.openSession("BEGIN");
+    participant = SHARD.openSession("BEGIN");
+    SHARD.queryValue(decider, WRITE, "UPDATE items SET value = 1 WHERE id = 1");
+    SHARD.queryValue(participant, WRITE, "UPDATE items SET value = 1 WHERE id = 2");
+    participant.endTransaction(TransactionAction.PREPARE, globalId.toString()).awaitCompletion();
+  }
+
+  @Test
+  void commitsWhenTheGatewayDisconnectsAfterTheDecision() throws Exception {
+    commitDecision();
+    participant.close();
+    assertUpdatedRowCount(2);
+  }
+
+  @Test
+  void commitsOnANewPrimary() throws Exception {
+    commitDecision();
+    SHARD.restartService();
+    assertUpdatedRowCount(2);
+  }
+
+  @Test
+  void abortsWhenTheGatewayDisconnectsBeforeTheDecision() throws Exception {
+    SHARD.link.close();
+    assertUpdatedRowCount(0);
+  }
+
+  @Test
+  void refusesTheDecisionOfAGatewayThatWasPaused() throws Exception {
+    assertUpdatedRowCount(0);
+    assertThatThrownBy(this::commitDecision).isInstanceOf(PostgresException.class);
+    assertUpdatedRowCount(0);
+  }
+
+  @Test
+  void carriesACommittedTransactionThroughASwap() throws Exception {
+    commitDecision();
+    SHARD.swapTable();
+    assertUpdatedRowCount(2);
+  }
+
+  @Test
+  void acceptsALateSecondPhaseAndDeletesTheDecision() throws Exception {
+    commitDecision();
+    assertUpdatedRowCount(2);
+
+    participant
+        .endTransaction(TransactionAction.COMMIT_PREPARED, globalId.toString())
+        .awaitCompletion();
+    decider.deleteDecision(globalId);
+
+    SHARD.awaitValue(
+        "SELECT count(*) FROM lockstep_transaction.decision_v1 WHERE token_hash = '%s'"
+            .formatted(globalId.tokenHash()),
+        0);
+  }
+
+  private void commitDecision() {
+    decider.endTransaction(TransactionAction.COMMIT_WITH_DECISION, commitToken).awaitCompletion();
+  }
+
+  private static void assertUpdatedRowCount(int expected) throws SQLException {
+    SHARD.awaitValue("SELECT count(*) FROM pg_prepared_xacts", 0);
+    assertThat(SHARD.queryDirectly("SELECT sum(value) FROM live.items")).isEqualTo(expected);
+  }
+}

@@ -1,0 +1,116 @@
+package dev.lockstep.shard.data;
+
+import static dev.lockstep.shard.data.DataPathFixture.assertFailure;
+import static dev.lockstep.wire.link.Access.APPEND;
+import static dev.lockstep.wire.link.Access.READ;
+import static dev.lockstep.wire.link.Access.WRITE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.LinkException.Kind;
+import dev.lockstep.wire.link.Response;
+import dev.lockstep.wire.link.ShardSession;
+import dev.lockstep.wire.link.TransactionAction;
+import java.sql.SQLException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+@Timeout(120)
+class SessionLinkTest {
+  @RegisterExtension static final DataPathFixture SHARD = new DataPathFixture();
+  private static final String WAITING_COMMITS =
+      " FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+
+  @Test
+  void leavesNoSessionStateOnAPooledConnection() throws Exception {
+    String state =
+        "SELECT concat_ws(' ', pg_backend_pid(), current_setting('timezone'),"
+            + " current_setting('work_mem'), to_regclass('scratch'), (SELECT count(*) FROM pg_locks"
+            + " WHERE locktype = 'advisory'))";
+    String initialState;
+    try (ShardSession session = SHARD.openSession()) {
+      initialState = SHARD.queryValue(session, READ, state);
+    }
+    try (ShardSession session = SHARD.openSession(Map.of("timezone", "Asia/Tokyo"))) {
+      assertThat(SHARD.queryValue(session, READ, state)).contains("Asia/Tokyo");
+      session
+          .executeSql(
+              "DO 'BEGIN SET work_mem = 999; CREATE TEMP TABLE scratch (); PERFORM"
+                  + " pg_advisory_lock(1); END'")
+          .awaitCompletion();
+    }
+    try (ShardSession session = SHARD.openSession()) {
+      assertThat(SHARD.queryValue(session, READ, state)).isEqualTo(initialState);
+    }
+  }
+
+  @Test
+  void streamsALargeRowAndTruncatesALargeError() {
+    try (ShardSession session = SHARD.openSession()) {
+      assertThat(SHARD.queryValue(session, READ, "SELECT repeat('abc', 1000000)"))
+          .isEqualTo("abc".repeat(1_000_000));
+      assertThatThrownBy(session.executeSql("SELECT repeat('€', 1000000)::int")::awaitCompletion)
+          .isInstanceOfSatisfying(
+              PostgresException.class,
+              error ->
+                  assertThat(error.getMessage())
+                      .startsWith("invalid input")
+                      .hasSizeLessThan(200_000));
+      assertThat(SHARD.queryValue(session, READ, "SELECT 1")).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void discardsTheDataAfterACopyHasFailed() throws Exception {
+    try (ShardSession session = SHARD.openSession()) {
+      Response copy =
+          session.startCopy(SHARD.bindStatement(APPEND, "COPY items FROM STDIN").template());
+      for (int count = 0; count < 20; count++) {
+        session.sendCopyData("x\t1\n".repeat(100_000).getBytes(UTF_8));
+      }
+      session.endCopy();
+
+      assertThatThrownBy(copy::awaitCompletion).hasMessageContaining("invalid input syntax");
+      assertThat(SHARD.queryValue(session, READ, "SELECT count(*) FROM items")).isEqualTo("10");
+    }
+  }
+
+  @Test
+  void neverAcknowledgesOrShowsAnUnreplicatedCommit() throws Exception {
+    try (ShardSession writer = SHARD.openSession("BEGIN");
+        ShardSession reader = SHARD.openSession()) {
+      SHARD.queryValue(writer, WRITE, "DELETE FROM items");
+      setReplicating(false);
+      Response commit = writer.endTransaction(TransactionAction.COMMIT, "");
+      SHARD.awaitValue("SELECT count(*)" + WAITING_COMMITS, 1);
+
+      writer.cancelStatement();
+      assertThat(SHARD.queryValue(reader, READ, "SELECT count(*) FROM items")).isEqualTo("10");
+
+      assertThat(SHARD.queryDirectly("SELECT count(pg_cancel_backend(pid))" + WAITING_COMMITS))
+          .isOne();
+      assertFailure(Kind.OUTCOME_UNKNOWN, commit);
+      assertFailure(
+          Kind.ABORTED, reader.executeStatement(SHARD.bindStatement(READ, "TABLE items")));
+    } finally {
+      setReplicating(true);
+    }
+    try (ShardSession reader = SHARD.openSession()) {
+      assertThat(SHARD.queryValue(reader, READ, "SELECT count(*) FROM items")).isEqualTo("0");
+    }
+  }
+
+  private static void setReplicating(boolean replicating) throws SQLException {
+    String names = replicating ? "" : "absent";
+    SHARD.replicating = replicating;
+    SHARD.executeAsAdmin("ALTER SYSTEM SET synchronous_standby_names = '" + names + "'");
+    SHARD.executeAsAdmin("SELECT pg_reload_conf()");
+    SHARD.awaitValue("SELECT length(current_setting('synchronous_standby_names'))", names.length());
+    // The checkpointer publishes the setting to committing backends.
+    SHARD.executeAsAdmin("CHECKPOINT");
+  }
+}

@@ -1,0 +1,138 @@
+package dev.lockstep.shard.data;
+
+import static dev.lockstep.shard.data.DataPathFixture.runConcurrently;
+import static dev.lockstep.wire.link.Access.APPEND;
+import static dev.lockstep.wire.link.Access.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.wire.link.ShardSession;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+@Timeout(120)
+class WriteBatchingTest {
+  @RegisterExtension static final DataPathFixture SHARD = new DataPathFixture();
+  private static final String INSERT = "INSERT INTO items (id, value) VALUES ($1, $2)";
+  private static final String INCREMENT =
+      "UPDATE items SET value = value + 1 WHERE id = $1 RETURNING value";
+  private static final String INSERTED = "INSERT 0 1";
+
+  @Test
+  void commitsConcurrentInsertsInFewTransactions() throws Exception {
+    assertThat(
+            runConcurrently(2000, index -> SHARD.executeWrite(APPEND, INSERT, 100 + index, index)))
+        .containsOnly(INSERTED);
+
+    assertThat(SHARD.queryDirectly("SELECT count(*) FROM live.items WHERE id = value + 100"))
+        .isEqualTo(2000);
+    assertThat(SHARD.queryDirectly("SELECT count(DISTINCT xmin::text) FROM live.items"))
+        .isLessThan(1000);
+  }
+
+  @Test
+  void givesEachClientItsOwnError() throws Exception {
+    List<String> results =
+        runConcurrently(
+            600,
+            index ->
+                SHARD.executeWrite(
+                    APPEND,
+                    INSERT,
+                    index % 20 == 7 ? 1 : 100 + index,
+                    index % 20 == 13 ? "x" : "1"));
+
+    for (int index = 0; index < results.size(); index++) {
+      assertThat(results.get(index))
+          .isEqualTo(Map.of(7, "23505", 13, "22P02").getOrDefault(index % 20, INSERTED));
+    }
+    assertThat(SHARD.queryDirectly("SELECT sum(value) FROM live.items")).isEqualTo(540);
+  }
+
+  @Test
+  void acknowledgesOnlyTheStoredOneOfConflictingInserts() throws Exception {
+    List<String> results =
+        runConcurrently(200, index -> SHARD.executeWrite(APPEND, INSERT, 100 + index / 4, index));
+
+    assertThat(results).isSubsetOf(INSERTED, "23505", "REQUIRES_SESSION");
+    assertThat(SHARD.queryDirectly("SELECT sum(value) FROM live.items"))
+        .isPositive()
+        .isEqualTo(
+            IntStream.range(0, 200).filter(index -> results.get(index).equals(INSERTED)).sum());
+  }
+
+  @Test
+  void serializesUpdatesOfOneRow() throws Exception {
+    assertThat(runConcurrently(1000, _ -> SHARD.executeWrite(WRITE, INCREMENT, 1)))
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.rangeClosed(1, 1000).mapToObj(Integer::toString).toList());
+  }
+
+  @Test
+  void commitsOtherWritesWhileARowIsLocked() throws Exception {
+    try (ShardSession holder = SHARD.openSession("BEGIN")) {
+      SHARD.queryValue(holder, WRITE, "SELECT 1 FROM items WHERE id = 1 FOR UPDATE");
+
+      List<String> results =
+          runConcurrently(200, index -> SHARD.executeWrite(WRITE, INCREMENT, 1 + index % 10));
+
+      assertThat(results).filteredOn("REQUIRES_SESSION"::equals).hasSize(20);
+      assertThat(SHARD.queryDirectly("SELECT sum(value) FROM live.items WHERE id > 1"))
+          .isEqualTo(180);
+    }
+  }
+
+  @Test
+  void doesNotLetALaterWriteSatisfyADeferredConstraint() throws Exception {
+    SHARD.executeDirectly(
+        "DELETE FROM live.items; ALTER TABLE live.items ADD FOREIGN KEY (value) REFERENCES"
+            + " live.items DEFERRABLE INITIALLY DEFERRED");
+
+    // Rows 2n and 2n + 1 reference each other, so neither can be inserted first.
+    assertThat(runConcurrently(100, index -> SHARD.executeWrite(WRITE, INSERT, index, index ^ 1)))
+        .containsOnly("23503");
+  }
+
+  @Test
+  void reportsTheRowCountOfEachInsertThatATriggerFilters() throws Exception {
+    SHARD.executeDirectly(
+        """
+        CREATE FUNCTION live.skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER skip_odd BEFORE INSERT ON live.items FOR EACH ROW WHEN (new.id % 2 = 1)
+          EXECUTE FUNCTION live.skip_row()
+        """);
+
+    assertThat(runConcurrently(300, index -> SHARD.executeWrite(APPEND, INSERT, 100 + index, 1)))
+        .isEqualTo(
+            IntStream.range(0, 300).mapToObj(index -> "INSERT 0 " + (1 - index % 2)).toList());
+  }
+
+  @Test
+  void runsEachWriteUnderItsClientsSettings() throws Exception {
+    String sql = "INSERT INTO items VALUES ($1, current_setting('app.tenant')::int)";
+    runConcurrently(
+        300,
+        index ->
+            SHARD.link.executeWrite(
+                SHARD.bindStatement(APPEND, sql, 300 + index),
+                0,
+                Map.of("app.tenant", "" + index % 3)));
+
+    assertThat(
+            SHARD.queryDirectly(
+                "SELECT count(*) FROM live.items WHERE id >= 300 AND value = id % 3"))
+        .isEqualTo(300);
+  }
+
+  @Test
+  void rollsBackAWriteThatIsTooSlowOrReturnsTooMuch() throws Exception {
+    assertThat(SHARD.executeWrite(WRITE, INCREMENT + ", repeat('x', 2000000)", 1))
+        .isEqualTo("REQUIRES_SESSION");
+    assertThat(SHARD.executeWrite(WRITE, INCREMENT + ", pg_sleep(60)", 1))
+        .isEqualTo("REQUIRES_SESSION");
+    assertThat(SHARD.executeWrite(WRITE, INCREMENT, 1)).isEqualTo("1");
+  }
+}
