@@ -2,13 +2,9 @@ package dev.lockstep.bench;
 
 import dev.lockstep.postgres.ConnectionSource;
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.rpc.Parallel;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.IntStream;
 
 /**
  * The least work that change B requires: a parallel copy and two index builds per partition, with
@@ -26,26 +22,17 @@ record CopyRoofline(ConnectionSource primary, String liveTable, int workerCount)
       """;
 
   void copyPartitions() throws SQLException, IOException, InterruptedException {
-    Queue<String> scripts = new ConcurrentLinkedQueue<>();
     try (Connection connection = primary.openConnection()) {
       Jdbc.execute(connection, "CREATE SCHEMA roofline");
-      scripts.addAll(
-          Jdbc.queryList(
-              connection,
-              SCRIPT,
-              row -> row.getString(1),
-              StandardChange.B.getColumnDefinition(),
-              liveTable));
+      new ScriptWorkers(primary, workerCount)
+          .executeScripts(
+              Jdbc.queryList(
+                  connection,
+                  SCRIPT,
+                  row -> row.getString(1),
+                  StandardChange.B.getColumnDefinition(),
+                  liveTable));
     }
-    Parallel.forEach(
-        IntStream.range(0, workerCount).boxed().toList(),
-        _ -> {
-          try (Connection connection = primary.openConnection()) {
-            for (String script = scripts.poll(); script != null; script = scripts.poll()) {
-              Jdbc.execute(connection, script);
-            }
-          }
-        });
   }
 
   void dropCopies() throws SQLException {

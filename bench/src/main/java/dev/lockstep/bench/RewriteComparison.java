@@ -31,7 +31,8 @@ import java.util.function.Consumer;
 /**
  * Rewrites one table of a local one-shard cluster three ways, under the same traffic and
  * replication: the roofline, change B by copy-and-swap, and pg_repack. pg_repack runs last, so all
- * three build the same columns and indexes.
+ * three build the same columns and indexes. Further methods compare change A in place with index
+ * scripts.
  *
  * @param warmup the traffic before each method; its last third gives the reference latency
  */
@@ -41,7 +42,16 @@ public record RewriteComparison(
   public enum Method {
     ROOFLINE,
     LOCKSTEP,
-    PG_REPACK
+    PG_REPACK,
+    /**
+     * Change A's index, built concurrently on 1, 2, 4 or 8 partitions at a time, and then dropped.
+     */
+    SCRIPT_1,
+    SCRIPT_2,
+    SCRIPT_4,
+    SCRIPT_8,
+    /** Change A by the in-place strategy. */
+    IN_PLACE
   }
 
   /** The result of one method. {@code walBytes} includes the traffic's WAL. */
@@ -92,6 +102,8 @@ public record RewriteComparison(
             cluster.credentials().getPasswords().postgresSuperuser(),
             agent.caCertificateFile());
     CopyRoofline roofline = new CopyRoofline(agent, liveTable, ROOFLINE_WORKER_COUNT);
+    IndexScript indexScript = new IndexScript(agent, liveTable);
+    ChangeClient client = new ChangeClient(cluster.metadata(), cluster.rpcClient(), cache);
     List<Measurement> measurements = new ArrayList<>();
     try (Connection connection = admin.openConnection();
         LoadGenerator traffic = new LoadGenerator(table, load, cluster.getApplicationEndpoints())) {
@@ -100,8 +112,12 @@ public record RewriteComparison(
         Rewrite rewrite =
             switch (method) {
               case ROOFLINE -> roofline::copyPartitions;
-              case LOCKSTEP ->
-                  () -> runChange(new ChangeClient(cluster.metadata(), cluster.rpcClient(), cache));
+              case LOCKSTEP -> () -> runChange(client, StandardChange.B, Strategy.COPY);
+              case IN_PLACE -> () -> runChange(client, StandardChange.A, Strategy.IN_PLACE);
+              case SCRIPT_1 -> () -> indexScript.createIndexes(1);
+              case SCRIPT_2 -> () -> indexScript.createIndexes(2);
+              case SCRIPT_4 -> () -> indexScript.createIndexes(4);
+              case SCRIPT_8 -> () -> indexScript.createIndexes(8);
               case PG_REPACK -> () -> runPgRepack(admin, connection, liveTable);
             };
         measurements.add(
@@ -109,6 +125,7 @@ public record RewriteComparison(
         if (method == Method.ROOFLINE) {
           roofline.dropCopies();
         }
+        indexScript.dropIndexes();
       }
       List<String> violations = traffic.findViolations(cluster);
       return new Report(measurements, traffic.describeErrors(), violations);
@@ -141,13 +158,14 @@ public record RewriteComparison(
         WriteLatency.of(latencies.getHistogram(startNanos, endNanos)));
   }
 
-  private void runChange(ChangeClient client) throws InterruptedException {
+  private void runChange(ChangeClient client, StandardChange change, Strategy strategy)
+      throws InterruptedException {
     var request =
         new ChangeRequest(
             ChangeRequest.generateId(),
-            StandardChange.B.buildStatements(table.name()),
+            change.buildStatements(table.name()),
             Map.of(),
-            ChangeOptions.ofStrategy(Strategy.COPY, 0));
+            ChangeOptions.ofStrategy(strategy, 0));
     client.submitChange(request, () -> {});
     ChangeStatus status =
         client.awaitOutcome(request.changeId(), ChangeClient.DEFAULT_QUORUM_TIMEOUT, _ -> {});

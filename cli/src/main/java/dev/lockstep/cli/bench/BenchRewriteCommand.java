@@ -49,8 +49,8 @@ final class BenchRewriteCommand implements Callable<Integer> {
       names = "--methods",
       split = ",",
       paramLabel = "METHOD",
-      description = "The methods to measure.")
-  Set<Method> methods = EnumSet.allOf(Method.class);
+      description = "The methods to measure: ${COMPLETION-CANDIDATES}.")
+  Set<Method> methods = EnumSet.range(Method.ROOFLINE, Method.PG_REPACK);
 
   @Override
   public Integer call() throws Exception {

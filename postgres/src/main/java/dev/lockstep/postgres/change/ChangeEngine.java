@@ -6,6 +6,9 @@ import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.change.copy.CopyAndSwapChange;
 import dev.lockstep.postgres.change.copy.NamespaceSwap;
+import dev.lockstep.postgres.change.inplace.FallbackChange;
+import dev.lockstep.postgres.change.inplace.InPlaceChange;
+import dev.lockstep.postgres.change.inplace.StrategySelector;
 import dev.lockstep.postgres.change.plan.ChangeEstimator;
 import dev.lockstep.postgres.change.plan.ChangePlanner;
 import java.sql.SQLException;
@@ -31,7 +34,8 @@ public final class ChangeEngine {
   public ChangePlan planChange(
       TableLayout layout, List<String> statements, Map<String, String> settings, Strategy strategy)
       throws SQLException {
-    return new ChangePlanner(environment).planChange(layout, statements, settings, strategy);
+    ChangePlan copyPlan = new ChangePlanner(environment).planChange(layout, statements, settings);
+    return StrategySelector.selectStrategy(environment, layout, copyPlan, strategy);
   }
 
   /** Returns the size of the work on this shard, and the sessions that would delay it. */
@@ -44,6 +48,14 @@ public final class ChangeEngine {
   public ChangeExecution openChange(Intent intent) {
     TableLayout layout =
         TableLayout.ofManagedTable(intent.tableId(), intent.tableName(), intent.targetVersion());
-    return new CopyAndSwapChange(environment, intent, layout, new NamespaceSwap());
+    CopyAndSwapChange copy =
+        new CopyAndSwapChange(environment, intent, layout, new NamespaceSwap());
+    if (intent.plan().strategy() == Strategy.COPY) {
+      return copy;
+    }
+    InPlaceChange inPlace = new InPlaceChange(environment, intent, layout);
+    return StrategySelector.allowsFallback(intent.plan())
+        ? new FallbackChange(environment, intent, inPlace, copy)
+        : inPlace;
   }
 }

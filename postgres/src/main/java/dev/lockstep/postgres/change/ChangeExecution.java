@@ -33,6 +33,9 @@ public interface ChangeExecution extends AutoCloseable {
 
   void setControls(ChangeControls controls);
 
+  /** Reports that the vote is open and will time out. Idempotent; never blocks. */
+  default void observeOpenVote() {}
+
   /**
    * Makes the yes vote true under every later write, and ends the background work. It may end write
    * transactions that block it for longer than a grace period.

@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change;
 import static dev.lockstep.core.Sql.qualifyName;
 
 import dev.lockstep.core.Namespaces;
+import java.util.UUID;
 
 /**
  * The location of a partitioned table and of the objects that one change creates for it.
@@ -28,6 +29,12 @@ public record TableLayout(
         Namespaces.getShadow(tableId, targetVersion),
         Namespaces.getRetired(tableId, targetVersion),
         Namespaces.getWork(tableId, targetVersion));
+  }
+
+  /** Returns a layout for planning, whose namespaces other than the live one have a unique name. */
+  public TableLayout withScratchNamespace() {
+    String scratch = "lockstep_plan_" + UUID.randomUUID().toString().replace("-", "");
+    return new TableLayout(liveNamespace, tableName, scratch, scratch, scratch);
   }
 
   public String qualifyLive(String name) {

@@ -70,6 +70,7 @@ public final class WriterLocks {
       SELECT pid, pg_terminate_backend(pid) FROM pg_stat_activity
       WHERE pid = ANY (pg_blocking_pids(?)) AND backend_type = 'client backend'
         AND wait_event IS DISTINCT FROM 'SyncRep'
+        AND (? OR state <> 'active' AND state_change < clock_timestamp() - interval '40 ms')
       """;
 
   private record Writer(String transactionId, int pid) {}
@@ -122,10 +123,23 @@ public final class WriterLocks {
         awaitWriters(transaction.table(), expired);
         Thread.sleep(SHORT_TIMEOUT.multipliedBy(2));
       }
-      runTransaction(transaction, connection -> lockAndTerminateBlockers(connection, transaction));
+      runTerminatingBlockers(transaction, Duration.ZERO);
     } finally {
       waitsByTable.remove(transaction.table());
     }
+  }
+
+  /**
+   * Makes one attempt that terminates the sessions which block the lock: idle ones at once, and
+   * those with a running statement after {@code statementGrace}, which must be below 600 ms.
+   *
+   * @throws SQLException with state 55P03 if the attempt times out
+   */
+  public void runTerminatingBlockers(LockedTransaction transaction, Duration statementGrace)
+      throws SQLException, InterruptedException {
+    runTransaction(
+        transaction,
+        connection -> lockAndTerminateBlockers(connection, transaction, statementGrace));
   }
 
   private boolean tryTransaction(LockedTransaction transaction, Duration timeout)
@@ -169,8 +183,10 @@ public final class WriterLocks {
   }
 
   /** Stays in the lock queue while it terminates blockers, so that no new blocker is admitted. */
-  private void lockAndTerminateBlockers(Connection connection, LockedTransaction transaction)
+  private void lockAndTerminateBlockers(
+      Connection connection, LockedTransaction transaction, Duration statementGrace)
       throws SQLException {
+    long graceEndNanos = System.nanoTime() + statementGrace.toNanos();
     int pid = connection.unwrap(PGConnection.class).getBackendPID();
     CountDownLatch lockRequestEnded = new CountDownLatch(1);
     Thread.ofVirtual()
@@ -182,7 +198,12 @@ public final class WriterLocks {
                   connections
                       .callWithConnection(
                           other ->
-                              Jdbc.queryList(other, TERMINATE_BLOCKERS, row -> row.getInt(1), pid))
+                              Jdbc.queryList(
+                                  other,
+                                  TERMINATE_BLOCKERS,
+                                  row -> row.getInt(1),
+                                  pid,
+                                  System.nanoTime() - graceEndNanos >= 0))
                       .forEach(
                           blocker ->
                               LOG.warn(

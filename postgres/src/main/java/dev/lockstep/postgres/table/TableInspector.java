@@ -37,7 +37,8 @@ public final class TableInspector {
         || ARRAY(SELECT concat(CASE WHEN NOT indisvalid THEN 'invalid ' END,
                    CASE WHEN indisunique THEN 'unique ' END,
                    'index', substring(pg_get_indexdef(indexrelid) FROM ' USING .*'))
-                 FROM pg_index WHERE indrelid = c.oid ORDER BY 1)
+                 FROM pg_index JOIN pg_class i ON i.oid = indexrelid
+                 WHERE indrelid = c.oid AND i.relname !~ ? ORDER BY 1)
       FROM pg_partition_tree(to_regclass(?)) JOIN pg_class c ON c.oid = relid ORDER BY level, 1
       """;
 
@@ -61,6 +62,7 @@ public final class TableInspector {
         connection,
         QUERY_RELATIONS,
         row -> new Relation(row.getString(1), List.of((String[]) row.getArray(2).getArray())),
+        TableLayout.TEMPORARY_NAME_PATTERN,
         table.getTable());
   }
 

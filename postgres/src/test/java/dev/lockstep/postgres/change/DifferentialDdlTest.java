@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.Connection;
@@ -43,8 +44,18 @@ class DifferentialDdlTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void generatedChangesEqualNativeDdl(long seed) throws Exception {
+    runSeed(seed, Strategy.COPY);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void generatedChangesEqualNativeDdlUnderAuto(long seed) throws Exception {
+    runSeed(seed, Strategy.AUTO);
+  }
+
+  private static void runSeed(long seed, Strategy strategy) throws Exception {
     DdlGenerator generator = new DdlGenerator(seed);
-    try (TableFixture table = new TableFixture(POSTGRES, "t", SCHEMA)) {
+    try (TableFixture table = new TableFixture(POSTGRES, "t", SCHEMA).setStrategy(strategy)) {
       Connection control = table.openSession(POSTGRES.getAgentLogin());
       Jdbc.execute(control, "SET search_path = " + table.getControlNamespace());
       control.setAutoCommit(false);

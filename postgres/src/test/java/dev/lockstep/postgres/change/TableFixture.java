@@ -44,6 +44,7 @@ public final class TableFixture implements AutoCloseable {
   private final Connection connection;
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
   private long version = 1;
+  private Strategy strategy = Strategy.COPY;
   private Intent intent;
 
   /** Runs {@code script}, which creates table {@code tableName}, in both namespaces. */
@@ -139,7 +140,13 @@ public final class TableFixture implements AutoCloseable {
   }
 
   public ChangePlan planChange(String ddl, Map<String, String> settings) throws SQLException {
-    return engine.planChange(getLayout(), List.of(ddl), settings, Strategy.COPY);
+    return engine.planChange(getLayout(), List.of(ddl), settings, strategy);
+  }
+
+  /** Sets the strategy that later plans request. The default is COPY. */
+  public TableFixture setStrategy(Strategy strategy) {
+    this.strategy = strategy;
+    return this;
   }
 
   /** Plans and begins a change, without starting its build. */

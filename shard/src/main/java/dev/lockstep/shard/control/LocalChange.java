@@ -1,6 +1,7 @@
 package dev.lockstep.shard.control;
 
 import dev.lockstep.core.metadata.ShardChange;
+import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionPhase;
@@ -68,6 +69,9 @@ final class LocalChange {
     if (latest != null && latest.intent() != null) {
       record = latest;
       execution.setControls(latest.controls());
+      if (latest.phase() == ChangePhase.VOTING) {
+        execution.observeOpenVote();
+      }
     }
     if (Participant.renewsSourceVersionLease(record.changeId(), leased.view())) {
       sourceVersionLease = leased;

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.copy;
 
+import dev.lockstep.core.model.Intent;
 import dev.lockstep.postgres.change.BuildProgress.Failure;
 import dev.lockstep.postgres.change.SqlStates;
 import java.sql.SQLException;
@@ -13,10 +14,10 @@ import org.slf4j.LoggerFactory;
  * Retries the transient failures of a change's background work, and keeps the first permanent one.
  * Thread-safe.
  */
-final class BuildFailures {
+public final class BuildFailures {
   /** Work that resumes from its checkpoints when it is repeated. */
   @FunctionalInterface
-  interface ResumableWork {
+  public interface ResumableWork {
     void run() throws SQLException, InterruptedException;
   }
 
@@ -29,25 +30,25 @@ final class BuildFailures {
   private final AtomicReference<@Nullable Failure> permanentFailure = new AtomicReference<>();
   private volatile @Nullable String retryReason;
 
-  BuildFailures(String logPrefix) {
-    this.logPrefix = logPrefix;
+  public BuildFailures(Intent intent) {
+    this.logPrefix = "change=" + intent.changeId() + " shard=" + intent.shardId();
   }
 
   /** Returns {@code failure} with the partition's name, unless it is transient. */
-  static SQLException addPartitionName(PartitionTables partition, SQLException failure) {
+  public static SQLException addPartitionName(String partitionName, SQLException failure) {
     return SqlStates.isTransient(failure) || failure instanceof Checkpoints.UnexpectedStageException
         ? failure
         : new SQLException(
-            "partition " + partition.name() + ": " + SqlStates.describeFailure(failure),
+            "partition " + partitionName + ": " + SqlStates.describeFailure(failure),
             failure.getSQLState(),
             failure);
   }
 
-  @Nullable Failure getPermanentFailure() {
+  public @Nullable Failure getPermanentFailure() {
     return permanentFailure.get();
   }
 
-  Optional<String> findRetryReason() {
+  public Optional<String> findRetryReason() {
     return Optional.ofNullable(retryReason);
   }
 
@@ -55,7 +56,7 @@ final class BuildFailures {
    * Repeats {@code work} until it returns, fails permanently or is interrupted. Work that finds the
    * change past its BUILDING stage has become unnecessary and also ends.
    */
-  void runWithRetries(ResumableWork work) {
+  public void runWithRetries(ResumableWork work) {
     try {
       for (long backoffMillis = MIN_BACKOFF_MILLIS;
           ;

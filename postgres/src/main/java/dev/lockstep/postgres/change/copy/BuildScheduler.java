@@ -138,7 +138,7 @@ final class BuildScheduler {
             try {
               entryCount.addAndGet(build.getReplayer().replayBacklog());
             } catch (SQLException failure) {
-              throw BuildFailures.addPartitionName(build.getTables(), failure);
+              throw BuildFailures.addPartitionName(build.getTables().name(), failure);
             }
           }
         });
@@ -249,7 +249,7 @@ final class BuildScheduler {
           try {
             build.buildPartition();
           } catch (SQLException failure) {
-            throw BuildFailures.addPartitionName(build.getTables(), failure);
+            throw BuildFailures.addPartitionName(build.getTables().name(), failure);
           }
         });
     buildEnded.release();

@@ -23,6 +23,7 @@ import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
 import dev.lockstep.postgres.change.copy.Checkpoints.Stage;
 import dev.lockstep.postgres.change.plan.RowMapping;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +63,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
     this.hierarchy = new ShadowHierarchy(layout, checkpoints);
     this.locks = new WriterLocks(connections);
     this.throttle = new Throttle(environment, connections);
-    this.failures = new BuildFailures("change=" + intent.changeId() + " shard=" + intent.shardId());
+    this.failures = new BuildFailures(intent);
     this.buildThread =
         Thread.ofVirtual()
             .name("build-" + layout.workNamespace())
@@ -82,6 +83,11 @@ public final class CopyAndSwapChange implements ChangeExecution {
             throw failures.recordIfPermanent(failure);
           }
         });
+  }
+
+  /** Returns whether {@link #begin} has committed and {@link #cleanUp} has not yet succeeded. */
+  public boolean hasBegun(Connection connection) throws SQLException {
+    return checkpoints.findStage(connection).isPresent();
   }
 
   @Override

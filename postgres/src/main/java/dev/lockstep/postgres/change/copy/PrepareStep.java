@@ -54,7 +54,7 @@ final class PrepareStep {
       // The search for the key runs after the rollback has released the writers.
       throw failures.recordIfPermanent(
           BuildFailures.addPartitionName(
-              replayingBuild.getTables(), replayingBuild.getReplayer().addRowKey(failure)));
+              replayingBuild.getTables().name(), replayingBuild.getReplayer().addRowKey(failure)));
     }
   }
 

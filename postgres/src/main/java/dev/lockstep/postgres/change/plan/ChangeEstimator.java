@@ -15,7 +15,7 @@ public final class ChangeEstimator {
   /** The size of one live partition. {@code rowCount} is an estimate from the statistics. */
   public record PartitionSize(long oid, long rowCount, long totalBytes, long writeCount) {}
 
-  private static final long ESTIMATED_INDEX_ENTRY_BYTES = 40;
+  public static final long ESTIMATED_INDEX_ENTRY_BYTES = 40;
 
   private static final String QUERY_SIZES =
       """

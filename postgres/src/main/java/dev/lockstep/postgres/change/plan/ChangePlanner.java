@@ -15,7 +15,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 
 /**
  * Validates a change by running it on an empty copy of the table, in a transaction that rolls back.
@@ -44,24 +43,11 @@ public final class ChangePlanner {
 
   /** Returns the copy-and-swap plan of {@code scripts}. */
   public ChangePlan planChange(
-      TableLayout layout,
-      List<String> scripts,
-      Map<String, String> clientSettings,
-      Strategy strategy)
+      TableLayout layout, List<String> scripts, Map<String, String> clientSettings)
       throws SQLException {
-    if (strategy == Strategy.IN_PLACE) {
-      throw SqlStates.createRefusal("the in-place strategy is not available");
-    }
     List<DdlStatement> statements = DdlStatement.parseStatements(scripts, layout);
     checkDateStyle(statements, clientSettings);
-    String scratchNamespace = "lockstep_plan_" + UUID.randomUUID().toString().replace("-", "");
-    TableLayout scratch =
-        new TableLayout(
-            layout.liveNamespace(),
-            layout.tableName(),
-            scratchNamespace,
-            scratchNamespace,
-            scratchNamespace);
+    TableLayout scratch = layout.withScratchNamespace();
     // Closing the connection rolls the transaction back.
     try (Connection connection = connectionSource.openConnection()) {
       SessionSettings settings =
@@ -78,17 +64,16 @@ public final class ChangePlanner {
       Jdbc.execute(
           connection,
           "CREATE TABLE " + probe + " PARTITION OF " + scratch.getShadowTable() + " DEFAULT");
-      long fileNode = readFileNode(connection, probe);
 
       PlanConstants constants = PlanConstants.createForPlanning();
       RowMapping mapping = ShadowDdl.applyStatements(connection, scratch, statements, constants);
       checkMapping(connection, scratch, mapping);
-      boolean rewritesRows = readFileNode(connection, probe) != fileNode;
+
       return new ChangePlan(
           statements.stream().map(DdlStatement::text).toList(),
           settings.values(),
           Strategy.COPY,
-          describeStrategy(strategy, rewritesRows),
+          "copy-and-swap was requested",
           constants.getLiterals(),
           readSchema(connection, scratch.getShadowTable()));
     }
@@ -120,13 +105,6 @@ public final class ChangePlanner {
                                 quoteIdentifier(index.tableName()),
                                 index.method())))
             .toList());
-  }
-
-  private static String describeStrategy(Strategy requested, boolean rewritesRows) {
-    if (requested == Strategy.COPY) {
-      return "copy-and-swap was requested";
-    }
-    return rewritesRows ? "the change rewrites every row" : "copy-and-swap is the general strategy";
   }
 
   private static void checkDateStyle(
@@ -177,13 +155,5 @@ public final class ChangePlanner {
           SqlStates.FEATURE_NOT_SUPPORTED,
           failure);
     }
-  }
-
-  private static long readFileNode(Connection connection, String table) throws SQLException {
-    return Jdbc.queryOne(
-        connection,
-        "SELECT pg_relation_filenode(?::regclass)::bigint",
-        row -> row.getLong(1),
-        table);
   }
 }

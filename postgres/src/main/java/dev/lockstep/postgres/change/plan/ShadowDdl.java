@@ -142,13 +142,14 @@ public final class ShadowDdl {
             isDeterministic(change.using()));
   }
 
+  /** Returns whether {@code token} is a literal such as 'now', whose value depends on the clock. */
+  public static boolean isRelativeTime(Token token) {
+    return token.kind() == Token.Kind.STRING
+        && RELATIVE_TIME_LITERALS.contains(token.value().strip().toLowerCase(Locale.ROOT));
+  }
+
   private boolean isDeterministic(TokenRange expression) throws SQLException {
-    if (expression.asList().stream()
-        .anyMatch(
-            token ->
-                token.kind() == Token.Kind.STRING
-                    && RELATIVE_TIME_LITERALS.contains(
-                        token.value().strip().toLowerCase(Locale.ROOT)))) {
+    if (expression.asList().stream().anyMatch(ShadowDdl::isRelativeTime)) {
       return false;
     }
     String[] functionNames =

@@ -1,0 +1,244 @@
+package dev.lockstep.postgres.change.inplace;
+
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.BuildProgress;
+import dev.lockstep.postgres.change.BuildProgress.Failure;
+import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.ParallelTasks;
+import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.Throttle;
+import dev.lockstep.postgres.change.copy.BuildFailures;
+import dev.lockstep.postgres.change.copy.BuildFailures.ResumableWork;
+import dev.lockstep.postgres.change.plan.ChangeEstimator;
+import dev.lockstep.postgres.change.plan.ChangeEstimator.PartitionSize;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The background work of an in-place change: it keeps the plan current, builds the indexes, and
+ * decides whether the shard is ready to vote. Thread-safe; rounds synchronize on the instance.
+ */
+final class InPlaceBuild {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** Readers delay an open vote for at most this long, which is half of the vote's timeout. */
+  private static final Duration MAX_VOTE_DELAY = Duration.ofSeconds(15);
+
+  /** Concurrent builds wait for old snapshots, and concurrent drops for every reader. */
+  private static final String QUERY_SNAPSHOT_HOLDER =
+      """
+      SELECT unnest(pg_blocking_pids(pid)) FROM pg_stat_activity LEFT JOIN pg_stat_progress_create_index USING (pid)
+      WHERE application_name = current_setting('application_name') AND wait_event = 'virtualxid'
+        AND coalesce(phase = 'waiting for old snapshots', true)
+      """;
+
+  private final InPlacePlanner planner;
+  private final ChangeConnections connections;
+  private final TemporaryIndexes indexes;
+  private final Throttle throttle;
+  private final BuildFailures failures;
+  private final IndexScheduler scheduler;
+  private final ReaderMonitor readers;
+  private final Semaphore roundRequested = new Semaphore(0);
+  private final AtomicBoolean started = new AtomicBoolean();
+  private final AtomicReference<@Nullable Long> voteOpenedNanos = new AtomicReference<>();
+  private final Thread thread;
+
+  private volatile @Nullable InPlacePlan plan;
+  private volatile boolean ready;
+  private volatile @Nullable String waitReason;
+  private volatile Duration blockedTime = Duration.ZERO;
+  private volatile long tableBytes;
+  private volatile boolean postponed;
+
+  InPlaceBuild(
+      InPlacePlanner planner, TemporaryIndexes indexes, Throttle throttle, BuildFailures failures) {
+    this.planner = planner;
+    this.connections = indexes.connections();
+    this.indexes = indexes;
+    this.throttle = throttle;
+    this.failures = failures;
+    this.scheduler = new IndexScheduler(indexes, throttle, failures, roundRequested::release);
+    this.readers = new ReaderMonitor(planner.layout());
+    this.thread =
+        Thread.ofVirtual()
+            .name("build-" + planner.layout().workNamespace())
+            .unstarted(this::runUntilStopped);
+  }
+
+  void startBuild() {
+    if (!started.getAndSet(true)) {
+      thread.start();
+    }
+  }
+
+  /** Ends the background work permanently. */
+  void stopBuild() {
+    if (started.getAndSet(true)) {
+      ParallelTasks.stopThreads(List.of(thread));
+    }
+  }
+
+  void setControls(ChangeControls controls) {
+    throttle.setControls(controls);
+    postponed = controls.postponed() || controls.paused();
+  }
+
+  void observeOpenVote() {
+    voteOpenedNanos.compareAndSet(null, System.nanoTime());
+  }
+
+  /** Returns whether the vote is open and cannot wait for {@code delay} more. */
+  boolean exceedsVoteDelay(Duration delay) {
+    Long openedNanos = voteOpenedNanos.get();
+    return openedNanos != null
+        && delay.plusNanos(System.nanoTime() - openedNanos).compareTo(MAX_VOTE_DELAY) > 0;
+  }
+
+  BuildProgress getProgress() {
+    Failure failure = failures.getPermanentFailure();
+    return new BuildProgress(
+        failure == null && ready,
+        failure,
+        Optional.ofNullable(waitReason)
+            .or(throttle::findWait)
+            .or(failures::findRetryReason)
+            .orElse(null),
+        scheduler.getPartitionStates());
+  }
+
+  /** Returns the total time for which other sessions' long transactions have delayed the vote. */
+  Duration getBlockedTime() {
+    return blockedTime;
+  }
+
+  long getTableBytes() {
+    return tableBytes;
+  }
+
+  /**
+   * Returns the plan, after checking that the swap would find exactly the planned indexes.
+   *
+   * @throws SQLException with state 55000 otherwise
+   */
+  synchronized InPlacePlan verifyPlan(Connection connection) throws SQLException {
+    InPlacePlan current = plan;
+    if (current != null && getProgress().ready()) {
+      Map<String, Boolean> expected =
+          current.indexes().stream()
+              .collect(Collectors.toMap(PartitionIndex::temporaryName, _ -> true));
+      if (planner.isCurrent(connection, current)
+          && indexes.readValidity(connection).equals(expected)) {
+        return current;
+      }
+      invalidatePlan();
+    }
+    throw new SQLException(
+        "the in-place change of table \"%s\" is not ready".formatted(planner.layout().tableName()),
+        SqlStates.NOT_IN_PREREQUISITE_STATE);
+  }
+
+  /** Stops the build of {@code partitionName} and runs {@code work}, which adds or drops it. */
+  synchronized void modifyPartition(String partitionName, ResumableWork work)
+      throws SQLException, InterruptedException {
+    invalidatePlan();
+    scheduler.stopBuilds(partitionName::equals);
+    work.run();
+  }
+
+  private void invalidatePlan() {
+    ready = false;
+    plan = null;
+  }
+
+  private void runUntilStopped() {
+    failures.runWithRetries(
+        () -> {
+          if (connections.callWithConnection(new VoteRecord(planner.layout())::isWritten)) {
+            return;
+          }
+          Duration totalBlockedTime = blockedTime;
+          while (failures.getPermanentFailure() == null) {
+            long startNanos = System.nanoTime();
+            runRound();
+            var _ = roundRequested.tryAcquire(POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+            if (waitReason != null && !postponed) {
+              totalBlockedTime = totalBlockedTime.plusNanos(System.nanoTime() - startNanos);
+              blockedTime = totalBlockedTime;
+            }
+          }
+        });
+    synchronized (this) {
+      scheduler.stopBuilds(_ -> true);
+      waitReason = null;
+    }
+  }
+
+  private synchronized void runRound() throws SQLException, InterruptedException {
+    if (plan == null) {
+      if (!tryDropObsoleteIndexes()) {
+        waitReason = "long transactions that use an index of an earlier change to end";
+        return;
+      }
+      updatePlan();
+    }
+    Optional<String> readerWait =
+        planner.excludesReaders() && !exceedsVoteDelay(Duration.ZERO)
+            ? connections.callWithConnection(readers::findWait)
+            : Optional.empty();
+    if (scheduler.isComplete()) {
+      waitReason = readerWait.orElse(null);
+      ready = readerWait.isEmpty();
+    } else {
+      throttle.checkFreeDisk(0);
+      waitReason =
+          connections
+              .callWithConnection(
+                  connection ->
+                      Jdbc.queryOptional(
+                          connection,
+                          QUERY_SNAPSHOT_HOLDER,
+                          row ->
+                              "a transaction with an old snapshot to end (backend pid "
+                                  + row.getLong(1)
+                                  + ")"))
+              .orElse(null);
+    }
+  }
+
+  /** The swap could otherwise attach an index that an aborted change has not yet dropped. */
+  private boolean tryDropObsoleteIndexes() throws SQLException, InterruptedException {
+    try {
+      indexes.dropIndexes(name -> !indexes.isOwnIndex(name));
+      return true;
+    } catch (SQLException failure) {
+      if (!SqlStates.isLockFailure(failure)) {
+        throw failure;
+      }
+      return false;
+    }
+  }
+
+  private void updatePlan() throws SQLException, InterruptedException {
+    InPlacePlan current =
+        connections.callInTransaction(Durability.ASYNCHRONOUS, planner::planPartitions);
+    List<PartitionSize> sizes =
+        connections.callWithConnection(
+            connection -> ChangeEstimator.readPartitionSizes(connection, planner.layout()));
+    tableBytes = sizes.stream().mapToLong(PartitionSize::totalBytes).sum();
+    scheduler.startBuilds(current, sizes, connections.callWithConnection(indexes::readValidity));
+    plan = current;
+  }
+}

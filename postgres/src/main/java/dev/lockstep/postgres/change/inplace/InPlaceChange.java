@@ -1,0 +1,186 @@
+package dev.lockstep.postgres.change.inplace;
+
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.Intent;
+import dev.lockstep.postgres.TransactionHook;
+import dev.lockstep.postgres.change.BuildProgress;
+import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.ChangeConnections.Action;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.ChangeExecution;
+import dev.lockstep.postgres.change.SessionSettings;
+import dev.lockstep.postgres.change.ShardEnvironment;
+import dev.lockstep.postgres.change.SwapGate;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.Throttle;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.WriterLocks;
+import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
+import dev.lockstep.postgres.change.copy.BuildFailures;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * The strategy for DDL that reads no row except to build non-unique indexes. The indexes are built
+ * on the live partitions under temporary names. The swap runs the user's statements on the live
+ * table, where CREATE INDEX attaches them instead of building its own. Steps synchronize on the
+ * instance.
+ */
+public final class InPlaceChange implements ChangeExecution {
+  private final TableLayout layout;
+  private final ChangeConnections connections;
+  private final InPlacePlanner planner;
+  private final TemporaryIndexes indexes;
+  private final VoteRecord vote;
+  private final InPlaceBuild build;
+
+  public InPlaceChange(ShardEnvironment environment, Intent intent, TableLayout layout) {
+    this.layout = layout;
+    this.connections =
+        new ChangeConnections(environment, layout, new SessionSettings(intent.plan().settings()));
+    this.planner = new InPlacePlanner(layout, intent.plan());
+    this.indexes = new TemporaryIndexes(layout, connections);
+    this.vote = new VoteRecord(layout);
+    this.build =
+        new InPlaceBuild(
+            planner, indexes, new Throttle(environment, connections), new BuildFailures(intent));
+  }
+
+  InPlaceBuild getBuild() {
+    return build;
+  }
+
+  @Override
+  public synchronized void begin(TransactionHook hook) throws SQLException, InterruptedException {
+    connections.runInTransaction(Durability.LOCAL, hook::run);
+  }
+
+  @Override
+  public void startBuild() {
+    build.startBuild();
+  }
+
+  @Override
+  public BuildProgress getProgress() {
+    return build.getProgress();
+  }
+
+  @Override
+  public void setControls(ChangeControls controls) {
+    build.setControls(controls);
+  }
+
+  @Override
+  public void observeOpenVote() {
+    build.observeOpenVote();
+  }
+
+  /** Takes no lock that blocks clients: no write can make the swap statements fail. */
+  @Override
+  public synchronized void prepare(TransactionHook hook) throws SQLException, InterruptedException {
+    connections.runInTransaction(
+        Durability.LOCAL,
+        connection -> {
+          hook.run(connection);
+          vote.writeStatements(connection, build.verifyPlan(connection).swapStatements());
+        });
+    build.stopBuild();
+  }
+
+  <T> T callWithConnection(ChangeConnections.Query<T> query)
+      throws SQLException, InterruptedException {
+    return connections.callWithConnection(query);
+  }
+
+  boolean isPrepared() throws SQLException, InterruptedException {
+    return connections.callWithConnection(vote::isWritten);
+  }
+
+  @Override
+  public synchronized void swap(TransactionHook hook, SwapGate gate)
+      throws SQLException, InterruptedException {
+    build.stopBuild();
+    List<String> statements = connections.callWithConnection(vote::readStatements);
+    AtomicBoolean gateClosed = new AtomicBoolean();
+    Action beforeLock =
+        connection -> {
+          vote.dropRecord(connection);
+          gate.closeGate();
+          gateClosed.set(true);
+        };
+    try {
+      new WriterLocks(connections)
+          .runTerminatingBlockers(
+              new LockedTransaction(
+                  layout.getLiveTable(),
+                  planner.excludesReaders() ? "ACCESS EXCLUSIVE" : "SHARE",
+                  Durability.LOCAL,
+                  hook,
+                  beforeLock,
+                  connection -> VerbatimSql.executeAll(connection, statements)),
+              ReaderMonitor.STATEMENT_GRACE);
+    } finally {
+      if (gateClosed.get()) {
+        gate.reopenGate();
+      }
+    }
+  }
+
+  @Override
+  public synchronized void abort(TransactionHook hook) throws SQLException, InterruptedException {
+    connections.runInTransaction(
+        Durability.LOCAL,
+        connection -> {
+          hook.run(connection);
+          // Only an accepted step may stop the build.
+          build.stopBuild();
+          vote.dropRecord(connection);
+        });
+  }
+
+  @Override
+  public synchronized void addPartition(String partitionName, TransactionHook hook)
+      throws SQLException, InterruptedException {
+    modifyPartition(partitionName, hook);
+  }
+
+  @Override
+  public synchronized void dropPartition(String partitionName, TransactionHook hook)
+      throws SQLException, InterruptedException {
+    modifyPartition(partitionName, hook);
+  }
+
+  @Override
+  public synchronized void cleanUp() throws SQLException, InterruptedException {
+    build.stopBuild();
+    indexes.awaitBuilderExit();
+    indexes.dropIndexes(indexes::isOwnIndex);
+  }
+
+  @Override
+  public void close() {
+    build.stopBuild();
+    connections.close();
+  }
+
+  /** Before the vote the background work follows later; after it, the same transaction must. */
+  private void modifyPartition(String partitionName, TransactionHook hook)
+      throws SQLException, InterruptedException {
+    Action transaction =
+        connection -> {
+          hook.run(connection);
+          if (vote.isWritten(connection)) {
+            InPlacePlan plan = planner.planPartitions(connection);
+            VerbatimSql.executeAll(
+                connection,
+                plan.getIndexes(partitionName).stream()
+                    .map(index -> index.buildCreateStatement(layout, false))
+                    .toList());
+            vote.writeStatements(connection, plan.swapStatements());
+          }
+        };
+    build.modifyPartition(
+        partitionName, () -> connections.runInTransaction(Durability.LOCAL, transaction));
+  }
+}

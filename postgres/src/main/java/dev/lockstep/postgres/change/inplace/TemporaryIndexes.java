@@ -1,0 +1,118 @@
+package dev.lockstep.postgres.change.inplace;
+
+import static dev.lockstep.core.Sql.quoteLiteral;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.WriterLocks;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Builds and drops the indexes that a change keeps on live partitions until its swap. A valid index
+ * is its own checkpoint. Thread-safe.
+ */
+record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
+  private static final int SORT_MEMORY_MIB_PER_WORKER = 64;
+
+  private static final String QUERY_VALIDITY =
+      """
+      SELECT relname, indisvalid FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+      WHERE indrelid = ANY (ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = to_regclass(?)))
+        AND relname ~ ?
+      """;
+
+  /** Returns whether each temporary index of the table is valid, by name, for every change. */
+  Map<String, Boolean> readValidity(Connection connection) throws SQLException {
+    return Jdbc.queryList(
+            connection,
+            QUERY_VALIDITY,
+            row -> Map.entry(row.getString(1), row.getBoolean(2)),
+            layout.getLiveTable(),
+            TableLayout.TEMPORARY_NAME_PATTERN)
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  boolean isOwnIndex(String name) {
+    return name.startsWith(layout.getTemporaryName(""));
+  }
+
+  /** Builds {@code index} without blocking writers, unless it is already valid. */
+  void buildIndex(PartitionIndex index, int workerCount) throws SQLException, InterruptedException {
+    String name = layout.qualifyLive(index.temporaryName());
+    connections.callWithConnection(
+        connection -> {
+          // The lock lasts until the backend exits, which can be after its client has disconnected.
+          Optional<Boolean> valid =
+              Jdbc.queryOne(
+                  connection,
+                  "SELECT (SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass(?)),"
+                      + " pg_advisory_lock_shared(hashtextextended(?, 0))",
+                  row -> Optional.ofNullable(row.getObject(1, Boolean.class)),
+                  name,
+                  layout.workNamespace());
+          if (!valid.orElse(false)) {
+            Jdbc.execute(
+                connection,
+                "SET lock_timeout = 0; SET max_parallel_maintenance_workers = %d; SET maintenance_work_mem = '%dMB'"
+                    .formatted(workerCount - 1, workerCount * SORT_MEMORY_MIB_PER_WORKER));
+            if (valid.isPresent()) {
+              Jdbc.execute(connection, "DROP INDEX CONCURRENTLY IF EXISTS " + name);
+            }
+            createIndex(connection, index);
+          }
+          return true;
+        });
+  }
+
+  private void createIndex(Connection connection, PartitionIndex index) throws SQLException {
+    try {
+      Jdbc.execute(connection, index.buildCreateStatement(layout, true));
+    } catch (SQLException failure) {
+      throw "42P07".equals(failure.getSQLState())
+          ? new SQLException(
+              "a disconnected backend is still building " + index.temporaryName(),
+              SqlStates.SERIALIZATION_FAILURE,
+              failure)
+          : failure;
+    }
+  }
+
+  /** Waits until no other backend can create an index of this change. Builds must have stopped. */
+  void awaitBuilderExit() throws SQLException, InterruptedException {
+    connections.closeIdleConnections(1);
+    connections.runInTransaction(
+        Durability.ASYNCHRONOUS,
+        connection ->
+            Jdbc.execute(
+                connection,
+                "%s; SELECT pg_advisory_xact_lock(hashtextextended(%s, 0))"
+                    .formatted(
+                        WriterLocks.SET_LONG_LOCK_TIMEOUT, quoteLiteral(layout.workNamespace()))));
+  }
+
+  /**
+   * Drops the temporary indexes whose names match {@code filter}, without blocking clients.
+   *
+   * @throws SQLException with state 55P03 while a transaction uses one of their partitions
+   */
+  void dropIndexes(Predicate<String> filter) throws SQLException, InterruptedException {
+    connections.callWithConnection(
+        connection -> {
+          for (String name : readValidity(connection).keySet().stream().filter(filter).toList()) {
+            Jdbc.execute(connection, "SET lock_timeout = '2s'");
+            Jdbc.execute(
+                connection, "DROP INDEX CONCURRENTLY IF EXISTS " + layout.qualifyLive(name));
+          }
+          return true;
+        });
+  }
+}

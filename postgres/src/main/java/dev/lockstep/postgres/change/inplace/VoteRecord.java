@@ -1,0 +1,70 @@
+package dev.lockstep.postgres.change.inplace;
+
+import static dev.lockstep.core.Sql.quoteIdentifier;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The durable record that an in-place change is prepared: the statements of its swap. The only
+ * other durable state is the temporary indexes. Every method runs in the caller's transaction.
+ */
+record VoteRecord(TableLayout layout) {
+  private static final int FORMAT_VERSION = 1;
+
+  /** Writes the record. It fails if copy-and-swap has begun, which creates the same namespace. */
+  void writeStatements(Connection connection, List<String> swapStatements) throws SQLException {
+    dropRecord(connection);
+    Jdbc.execute(
+        connection,
+        "CREATE SCHEMA %s; CREATE TABLE %s (format_version integer, statements text[])"
+            .formatted(quoteIdentifier(layout.workNamespace()), getTable()));
+    Jdbc.update(
+        connection,
+        "INSERT INTO " + getTable() + " VALUES (?, ?)",
+        FORMAT_VERSION,
+        swapStatements.toArray(String[]::new));
+  }
+
+  boolean isWritten(Connection connection) throws SQLException {
+    return Jdbc.queryOne(
+        connection, "SELECT to_regclass(?) IS NOT NULL", row -> row.getBoolean(1), getTable());
+  }
+
+  /** Returns the swap statements, or throws 55000 if the change is not prepared. */
+  List<String> readStatements(Connection connection) throws SQLException {
+    Optional<List<String>> statements =
+        isWritten(connection)
+            ? Jdbc.queryOptional(
+                connection,
+                "SELECT statements FROM " + getTable() + " WHERE format_version = ?",
+                row -> VerbatimSql.getStrings(row, "statements"),
+                FORMAT_VERSION)
+            : Optional.empty();
+    return statements.orElseThrow(
+        () ->
+            new SQLException(
+                "%s has no vote of format version %d"
+                    .formatted(layout.workNamespace(), FORMAT_VERSION),
+                SqlStates.NOT_IN_PREREQUISITE_STATE));
+  }
+
+  void dropRecord(Connection connection) throws SQLException {
+    if (isWritten(connection)) {
+      Jdbc.execute(
+          connection,
+          "DROP TABLE %s; DROP SCHEMA %s"
+              .formatted(getTable(), quoteIdentifier(layout.workNamespace())));
+    }
+  }
+
+  private String getTable() {
+    return layout.qualifyWork("in_place_vote");
+  }
+}

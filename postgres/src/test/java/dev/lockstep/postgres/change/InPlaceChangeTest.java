@@ -1,0 +1,282 @@
+package dev.lockstep.postgres.change;
+
+import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
+import static dev.lockstep.postgres.change.TableFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.Strategy;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.server.TemporaryPostgres;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The in-place strategy under concurrent clients, restarts and partition changes. */
+class InPlaceChangeTest {
+  @RegisterExtension static final TemporaryPostgres POSTGRES = new TemporaryPostgres();
+
+  private static final String CREATE_INDEX = "CREATE INDEX ON t (v, n)";
+  private static final String DDL =
+      "ALTER TABLE t ADD priority int NOT NULL DEFAULT 7; " + CREATE_INDEX;
+
+  /** The second statement closes the portal of the first, which releases its snapshot. */
+  private static final String READ = "SELECT count(*) FROM t; SET LOCAL work_mem = DEFAULT";
+
+  private static final String SNAPSHOT_READ =
+      "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; " + READ;
+
+  private TableFixture table;
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    table = TableFixture.createStandardTable(POSTGRES, 3_000).setStrategy(Strategy.IN_PLACE);
+  }
+
+  @AfterEach
+  void closeTable() {
+    table.close();
+  }
+
+  @Test
+  void indexesContainConcurrentWrites() throws Exception {
+    ConcurrentWriters writers = ConcurrentWriters.startMixedWrites(table, 4_000);
+    ChangeExecution change = table.startThrottledChange(DDL, 2_000);
+    writers.waitForCommits(200);
+    table.prepareChange(change);
+    writers.waitForCommits(200);
+    writers.close();
+    table.swapAndCompare(change);
+    Jdbc.execute(
+        table.openSession(POSTGRES.getAdminLogin()),
+        "CREATE EXTENSION amcheck; SELECT bt_index_check(relid, true) FROM"
+            + " pg_partition_tree('t_v_n_idx') WHERE isleaf");
+  }
+
+  @Test
+  void abortAfterTheVoteLeavesNothing() throws Exception {
+    ChangeExecution change = table.beginChange(DDL);
+    table.prepareChange(change);
+    change.close();
+    table.abortAndCompare(table.reopenChange());
+  }
+
+  @Test
+  void abortDropsAnUnfinishedIndex() throws Exception {
+    Connection reader = table.openTransaction(SNAPSHOT_READ);
+    ChangeExecution change = startBlockedChange(DDL, "old snapshot");
+    change.abort(NO_HOOK);
+    reader.commit();
+    table.cleanUpChange(change);
+    table.assertEqualToControl();
+  }
+
+  @Test
+  void restartReplacesInvalidIndexesAndKeepsValidOnes() throws Exception {
+    Connection reader = table.openTransaction(SNAPSHOT_READ);
+    startBlockedChange(DDL, "old snapshot").close();
+    waitUntil(() -> table.queryNumber("SELECT count(*) FROM pg_stat_progress_create_index") == 0);
+    reader.commit();
+    assertThat(listIndexOids("NOT indisvalid")).isNotEmpty();
+
+    ChangeExecution second = table.reopenChange();
+    second.startBuild();
+    TableFixture.waitUntilReady(second);
+    second.close();
+    List<String> indexOids = listIndexOids("indisvalid");
+
+    ChangeExecution third = table.reopenChange();
+    table.prepareChange(third);
+    third.close();
+    table.swapAndCompare(table.reopenChange());
+    assertThat(listIndexOids("true")).hasSize(3).isEqualTo(indexOids);
+  }
+
+  @Test
+  void terminatedBuildIsRepeated() throws Exception {
+    Connection reader = table.openTransaction(SNAPSHOT_READ);
+    ChangeExecution change = startBlockedChange(DDL, "old snapshot");
+    assertThat(
+            table.queryValues(
+                "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_progress_create_index"))
+        .containsExactly("t");
+    reader.commit();
+    table.commitAndCompare(change);
+  }
+
+  @Test
+  void missingIndexPreventsTheVoteUntilItIsRebuilt() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    String index =
+        table.queryValues("SELECT " + listIndexOids("true").getFirst() + "::regclass").getFirst();
+    table.executeIn(table.getLiveNamespace(), "DROP INDEX " + index);
+    assertThatThrownBy(() -> change.prepare(NO_HOOK))
+        .hasFieldOrPropertyWithValue("SQLState", "55000");
+    table.commitAndCompare(change);
+  }
+
+  @Test
+  void indexOfAnAbortedChangeIsNotAttached() throws Exception {
+    ChangeExecution aborted = table.buildChange("CREATE INDEX ON t (v DESC, n)");
+    aborted.abort(NO_HOOK);
+    table.commitAndCompare(table.beginChange(CREATE_INDEX));
+    table.cleanUpChange(aborted);
+  }
+
+  @Test
+  void partitionsChangeInEveryPhase() throws Exception {
+    ChangeExecution change = table.startThrottledChange(DDL, 100);
+    replacePartition(change, 0, 3);
+    change.setControls(ChangeControls.DEFAULT);
+    TableFixture.waitUntilReady(change);
+    replacePartition(change, 1, 4);
+    table.prepareChange(change);
+    replacePartition(change, 2, 5);
+    List<String> indexOids = listIndexOids("indisvalid");
+    table.swapAndCompare(change);
+    assertThat(listIndexOids("true")).hasSize(3).isEqualTo(indexOids);
+  }
+
+  @Test
+  void oversizedIndexEntryFailsTheBuildAndNamesThePartition() throws Exception {
+    table.executeOnBoth(
+        "UPDATE t SET v = (SELECT string_agg(md5(i::text), '') FROM generate_series(1, 200) i)"
+            + " WHERE id = 1");
+    ChangeExecution change = table.beginChange(DDL);
+    change.startBuild();
+    assertThat(TableFixture.waitForFailure(change).message()).contains("partition p1");
+    table.abortAndCompare(change);
+  }
+
+  @Test
+  void fullDiskFailsTheBuild() throws Exception {
+    table.getEnvironment().setFreeDiskBytes(Throttle.DISK_RESERVE_BYTES - 1);
+    ChangeExecution change = table.beginChange(DDL);
+    change.startBuild();
+    assertThat(TableFixture.waitForFailure(change).sqlState()).isEqualTo(SqlStates.DISK_FULL);
+    table.abortAndCompare(change);
+  }
+
+  @Test
+  void newIndexCommitsWhileAReaderIsOpen() throws Exception {
+    Connection reader = table.openTransaction(READ);
+    ChangeExecution change = table.beginChange(CREATE_INDEX);
+    table.prepareChange(change);
+    Connection lateReader = table.openTransaction(SNAPSHOT_READ);
+    swapWithOpenReaders(change, CREATE_INDEX, reader, lateReader);
+  }
+
+  @Test
+  void newColumnWaitsForAReaderWithoutBlockingWriters() throws Exception {
+    Connection reader = table.openTransaction(READ);
+    ChangeExecution change = startBlockedChange(DDL, "long transactions");
+    table.executeOnBoth("INSERT INTO t VALUES (0, -1)");
+    assertThat(change.getProgress().ready()).isFalse();
+    reader.commit();
+    table.commitAndCompare(change);
+  }
+
+  @Test
+  void readerDoesNotMakeAnOpenVoteTimeOut() throws Exception {
+    table.openTransaction(READ);
+    ChangeExecution change = startBlockedChange(DDL, "long transactions");
+    change.observeOpenVote();
+    table.commitAndCompare(change);
+  }
+
+  @Test
+  void swapTerminatesReadersThatStartedAfterTheVote() throws Exception {
+    ChangeExecution change = table.beginChange(DDL);
+    table.prepareChange(change);
+    Connection idle = table.openTransaction(READ);
+    Connection active = table.openTransaction(READ);
+    FutureTask<Boolean> query =
+        new FutureTask<>(
+            () -> {
+              Jdbc.execute(active, "SELECT pg_sleep(600)");
+              return true;
+            });
+    Thread.ofVirtual().start(query);
+    waitUntil(
+        () ->
+            table.queryNumber("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+                == 1);
+    table.swapAndCompare(change);
+    assertThatThrownBy(query::get).cause().hasFieldOrPropertyWithValue("SQLState", "57P01");
+    assertThatThrownBy(idle::commit).isInstanceOf(SQLException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {READ, SNAPSHOT_READ})
+  void autoCopiesWhenAReaderNeverEnds(String read) throws Exception {
+    Connection reader = table.openTransaction(read);
+    table.setStrategy(Strategy.AUTO).buildChange(DDL).close();
+    ChangeExecution change = table.reopenChange();
+    table.executeOnBoth("INSERT INTO t VALUES (0, -1)");
+    table.prepareChange(change);
+    swapWithOpenReaders(change, DDL, reader);
+  }
+
+  @Test
+  void autoCopiesWhenAReaderBlocksTheRemovalOfAnInvalidIndex() throws Exception {
+    table.setStrategy(Strategy.AUTO);
+    Connection reader = table.openTransaction(SNAPSHOT_READ);
+    startBlockedChange(DDL, "old snapshot").close();
+    ChangeExecution change = table.reopenChange();
+    table.prepareChange(change);
+    reader.commit();
+    table.abortAndCompare(change);
+  }
+
+  private ChangeExecution startBlockedChange(String ddl, String expectedWait) throws Exception {
+    ChangeExecution change = table.beginChange(ddl);
+    change.startBuild();
+    waitUntil(() -> String.valueOf(change.getProgress().waitingFor()).contains(expectedWait));
+    return change;
+  }
+
+  /** The commit of a reader fails if the swap has terminated it. */
+  private void swapWithOpenReaders(ChangeExecution change, String ddl, Connection... readers)
+      throws Exception {
+    change.swap(NO_HOOK, SwapGate.NONE);
+    for (Connection reader : readers) {
+      reader.commit();
+    }
+    table.cleanUpChange(change);
+    table.executeIn(table.getControlNamespace(), ddl);
+    table.assertEqualToControl();
+  }
+
+  private void replacePartition(ChangeExecution change, int droppedDay, int addedDay)
+      throws Exception {
+    change.dropPartition(
+        "p" + droppedDay,
+        connection ->
+            Jdbc.execute(connection, table.duplicateStatement("DROP TABLE p" + droppedDay)));
+    change.addPartition(
+        "p" + addedDay,
+        connection ->
+            Jdbc.execute(
+                connection,
+                table.duplicateStatement(
+                    "CREATE TABLE p%1$d PARTITION OF t FOR VALUES FROM (%1$d) TO (%1$d + 1)"
+                        .formatted(addedDay))));
+    table.executeOnBoth("INSERT INTO t VALUES (" + addedDay + ", 1, 'new')");
+  }
+
+  private List<String> listIndexOids(String condition) throws SQLException {
+    return table.queryValues(
+        "SELECT indexrelid FROM pg_index JOIN pg_partition_tree('t') ON relid = indrelid WHERE"
+            + " isleaf AND NOT indisprimary AND "
+            + condition
+            + " ORDER BY 1");
+  }
+}
