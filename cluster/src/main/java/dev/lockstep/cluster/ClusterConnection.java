@@ -24,11 +24,7 @@ import java.util.Optional;
 
 /** An operator's access to a local or remote cluster. Thread-safe. */
 public record ClusterConnection(
-    Path directory,
-    ClusterConfig config,
-    Credentials credentials,
-    RpcClient rpcClient,
-    MetadataClient metadata)
+    Path directory, Credentials credentials, RpcClient rpcClient, MetadataClient metadata)
     implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -40,14 +36,18 @@ public record ClusterConnection(
     RpcClient rpcClient = new RpcClient(config, credentials);
     return new ClusterConnection(
         Objects.requireNonNull(clusterFile.getParent()),
-        config,
         credentials,
         rpcClient,
         new MetadataClient(config, rpcClient));
   }
 
+  /** Returns the cluster configuration with the current address of every node. */
+  public ClusterConfig config() {
+    return rpcClient.getCluster();
+  }
+
   public LocalNode getLocalNode(String name) {
-    return new LocalNode(directory, config.getNode(name));
+    return new LocalNode(directory, config().getNode(name));
   }
 
   /** Returns the node's health, or nothing if it does not answer. */
@@ -75,7 +75,7 @@ public record ClusterConnection(
   /** Returns whether a replica of {@code shardId} serves as its primary. */
   public boolean isShardServing(int shardId) {
     var request = new ShardMethods.SyncRequest(shardId, 0);
-    return config.getReplicas(shardId).stream()
+    return config().getReplicas(shardId).stream()
         .anyMatch(
             node ->
                 rpcClient
@@ -86,7 +86,7 @@ public record ClusterConnection(
 
   /** Returns the dashboard URL of each gateway. */
   public List<String> getDashboardUrls() {
-    return config.getNodes(NodeRole.GATEWAY).stream().map(NodeConfig::getDashboardUrl).toList();
+    return config().getNodes(NodeRole.GATEWAY).stream().map(NodeConfig::getDashboardUrl).toList();
   }
 
   /** Returns the operator's login at each gateway. */
@@ -111,7 +111,7 @@ public record ClusterConnection(
 
   /** Returns the agent's login at the replica of {@code shardId} on {@code nodeName}. */
   public SqlEndpoint getReplicaEndpoint(String nodeName, int shardId) {
-    NodeConfig node = config.getNode(nodeName);
+    NodeConfig node = config().getNode(nodeName);
     return new SqlEndpoint(
         node.host(),
         node.getPostgresPort(shardId),
@@ -122,7 +122,7 @@ public record ClusterConnection(
 
   private List<SqlEndpoint> getGatewayEndpoints(String user, String password) {
     Path caFile = credentials.getCaCertificateFile();
-    return config.getNodes(NodeRole.GATEWAY).stream()
+    return config().getNodes(NodeRole.GATEWAY).stream()
         .map(node -> new SqlEndpoint(node.host(), node.getSqlPort(), user, password, caFile))
         .toList();
   }

@@ -104,10 +104,17 @@ public record ClusterLayout(
     long roleIndex = nodes.stream().filter(node -> node.role() == role).count();
     int hostIndex = (int) nodes.stream().filter(node -> node.host().equals(host)).count();
     int port = basePort + hostIndex * NodeConfig.PORT_COUNT;
-    checkRange("the last port on " + host, port + NodeConfig.PORT_COUNT - 1, MAX_PORT);
+
     String name = role.name().toLowerCase(Locale.ROOT) + "-" + roleIndex;
+    nodes.add(createNode(name, role, host, port, shardIds));
+  }
+
+  static NodeConfig createNode(
+      String name, NodeRole role, String host, int port, List<Integer> shardIds) {
+    checkRange("the first port on " + host, port, MAX_PORT);
+    checkRange("the last port on " + host, port + NodeConfig.PORT_COUNT - 1, MAX_PORT);
     String listenAddress = host.equals(LOOPBACK) ? LOOPBACK : "0.0.0.0";
-    nodes.add(new NodeConfig(name, role, host, listenAddress, port, shardIds));
+    return new NodeConfig(name, role, host, listenAddress, port, shardIds);
   }
 
   private static List<String> repeatLoopback(int count) {

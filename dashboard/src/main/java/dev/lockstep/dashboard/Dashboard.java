@@ -20,7 +20,6 @@ public final class Dashboard implements AutoCloseable {
     ClusterConnection connection =
         new ClusterConnection(
             clusterDirectory,
-            context.cluster(),
             context.credentials(),
             context.rpcClient(),
             new MetadataClient(context.cluster(), context.rpcClient()));

@@ -5,6 +5,8 @@ import dev.lockstep.rpc.Json;
 import dev.lockstep.rpc.LeaderCandidate;
 import dev.lockstep.rpc.Metrics;
 import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.NodeRelocation;
+import dev.lockstep.rpc.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A metadata process: serves {@link MetadataMethods} from its {@link RaftReplica}. Thread-safe. */
-public final class MetadataNode implements LeaderCandidate, AutoCloseable {
+public final class MetadataNode implements LeaderCandidate, NodeRelocation.Listener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataNode.class);
 
   private final NodeContext context;
@@ -60,6 +62,15 @@ public final class MetadataNode implements LeaderCandidate, AutoCloseable {
   @Override
   public boolean isLeader() {
     return replica.isLeader();
+  }
+
+  /** Restarts the Raft server if a peer moved, because Ratis never changes a peer's address. */
+  @Override
+  public synchronized void handleRelocation(NodeRelocation relocation) throws IOException {
+    if (relocation.nodes().stream().anyMatch(node -> node.role() == NodeRole.METADATA)) {
+      replica.close();
+      replica = new RaftReplica(context, null);
+    }
   }
 
   @Override

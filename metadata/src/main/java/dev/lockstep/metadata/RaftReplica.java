@@ -51,7 +51,7 @@ final class RaftReplica implements AutoCloseable {
             .setGroup(group)
             .setStateMachine(stateMachine)
             .setProperties(RaftSettings.createProperties(context))
-            .setParameters(RaftSettings.createParameters(context.credentials(), gate))
+            .setParameters(RaftSettings.createParameters(context.credentials(), gate, group))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
     server.start();

@@ -44,8 +44,9 @@ final class RaftSettings {
             .toList());
   }
 
-  static Parameters createParameters(Credentials credentials, VoteGate gate) {
+  static Parameters createParameters(Credentials credentials, VoteGate gate, RaftGroup group) {
     Parameters parameters = new Parameters();
+    parameters.put(GatedRpcType.GROUP_PARAMETER, group, RaftGroup.class);
     parameters.put(GatedRpcType.GATE_PARAMETER, gate, VoteGate.class);
     GrpcConfigKeys.TLS.setConf(
         parameters,

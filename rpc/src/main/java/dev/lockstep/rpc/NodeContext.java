@@ -7,7 +7,6 @@ import java.nio.file.Path;
 
 /** The configuration and shared services of one running node. */
 public record NodeContext(
-    ClusterConfig cluster,
     NodeConfig node,
     Path dataDirectory,
     Credentials credentials,
@@ -22,13 +21,17 @@ public record NodeContext(
     NodeConfig node = cluster.getNode(nodeName);
     Credentials credentials = new Credentials(ClusterConfig.resolveFile(clusterPath), nodeName);
     return new NodeContext(
-        cluster,
         node,
         Files.createDirectories(dataDirectory.toAbsolutePath()),
         credentials,
         new RpcServer(node.getBindAddress(node.getRpcPort()), credentials),
         new RpcClient(cluster, credentials),
         new PrometheusRegistry());
+  }
+
+  /** Returns the cluster configuration with the current address of every node. */
+  public ClusterConfig cluster() {
+    return rpcClient.getCluster();
   }
 
   @Override

@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Calls nodes by name over mutual TLS, with one connection per node. Thread-safe. */
 public final class RpcClient implements AutoCloseable {
-  private final ClusterConfig cluster;
+  private volatile ClusterConfig cluster;
   private final ChannelCredentials tls;
   private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
 
@@ -98,6 +98,24 @@ public final class RpcClient implements AutoCloseable {
                         .handle((response, _) -> Optional.ofNullable(response)))
             .toList();
     return calls.stream().map(CompletableFuture::join).flatMap(Optional::stream).toList();
+  }
+
+  /** Returns the cluster file's content, with the current address of every node. */
+  public ClusterConfig getCluster() {
+    return cluster;
+  }
+
+  /** Directs later calls to the new addresses. Returns whether any address changed. */
+  public synchronized boolean relocateNodes(NodeRelocation relocation) {
+    ClusterConfig previous = cluster;
+    cluster = relocation.applyToCluster(previous);
+    for (NodeConfig node : relocation.nodes()) {
+      ManagedChannel stale = previous.nodes().contains(node) ? null : channels.remove(node.name());
+      if (stale != null) {
+        stale.shutdownNow();
+      }
+    }
+    return !cluster.equals(previous);
   }
 
   private ManagedChannel openChannel(String nodeName) {

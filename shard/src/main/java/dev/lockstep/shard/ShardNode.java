@@ -20,6 +20,7 @@ public final class ShardNode {
         metrics.observePrimaries(new ControlService(context, metadata, dataServer));
     HostedReplicas replicas = HostedReplicas.start(context, metadata, lifecycle);
     metrics.registerGauges(replicas);
+    dataServer.setProblemSource(replicas::findProblem);
     return () -> {
       try (dataServer) {
         replicas.close();

@@ -1,6 +1,7 @@
 package dev.lockstep.simulator;
 
 import dev.lockstep.simulator.change.ChangeSimulation;
+import dev.lockstep.simulator.failover.FailoverSimulation;
 import dev.lockstep.simulator.kernel.Scheduler;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -26,6 +27,11 @@ public final class SimulatorMain implements Callable<Integer> {
   @Option(names = "--trace", description = "Replay only the first seed and print its events.")
   boolean trace;
 
+  @Option(
+      names = "--failover",
+      description = "Simulate the elections of one shard instead of changes.")
+  boolean failover;
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new SimulatorMain()).execute(arguments));
   }
@@ -36,7 +42,10 @@ public final class SimulatorMain implements Callable<Integer> {
       System.err.printf("--count (%d) and --shards (%d) must be positive%n", seedCount, shardCount);
       return CommandLine.ExitCode.USAGE;
     }
-    Consumer<Scheduler> simulation = scheduler -> ChangeSimulation.run(scheduler, shardCount);
+    Consumer<Scheduler> simulation =
+        failover
+            ? FailoverSimulation::run
+            : scheduler -> ChangeSimulation.run(scheduler, shardCount);
     if (trace) {
       simulation.accept(new Scheduler(firstSeed, System.out::println));
       return 0;

@@ -15,7 +15,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "cluster",
     description = "Creates, controls and shows a cluster.",
-    subcommands = {InitCommand.class, UpCommand.class, ClusterStatusCommand.class})
+    subcommands = {
+      InitCommand.class,
+      UpCommand.class,
+      ClusterStatusCommand.class,
+      ReplaceHostCommand.class
+    })
 public final class ClusterCommand {
   /** The nodes that a command concerns. */
   static final class NodeSelection {

@@ -11,6 +11,7 @@ import dev.lockstep.rpc.ClusterConfig;
 import dev.lockstep.rpc.MonitoringServer;
 import dev.lockstep.rpc.NodeConfig;
 import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.NodeRelocation;
 import dev.lockstep.rpc.NodeRole;
 import dev.lockstep.shard.ShardNode;
 import java.nio.file.Path;
@@ -45,6 +46,7 @@ public final class NodeCommand {
         NodeContext.open(
             cluster.getPath(), name, dataDirectory == null ? defaultDirectory : dataDirectory);
     AutoCloseable role = startRole(context);
+    NodeRelocation.registerHandler(context, cluster.getPath(), role);
     List<AutoCloseable> services = new ArrayList<>(List.of(role, context));
     MonitoringServer.setHttpLimits();
     if (node.role() == NodeRole.GATEWAY) {

@@ -13,9 +13,10 @@ import java.util.Optional;
  * Chooses a primary that holds every acknowledged write.
  *
  * <p>An acknowledged write is on a majority, so a replica that is at least as advanced as a
- * detached majority has it. That argument fails for a voter on an old disk. Voters that have not
- * caught up since they started therefore count only after all replicas answered or a timeout
- * passed, and the winner must always reach the witness.
+ * detached majority has it. That argument fails for a voter on an old disk. A voter that is behind
+ * its own recorded position therefore does not count, one that has not caught up since it started
+ * counts only after all replicas answered or a timeout passed, and the winner must reach the
+ * shard's recorded position.
  */
 public final class Election {
   /** How long an election waits for the remaining replica before it trusts a restarted voter. */
@@ -36,7 +37,10 @@ public final class Election {
     List<Vote> votes = new ArrayList<>();
     for (String nodeName : placement.replicas()) {
       ReplicaStatus status = statuses.get(nodeName);
-      if (status != null && isDetached(status, placement) && status.position() != null) {
+      if (status != null
+          && isDetached(status, placement)
+          && status.position() != null
+          && status.position().isAtLeast(placement.getReplicaPosition(nodeName))) {
         votes.add(new Vote(nodeName, status.position(), status.caughtUp()));
       }
     }

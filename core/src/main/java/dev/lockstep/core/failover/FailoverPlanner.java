@@ -6,6 +6,7 @@ import dev.lockstep.core.metadata.PlacementCommand.ElectionStart;
 import dev.lockstep.core.metadata.PlacementCommand.ReplicatedPosition;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.Topology;
+import dev.lockstep.core.model.WalPosition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -142,13 +143,20 @@ public final class FailoverPlanner {
   public List<ReplicatedPosition> collectAdvancedPositions(long nowMillis) {
     List<ReplicatedPosition> positions = new ArrayList<>();
     for (ShardPlacement placement : placements) {
-      ReplicaStatus status = collectStatuses(placement, nowMillis).get(placement.primary());
-      if (status != null
-          && isInState(status, placement, ReplicaState.PRIMARY)
-          && status.position() != null
-          && !placement.replicatedPosition().isAtLeast(status.position())) {
-        positions.add(new ReplicatedPosition(placement.shardId(), status.position()));
-      }
+      Map<String, ReplicaStatus> statuses = collectStatuses(placement, nowMillis);
+      statuses.forEach(
+          (nodeName, status) -> {
+
+            // What one standby has is also on the primary, which makes a majority of three.
+            WalPosition position = status.position();
+            if ((isInState(status, placement, ReplicaState.PRIMARY)
+                    || isInState(status, placement, ReplicaState.STREAMING))
+                && position != null
+                && position.term() == placement.term()
+                && !placement.getReplicaPosition(nodeName).isAtLeast(position)) {
+              positions.add(new ReplicatedPosition(placement.shardId(), nodeName, position));
+            }
+          });
     }
     return positions;
   }

@@ -31,6 +31,6 @@ public sealed interface PlacementCommand extends Command {
   /** The winner of {@code term} and the position that it reported. */
   record ElectionResult(int shardId, long term, String primary, WalPosition position) {}
 
-  /** A position that is durable on a majority of a shard's replicas. */
-  record ReplicatedPosition(int shardId, WalPosition position) {}
+  /** A position that is durable on a majority of a shard's replicas and on {@code nodeName}. */
+  record ReplicatedPosition(int shardId, String nodeName, WalPosition position) {}
 }

@@ -89,8 +89,8 @@ final class PlacementHandler {
         placement ->
             placement.term() == replicated.position().term()
                 && placement.primary() != null
-                && replicated.position().isAtLeast(placement.replicatedPosition()),
-        placement -> placement.withReplicatedPosition(replicated.position()));
+                && placement.replicas().contains(replicated.nodeName()),
+        placement -> placement.withReplicaPosition(replicated.nodeName(), replicated.position()));
   }
 
   private boolean updatePlacement(

@@ -1,6 +1,11 @@
 package dev.lockstep.core.model;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     disk. Every primary records one before it serves.
  * @param replicatedBy the primary that wrote {@code replicatedPosition}, or null if no primary has
  *     ever served
+ * @param replicaPositions for each node, a replicated position that its own disk has reached
  */
 public record ShardPlacement(
     int shardId,
@@ -22,12 +28,20 @@ public record ShardPlacement(
     long term,
     WalPosition electedPosition,
     WalPosition replicatedPosition,
-    @Nullable String replicatedBy) {
+    @Nullable String replicatedBy,
+    Map<String, WalPosition> replicaPositions) {
 
   /** Returns the placement of a shard whose preferred primary may create the data directory. */
   public static ShardPlacement createUninitialized(int shardId, List<String> replicas) {
     return new ShardPlacement(
-        shardId, replicas, replicas.getFirst(), 1, WalPosition.NONE, WalPosition.NONE, null);
+        shardId,
+        replicas,
+        replicas.getFirst(),
+        1,
+        WalPosition.NONE,
+        WalPosition.NONE,
+        null,
+        Map.of());
   }
 
   /**
@@ -57,15 +71,49 @@ public record ShardPlacement(
 
   public ShardPlacement withElection(long newTerm) {
     return new ShardPlacement(
-        shardId, replicas, null, newTerm, WalPosition.NONE, replicatedPosition, replicatedBy);
+        shardId,
+        replicas,
+        null,
+        newTerm,
+        WalPosition.NONE,
+        replicatedPosition,
+        replicatedBy,
+        replicaPositions);
   }
 
   public ShardPlacement withPrimary(String nodeName, WalPosition position) {
     return new ShardPlacement(
-        shardId, replicas, nodeName, term, position, replicatedPosition, replicatedBy);
+        shardId,
+        replicas,
+        nodeName,
+        term,
+        position,
+        replicatedPosition,
+        replicatedBy,
+        replicaPositions);
   }
 
   public ShardPlacement withReplicatedPosition(WalPosition position) {
-    return new ShardPlacement(shardId, replicas, primary, term, electedPosition, position, primary);
+    return withReplicaPosition(requireNonNull(primary), position);
+  }
+
+  /** Records that {@code position} is replicated and on the disk of {@code nodeName}. */
+  public ShardPlacement withReplicaPosition(String nodeName, WalPosition position) {
+    Map<String, WalPosition> positions = new TreeMap<>(replicaPositions);
+    positions.merge(nodeName, position, WalPosition::max);
+    return new ShardPlacement(
+        shardId,
+        replicas,
+        primary,
+        term,
+        electedPosition,
+        replicatedPosition.max(position),
+        primary,
+        Collections.unmodifiableMap(positions));
+  }
+
+  /** Returns a position that {@code nodeName} has reached, unless its disk was rolled back. */
+  public WalPosition getReplicaPosition(String nodeName) {
+    return replicaPositions.getOrDefault(nodeName, WalPosition.NONE);
   }
 }

@@ -17,6 +17,10 @@ public record WalPosition(long term, long lsn) implements Comparable<WalPosition
     return compareTo(other) >= 0;
   }
 
+  public WalPosition max(WalPosition other) {
+    return isAtLeast(other) ? this : other;
+  }
+
   @Override
   public int compareTo(WalPosition other) {
     return ORDER.compare(this, other);

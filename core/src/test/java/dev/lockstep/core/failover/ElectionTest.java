@@ -89,6 +89,14 @@ class ElectionTest {
   }
 
   @Test
+  void countsNoVoteFromADiskBehindItsOwnRecordedPosition() {
+    assertThat(
+            chooseWinner(
+                Map.of("a", createVote(1, 99, false), "c", createVote(1, 120, true)), AFTER_DELAY))
+        .isEmpty();
+  }
+
+  @Test
   void countsNoVoteFromAnEmptyDisk() {
     assertThat(
             chooseWinner(

@@ -34,7 +34,7 @@ class FailoverPlannerTest {
     metadata.apply(
         ++logIndex,
         new PlacementCommand.RecordPositions(
-            List.of(new PlacementCommand.ReplicatedPosition(0, POSITION))));
+            List.of(new PlacementCommand.ReplicatedPosition(0, "a", POSITION))));
     advanceClock(2_000);
   }
 

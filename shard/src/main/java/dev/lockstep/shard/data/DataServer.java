@@ -17,7 +17,9 @@ import java.io.IOException;
 import java.net.Socket;
 import java.sql.SQLException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import javax.net.ssl.SSLSocket;
 
 /** A node's data port. It passes each gateway's link to the service of its shard. Thread-safe. */
@@ -28,6 +30,7 @@ public final class DataServer implements AutoCloseable {
   private final Map<Integer, DataService> services = new ConcurrentHashMap<>();
   private final RequestMemory requestMemory = new RequestMemory();
   private final SocketListener listener;
+  private volatile IntFunction<Optional<String>> problems = _ -> Optional.empty();
 
   public DataServer(NodeContext node) throws IOException {
     this.node = node;
@@ -36,6 +39,11 @@ public final class DataServer implements AutoCloseable {
     listener =
         new SocketListener(
             node.node().getBindAddress(node.node().getDataPort()), this::serveConnection);
+  }
+
+  /** Sets the source of the reason that a refusal gives for a shard that is not served. */
+  public void setProblemSource(IntFunction<Optional<String>> source) {
+    problems = source;
   }
 
   /** Serves the shard of {@code primary} until the returned service is closed. */
@@ -57,7 +65,11 @@ public final class DataServer implements AutoCloseable {
     DataService service = services.get(shardId);
     if (service == null || service.isClosed()) {
       throw new RequestDeclinedException(
-          "node " + node.node().name() + " is not the primary of shard " + shardId);
+          "node "
+              + node.node().name()
+              + " is not the primary of shard "
+              + shardId
+              + problems.apply(shardId).map(problem -> ": " + problem).orElse(""));
     }
     return service;
   }

@@ -19,6 +19,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** The replicas of one shard node, each in the directory {@code shard-ID}. Thread-safe. */
@@ -56,9 +57,13 @@ public final class HostedReplicas implements AutoCloseable {
     return hosted;
   }
 
-  /** Returns the status of the local replica of {@code shardId}. */
   public ReplicaStatus getStatus(int shardId) {
     return getReplica(shardId).getStatus();
+  }
+
+  /** Returns why the local replica of {@code shardId} makes no progress. */
+  public Optional<String> findProblem(int shardId) {
+    return Optional.ofNullable(getStatus(shardId).problem());
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.lockstep.shard.replica;
 import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.failover.ReplicaState;
 import dev.lockstep.core.failover.ReplicaStatus;
+import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.WalPosition;
@@ -125,7 +126,11 @@ final class PrimaryRole extends ReplicaRole {
     WalPosition position = new WalPosition(placement.term(), replication.getLastHeartbeat().lsn());
     retryWhileRunning(
         () -> {
-          environment.cluster().recordPosition(placement.shardId(), position);
+          environment
+              .cluster()
+              .recordPosition(
+                  new PlacementCommand.ReplicatedPosition(
+                      placement.shardId(), environment.nodeName(), position));
           return position;
         });
   }

@@ -6,7 +6,6 @@ import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.ShardPlacement;
-import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcMethod;
 import java.time.Duration;
@@ -31,10 +30,8 @@ record RpcClusterAccess(RpcClient rpc, MetadataClient metadata) implements Clust
   }
 
   @Override
-  public void recordPosition(int shardId, WalPosition position) {
-    metadata.execute(
-        new PlacementCommand.RecordPositions(
-            List.of(new PlacementCommand.ReplicatedPosition(shardId, position))));
+  public void recordPosition(PlacementCommand.ReplicatedPosition position) {
+    metadata.execute(new PlacementCommand.RecordPositions(List.of(position)));
   }
 
   @Override

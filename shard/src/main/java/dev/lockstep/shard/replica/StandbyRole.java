@@ -26,6 +26,7 @@ final class StandbyRole extends ReplicaRole {
   private final String primary;
   private volatile ReplicaState state = ReplicaState.DISCONNECTED;
   private volatile boolean caughtUp;
+  private volatile @Nullable WalPosition replayedPosition;
   private boolean detached;
   private @Nullable WalPosition position;
   private int failedStartCount;
@@ -151,6 +152,7 @@ final class StandbyRole extends ReplicaRole {
       if (streaming && progress.replayedLsn() >= plan.flushedLsn()) {
         server.getRebuilder().completeRewind();
         caughtUp = true;
+        replayedPosition = new WalPosition(placement.term(), progress.replayedLsn());
         failedStartCount = 0;
         setProblem(null);
       } else if (!streaming && progress.receivedLsn() > 0) {
@@ -193,7 +195,7 @@ final class StandbyRole extends ReplicaRole {
         placement.term(),
         state,
         server.hasData(),
-        null,
+        replayedPosition,
         isCaughtUp(),
         0,
         0,

@@ -23,7 +23,6 @@ import dev.lockstep.core.metadata.PlacementCommand.ReplicatedPosition;
 import dev.lockstep.core.metadata.PlacementCommand.StartElections;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.ShardPlacement;
-import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.server.PostgresServer;
 import dev.lockstep.rpc.ClusterConfig;
@@ -179,8 +178,8 @@ final class ReplicaSetFixture implements AutoCloseable {
     }
 
     @Override
-    public void recordPosition(int shardId, WalPosition position) {
-      applyCommand(new RecordPositions(List.of(new ReplicatedPosition(shardId, position))));
+    public void recordPosition(ReplicatedPosition position) {
+      applyCommand(new RecordPositions(List.of(position)));
     }
 
     @Override

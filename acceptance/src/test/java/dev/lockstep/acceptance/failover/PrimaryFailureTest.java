@@ -1,0 +1,56 @@
+package dev.lockstep.acceptance.failover;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.postgres.Jdbc;
+import java.net.SocketTimeoutException;
+import java.sql.Connection;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PrimaryFailureTest extends LoadedClusterTestBase {
+  @Test
+  void replacesAPausedPrimaryThatLaterResumes() throws Exception {
+    primary.pause();
+    loaded.awaitFailover(shardId, term);
+    primary.resume();
+    loaded.assertRecoveredWithoutLoss();
+  }
+
+  @Test
+  void fencesThePostgresOfADeadAgent() throws Exception {
+    try (Connection orphan = cluster.connectToShard(shardId)) {
+      primary.findProcess().orElseThrow().destroyForcibly();
+      loaded.awaitFailover(shardId, term);
+      orphan.setNetworkTimeout(Runnable::run, 2_000);
+      assertThatThrownBy(() -> Jdbc.execute(orphan, "CREATE TABLE public.unacknowledged ()"))
+          .hasRootCauseInstanceOf(SocketTimeoutException.class);
+    }
+    primary.start();
+    loaded.assertRecoveredWithoutLoss();
+    try (Connection connection = cluster.connectToShard(shardId)) {
+      assertThatThrownBy(() -> Jdbc.execute(connection, "TABLE public.unacknowledged"))
+          .hasMessageContaining("does not exist");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"KILL", "STOP"})
+  void replacesAFailedPostgresUnderALiveAgent(String signalName) throws Exception {
+    for (ProcessHandle postmaster : primary.listPostmasters()) {
+      // SIGKILL reaches only the postmaster, so that its backends stay behind.
+      Stream<ProcessHandle> children =
+          signalName.equals("STOP") ? postmaster.children() : Stream.empty();
+      String pids =
+          Stream.concat(Stream.of(postmaster), children)
+              .map(process -> Long.toString(process.pid()))
+              .collect(Collectors.joining(" "));
+      LoadedCluster.runCommand("sh", "-c", "kill -s " + signalName + " " + pids + " || true");
+    }
+    loaded.awaitFailover(shardId, term);
+    loaded.assertRecoveredWithoutLoss();
+  }
+}

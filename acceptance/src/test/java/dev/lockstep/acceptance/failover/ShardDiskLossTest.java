@@ -1,0 +1,53 @@
+package dev.lockstep.acceptance.failover;
+
+import static org.awaitility.Awaitility.await;
+
+import dev.lockstep.cluster.LocalNode;
+import dev.lockstep.core.failover.Election;
+import dev.lockstep.core.model.WalPosition;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShardDiskLossTest extends LoadedClusterTestBase {
+  @Test
+  void rebuildsAPrimaryThatReturnsWithAnEmptyDisk() throws Exception {
+    primary.kill();
+    LoadedCluster.runCommand("rm", "-r", primary.getDataDirectory());
+    primary.start();
+    loaded.awaitFailover(shardId, term);
+    loaded.assertRecoveredWithoutLoss();
+  }
+
+  @Test
+  void electsNobodyWhileOnlyOldCopiesAreUp(@TempDir Path backupDirectory) throws Exception {
+    List<String> replicas = loaded.readPlacement(shardId).replicas();
+    LocalNode restored = cluster.getNode(replicas.get(1));
+    LocalNode lagging = cluster.getNode(replicas.get(2));
+    Path backup = backupDirectory.resolve("data");
+    lagging.kill();
+    restored.kill();
+    LoadedCluster.runCommand("cp", "-a", restored.getDataDirectory(), backup);
+    restored.start();
+    loaded.awaitNewRows();
+    WalPosition backupBound = loaded.readPlacement(shardId).replicatedPosition();
+    await()
+        .atMost(LoadedCluster.TIMEOUT)
+        .until(() -> !backupBound.isAtLeast(loaded.readPlacement(shardId).replicatedPosition()));
+
+    primary.kill();
+    restored.kill();
+    LoadedCluster.runCommand("rm", "-r", restored.getDataDirectory());
+    LoadedCluster.runCommand("mv", backup, restored.getDataDirectory());
+    cluster.getCluster().startNodes(List.of(restored, lagging));
+    await()
+        .atMost(LoadedCluster.TIMEOUT)
+        .during(Duration.ofMillis(2 * Election.RESTARTED_VOTER_DELAY_MILLIS))
+        .until(() -> loaded.readPlacement(shardId).primary() == null);
+
+    primary.start();
+    loaded.assertRecoveredWithoutLoss();
+  }
+}

@@ -1,0 +1,135 @@
+package dev.lockstep.acceptance.failover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.lockstep.bench.StandardChange;
+import dev.lockstep.bench.load.EventTable;
+import dev.lockstep.bench.load.LoadGenerator;
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.LocalNode;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.WalPosition;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.testkit.CommandOutput;
+import dev.lockstep.testkit.TestCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Disk faults of a shard that has no other copy. */
+class UnreplicatedShardTest {
+  private static final EventTable TABLE = new EventTable("events", 4, 5_000);
+
+  @TempDir Path backupDirectory;
+  private TestCluster cluster;
+  private LocalNode node;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    cluster = TestCluster.startMinimal(1);
+    node = cluster.getNode("shard-0");
+    node.stop();
+    LoadedCluster.runCommand("cp", "-a", node.getDataDirectory(), backupDirectory.resolve("old"));
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void refusesToServeFromAnEmptyOrOldDisk() throws Exception {
+    cluster.getCluster().start();
+    WalPosition backupBound = readWitness();
+    TABLE.createAndLoad(cluster.getConnection().getOperatorEndpoints());
+    await().atMost(LoadedCluster.TIMEOUT).until(() -> !backupBound.isAtLeast(readWitness()));
+    node.kill();
+    LoadedCluster.runCommand("mv", node.getDataDirectory(), backupDirectory.resolve("current"));
+
+    node.start();
+    awaitStatusText("is missing, but writes were acknowledged");
+    restoreDisk("old");
+    awaitStatusText("ends at");
+    assertThatThrownBy(this::countRows).hasMessageContaining("shard 0 lost data");
+
+    restoreDisk("current");
+    cluster.getCluster().waitUntilServing();
+    assertThat(countRows()).isEqualTo(20_000);
+  }
+
+  @Test
+  void abortsAChangeBeforeTheDiskIsFull() throws Exception {
+    Path disk = node.getDataDirectory();
+    var mount =
+        new ProcessBuilder("mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", disk.toString());
+    assumeTrue(CommandOutput.runProcess(mount).exitCode() == 0, "requires the privilege to mount");
+    try {
+      LoadedCluster.runCommand("cp", "-aT", backupDirectory.resolve("old"), disk);
+      cluster.getCluster().start();
+      ClusterConnection connection = cluster.getConnection();
+      TABLE.createAndLoad(connection.getOperatorEndpoints());
+      try (var traffic =
+          new LoadGenerator(
+              TABLE, new LoadGenerator.Settings(200, 4, 1), connection.getApplicationEndpoints())) {
+        String sql = StandardChange.B.buildStatements(TABLE.name()).getFirst();
+        assertThat(
+                cluster
+                    .runCli(
+                        "alter", "--detach", "--id=full", "--max-rows-per-second=200", "-c", sql)
+                    .exitCode())
+            .isZero();
+        LoadedCluster.runCommand(
+            "fallocate",
+            "-l",
+            disk.toFile().getUsableSpace() - (128 << 20),
+            disk.resolve("filler"));
+
+        CommandOutput outcome = cluster.runCli("wait", "full");
+        assertThat(outcome.exitCode()).isEqualTo(1);
+        assertThat(outcome.toString()).contains("disk");
+        assertThat(traffic.findViolations(connection)).isEmpty();
+        assertThat(traffic.describeErrors()).isEmpty();
+        assertThat(cluster.runCli("verify").exitCode()).isZero();
+      }
+    } finally {
+      node.kill();
+      LoadedCluster.runCommand("umount", "--lazy", disk);
+    }
+  }
+
+  private void restoreDisk(String backupName) throws Exception {
+    node.kill();
+    LoadedCluster.runCommand("rm", "-r", node.getDataDirectory());
+    LoadedCluster.runCommand("mv", backupDirectory.resolve(backupName), node.getDataDirectory());
+    node.start();
+  }
+
+  private void awaitStatusText(String expected) {
+    await()
+        .atMost(LoadedCluster.TIMEOUT)
+        .untilAsserted(
+            () -> assertThat(cluster.runCli("cluster", "status").stdout()).contains(expected));
+  }
+
+  private WalPosition readWitness() {
+    return cluster
+        .getConnection()
+        .metadata()
+        .query(new Query.GetTopology())
+        .getShard(0)
+        .replicatedPosition();
+  }
+
+  private long countRows() throws SQLException {
+    try (Connection connection = cluster.connectToGateway()) {
+      return Jdbc.queryOne(connection, "SELECT count(*) FROM events", row -> row.getLong(1));
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package dev.lockstep.simulator.failover;
+
+import dev.lockstep.core.failover.FailoverPlanner;
+import dev.lockstep.core.failover.ReplicaProbe;
+import dev.lockstep.core.metadata.PlacementCommand;
+import dev.lockstep.core.model.Topology;
+import dev.lockstep.simulator.kernel.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs the production {@link FailoverPlanner} over the simulated network. */
+final class SimulatedFailoverDriver extends SimulatedNode {
+  private final FailoverSimulation simulation;
+  private FailoverPlanner planner = new FailoverPlanner(0);
+  private boolean metadataCallPending;
+
+  SimulatedFailoverDriver(FailoverSimulation simulation, String name) {
+    super(simulation.scheduler, name);
+    this.simulation = simulation;
+  }
+
+  @Override
+  protected void initializeProcess() {
+    planner = new FailoverPlanner(0);
+    planner.setRebalanceAllowed(true);
+    metadataCallPending = false;
+    schedulePeriodicTimer(100, this::runPlanner);
+  }
+
+  private void runPlanner() {
+    planner.planProbes(getMonotonicMillis()).forEach(this::sendProbe);
+    if (metadataCallPending) {
+      return;
+    }
+    List<PlacementCommand> commands =
+        new ArrayList<>(planner.planElections(getMonotonicMillis(), 0));
+    if (scheduler.drawBoolean(0.1)) {
+      commands.add(
+          new PlacementCommand.RecordPositions(
+              planner.collectAdvancedPositions(getMonotonicMillis())));
+    }
+    metadataCallPending = true;
+    simulation.callMetadata(
+        this,
+        commands,
+        result -> {
+          metadataCallPending = false;
+          result.ifPresent(placement -> planner.updateTopology(new Topology(List.of(placement))));
+        });
+  }
+
+  private void sendProbe(FailoverPlanner.ProbeTask task) {
+    SimulatedReplica replica = simulation.getReplica(task.nodeName());
+    simulation.network.<ReplicaProbe.Response>call(
+        this,
+        replica,
+        3_000,
+        reply -> reply.accept(replica.handleProbe(task.request())),
+        result ->
+            result.ifPresentOrElse(
+                response -> planner.recordResponse(task.nodeName(), response, getMonotonicMillis()),
+                () ->
+                    planner.recordFailure(
+                        task.nodeName(), !replica.isRunning(), getMonotonicMillis())));
+  }
+}

@@ -1,0 +1,203 @@
+package dev.lockstep.simulator.failover;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.failover.ReplicaProbe;
+import dev.lockstep.core.failover.ReplicaState;
+import dev.lockstep.core.failover.ReplicaStatus;
+import dev.lockstep.core.metadata.PlacementCommand;
+import dev.lockstep.core.model.ProtocolTimeouts;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.WalPosition;
+import dev.lockstep.simulator.kernel.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A model of one replica and its PostgreSQL. The WAL is a list of records, and an LSN is a record
+ * count. It takes the same roles, in the same order, as the shard agent.
+ */
+final class SimulatedReplica extends SimulatedNode {
+  private static final int TICK_MILLIS = 100;
+
+  record WalRecord(long term, long id) {}
+
+  private final FailoverSimulation simulation;
+
+  /** The disk; null if it is empty. */
+  @Nullable List<WalRecord> wal;
+
+  private @Nullable ShardPlacement placement;
+  private ReplicaState state = ReplicaState.STARTING;
+  private boolean caughtUp;
+  private long termObservedMillis;
+  private long leaseExpiryMillis;
+  private int replicatedCount;
+
+  SimulatedReplica(FailoverSimulation simulation, String name) {
+    super(simulation.scheduler, name);
+    this.simulation = simulation;
+  }
+
+  @Override
+  protected void initializeProcess() {
+    placement = null;
+    state = ReplicaState.STARTING;
+    caughtUp = false;
+    schedulePeriodicTimer(500, this::readPlacement);
+    schedulePeriodicTimer(TICK_MILLIS, this::runRole);
+  }
+
+  boolean isCaughtUp() {
+    return isRunning() && (caughtUp || state == ReplicaState.PRIMARY);
+  }
+
+  ReplicaProbe.Response handleProbe(ReplicaProbe probe) {
+    if (placement != null) {
+      ShardPlacement pushed = probe.placements().getFirst();
+      applyPlacement(pushed);
+      if (!probe.resigningShardIds().isEmpty()
+          && state == ReplicaState.PRIMARY
+          && pushed.term() == getTerm()) {
+        scheduler.recordEvent("rebalanced", getName());
+        state = ReplicaState.RESIGNED;
+      }
+    }
+    WalPosition position =
+        state == ReplicaState.PRIMARY
+            ? new WalPosition(getTerm(), replicatedCount)
+            : getEndPosition();
+    return new ReplicaProbe.Response(
+        List.of(
+            new ReplicaStatus(
+                0, getTerm(), state, wal != null, position, isCaughtUp(), 0, 0, null)));
+  }
+
+  private void readPlacement() {
+    long sentMillis = getMonotonicMillis();
+    simulation.callMetadata(
+        this,
+        List.of(),
+        result ->
+            result.ifPresent(
+                current -> {
+                  applyPlacement(current);
+                  if (current.term() == getTerm() && getName().equals(current.primary())) {
+                    leaseExpiryMillis =
+                        Math.max(
+                            leaseExpiryMillis, sentMillis + ProtocolTimeouts.SERVING_LEASE_MILLIS);
+                  }
+                }));
+  }
+
+  private void applyPlacement(ShardPlacement next) {
+    if (placement != null && !next.isNewerThan(placement)) {
+      return;
+    }
+    boolean elected = next.term() == getTerm() && next.electedPosition().equals(getEndPosition());
+    if (next.term() != getTerm()) {
+      termObservedMillis = getMonotonicMillis();
+    }
+    placement = next;
+    leaseExpiryMillis = Long.MIN_VALUE;
+    replicatedCount = 0;
+    if (!getName().equals(next.primary())) {
+      state = next.primary() == null ? ReplicaState.DETACHED : ReplicaState.DISCONNECTED;
+      return;
+    }
+    caughtUp = false;
+    state = elected || !next.isInitialized() ? ReplicaState.PROMOTING : ReplicaState.RESIGNED;
+    if (state == ReplicaState.PROMOTING) {
+      scheduler.recordEvent("promoted", getName(), next);
+      appendRecord();
+    }
+  }
+
+  private void runRole() {
+    if (state == ReplicaState.PRIMARY) {
+      if (getMonotonicMillis() < leaseExpiryMillis) {
+        simulation.checkRead(getName(), requireNonNull(wal));
+      }
+      appendRecord();
+    } else if (isStandby() && scheduler.drawBoolean(0.5)) {
+      receiveWal();
+    }
+  }
+
+  /** One round of streaming. A copy that is not a prefix of the primary's is rewound. */
+  private void receiveWal() {
+    long term = getTerm();
+    int flushedCount = state == ReplicaState.STREAMING ? requireNonNull(wal).size() : 0;
+    SimulatedReplica primary =
+        simulation.getReplica(requireNonNull(requireNonNull(placement).primary()));
+    simulation.network.<List<WalRecord>>call(
+        this,
+        primary,
+        1_000,
+        reply -> primary.sendWal(term, flushedCount, reply),
+        result ->
+            result
+                .filter(_ -> isStandby() && getTerm() == term)
+                .ifPresent(
+                    received -> {
+                      if (state != ReplicaState.STREAMING
+                          || received.size() > requireNonNull(wal).size()) {
+                        wal = received;
+                      }
+                      state = ReplicaState.STREAMING;
+                      caughtUp = true;
+                    }));
+  }
+
+  private void sendWal(long term, int flushedCount, Consumer<List<WalRecord>> reply) {
+    if (term != getTerm() || (state != ReplicaState.PRIMARY && state != ReplicaState.PROMOTING)) {
+      return;
+    }
+    List<WalRecord> records = requireNonNull(wal);
+    replicatedCount = Math.max(replicatedCount, flushedCount);
+    if (state == ReplicaState.PRIMARY) {
+      simulation.acknowledgeWrites(getName(), records.subList(0, replicatedCount));
+    } else if (replicatedCount > 0) {
+      startServing(new WalPosition(term, replicatedCount));
+    }
+    reply.accept(records);
+  }
+
+  private void startServing(WalPosition position) {
+    var command =
+        new PlacementCommand.RecordPositions(
+            List.of(new PlacementCommand.ReplicatedPosition(0, getName(), position)));
+    simulation.callMetadata(
+        this,
+        List.of(command),
+        result -> {
+          if (result.isPresent()
+              && state == ReplicaState.PROMOTING
+              && getTerm() == position.term()
+              && getMonotonicMillis() - termObservedMillis
+                  >= ProtocolTimeouts.SERVING_LEASE_EXPIRY_MILLIS) {
+            state = ReplicaState.PRIMARY;
+          }
+        });
+  }
+
+  private void appendRecord() {
+    List<WalRecord> records = wal == null ? new ArrayList<>() : new ArrayList<>(wal);
+    records.add(new WalRecord(getTerm(), scheduler.getNowMillis()));
+    wal = records;
+  }
+
+  private boolean isStandby() {
+    return state == ReplicaState.DISCONNECTED || state == ReplicaState.STREAMING;
+  }
+
+  private long getTerm() {
+    return placement == null ? 0 : placement.term();
+  }
+
+  private @Nullable WalPosition getEndPosition() {
+    return wal == null ? null : new WalPosition(wal.getLast().term(), wal.size());
+  }
+}
