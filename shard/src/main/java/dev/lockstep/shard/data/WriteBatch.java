@@ -5,7 +5,6 @@ import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.LinkException;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,6 +38,7 @@ final class WriteBatch {
   private final Consumer<WriteRequest> versionMismatchHandler;
   private final Map<String, String> settings;
   private int tableLockTimeoutCount;
+  private boolean mergesInserts = true;
 
   WriteBatch(
       DataService service,
@@ -47,7 +47,7 @@ final class WriteBatch {
       Consumer<WriteRequest> versionMismatchHandler) {
     this.service = service;
     this.pool = pool;
-    this.unanswered = new ArrayList<>(requests);
+    this.unanswered = MergedWrites.sortByStatement(requests);
     this.versionMismatchHandler = versionMismatchHandler;
     settings = new HashMap<>(requests.getFirst().settings());
     settings.putAll(BATCH_SETTINGS);
@@ -117,10 +117,22 @@ final class WriteBatch {
 
   private WritePipeline.Responses executeWrites(
       BackendConnection connection, List<WriteRequest> writes) throws IOException {
+    long ddlGeneration = service.getDdlGeneration().get();
+    if (mergesInserts) {
+      MergedWrites merged = new MergedWrites(writes);
+      WritePipeline.Responses mergedResponses =
+          WritePipeline.executeStatements(connection, merged.getStatements(), ddlGeneration);
+      WritePipeline.Responses responses = merged.splitResponses(mergedResponses);
+      if (responses != null) {
+        return responses;
+      }
+      if (mergedResponses.failure() == null) {
+        connection.rollBackPipeline();
+      }
+      mergesInserts = false;
+    }
     return WritePipeline.executeStatements(
-        connection,
-        writes.stream().map(WriteRequest::statement).toList(),
-        service.getDdlGeneration().get());
+        connection, writes.stream().map(WriteRequest::statement).toList(), ddlGeneration);
   }
 
   /** Returns the write count for the next attempt. */

@@ -1,9 +1,14 @@
 package dev.lockstep.shard.data;
 
+import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.SharedWriter;
+import dev.lockstep.wire.link.StatementTemplate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Groups concurrent autocommit writes into transactions. A write never waits for a batch to fill:
@@ -14,6 +19,7 @@ import java.util.List;
  * therefore do not wait for each other's row locks, however busy a key is. Thread-safe.
  */
 final class WriteBatcher {
+  private static final int MAX_MERGER_COUNT = 64;
   private static final int ROW_QUEUE_COUNT = 3;
   private static final int BASE_APPEND_CONCURRENCY = 2;
   private static final int MAX_APPEND_CONCURRENCY = 8;
@@ -21,6 +27,7 @@ final class WriteBatcher {
 
   private final DataService service;
   private final ConnectionPool pool;
+  private final Map<StatementTemplate, InsertMerger> mergers = new ConcurrentHashMap<>();
 
   /** The row queues, then the append queue. */
   private final List<WriteQueue> queues = new ArrayList<>();
@@ -32,6 +39,17 @@ final class WriteBatcher {
       queues.add(new WriteQueue(1, 1));
     }
     queues.add(new WriteQueue(BASE_APPEND_CONCURRENCY, MAX_APPEND_CONCURRENCY));
+  }
+
+  /** Returns the same instance for equal templates, so that different gateways' writes merge. */
+  @Nullable InsertMerger findMerger(StatementTemplate template) {
+    if (template.access() != Access.APPEND || !template.reusable()) {
+      return null;
+    }
+    if (mergers.size() >= MAX_MERGER_COUNT) {
+      mergers.clear();
+    }
+    return mergers.computeIfAbsent(template, InsertMerger::analyzeTemplate);
   }
 
   /** Queues a write; it runs after the next call of {@link #startBatches}. */

@@ -9,10 +9,12 @@ import dev.lockstep.wire.link.SharedWriter;
 import dev.lockstep.wire.link.StatementTemplate;
 import java.io.IOException;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the requests of one write link into the batcher, on the calling thread. */
 final class WriteLinkHandler {
-  private record Definition(StatementTemplate template, Map<String, String> settings) {}
+  private record Definition(
+      StatementTemplate template, Map<String, String> settings, @Nullable InsertMerger merger) {}
 
   private WriteLinkHandler() {}
 
@@ -30,7 +32,7 @@ final class WriteLinkHandler {
         Map<String, String> decoded = LinkProtocol.decodeSettings(payload);
         // Sharing one instance makes the batcher's comparisons trivial.
         settings = decoded.equals(settings) ? settings : decoded;
-        slots[slotIndex] = new Definition(template, settings);
+        slots[slotIndex] = new Definition(template, settings, batcher.findMerger(template));
       } else {
         long requestId = payload.readLong();
         Definition definition = slots[payload.readUnsignedShort()];
@@ -40,6 +42,7 @@ final class WriteLinkHandler {
                 requestId,
                 new BoundStatement(definition.template(), payload.readRemainder()),
                 rowHash,
+                definition.merger(),
                 definition.settings(),
                 writer,
                 System.nanoTime()));

@@ -8,12 +8,14 @@ import dev.lockstep.wire.link.SharedWriter;
 import dev.lockstep.wire.link.Versions;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One autocommit write, from its arrival on a write link to its reply. */
 record WriteRequest(
     long requestId,
     BoundStatement statement,
     int rowHash,
+    @Nullable InsertMerger merger,
     Map<String, String> settings,
     SharedWriter replyWriter,
     long arrivalNanos) {

@@ -3,6 +3,7 @@ package dev.lockstep.wire.link;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.PayloadWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -34,6 +35,32 @@ public record BoundStatement(StatementTemplate template, byte[] bindings) {
     return types;
   }
 
+  /** Returns the bindings of all the parameters of {@code statements}, with results in text. */
+  public static byte[] concatenateBindings(List<BoundStatement> statements) {
+    PayloadWriter formats = new PayloadWriter(256);
+    PayloadWriter values =
+        new PayloadWriter(statements.size() * statements.getFirst().bindings.length);
+    int totalCount = 0;
+    for (BoundStatement statement : statements) {
+      ByteBuffer bindings = ByteBuffer.wrap(statement.bindings);
+      int count = Short.toUnsignedInt(bindings.getShort(0));
+      int start = (count + 2) * Short.BYTES;
+      int end = start;
+      for (int index = 0; index < count; index++) {
+        end += Integer.BYTES + Math.max(0, bindings.getInt(end));
+      }
+      formats.writeBytes(statement.bindings, Short.BYTES, count * Short.BYTES);
+      values.writeBytes(statement.bindings, start, end - start);
+      totalCount += count;
+    }
+    PayloadWriter payload = new PayloadWriter(formats.size() + values.size() + 3 * Short.BYTES);
+    payload.writeShort(totalCount).writeBytes(formats.toByteArray());
+    payload.writeShort(totalCount).writeBytes(values.toByteArray());
+    Formats.TEXT.encode(payload);
+    return payload.toByteArray();
+  }
+
+  /** Encodes one format code for each parameter, the values, and the result formats. */
   public static byte[] encodeBindings(List<Parameter> parameters, Formats resultFormats) {
     PayloadWriter payload = new PayloadWriter(256).writeShort(parameters.size());
     for (Parameter parameter : parameters) {
