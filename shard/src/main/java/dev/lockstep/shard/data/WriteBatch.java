@@ -21,8 +21,18 @@ import java.util.function.Consumer;
  * Replies are buffered, not flushed. Not thread-safe.
  */
 final class WriteBatch {
+  /** A batched write addresses rows by a unique key, so a plan for each execution gains nothing. */
   private static final Map<String, String> BATCH_SETTINGS =
-      Map.of("lock_timeout", "20ms", "statement_timeout", "500ms");
+      Map.of(
+          "lock_timeout",
+          "20ms",
+          "statement_timeout",
+          "500ms",
+          "plan_cache_mode",
+          "force_generic_plan",
+          // A plan that is cached while the partition is empty must not scan it later.
+          "enable_seqscan",
+          "off");
 
   /** Applies after one row lock has timed out, because later writes may wait for the same row. */
   private static final String REDUCED_LOCK_TIMEOUT = "1ms";
