@@ -151,7 +151,11 @@ public final class TokenRange {
 
   /** Returns whether the token follows a dot or AS, where a reserved word is an identifier. */
   public boolean isLabel(int index) {
-    return get(index - 1).isSymbol(".") || get(index - 1).isWord("as");
+    boolean followsAsKeyword =
+        get(index - 1).isWord("as")
+            && !get(index - 2).isSymbol(".")
+            && !get(index - 2).isWord("as");
+    return followsAsKeyword || get(index - 1).isSymbol(".");
   }
 
   /** Returns whether the unquoted {@code words} occur consecutively from {@code index}. */

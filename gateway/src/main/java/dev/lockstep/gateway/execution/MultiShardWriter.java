@@ -84,6 +84,7 @@ final class MultiShardWriter {
         route instanceof Route.SingleShard single
             ? List.of(single.statement())
             : ((Route.MultiShardWrite) route).statements();
+    int firstRowIndex = rows.size();
     Map<Integer, Integer> pendingBytes = new HashMap<>();
     for (ShardStatement target : statements) {
       BoundStatement statement = execution.bindStatement(query, target);
@@ -102,6 +103,9 @@ final class MultiShardWriter {
       shardSession.flush();
     }
     collectResults();
+    if (route instanceof Route.MultiShardWrite write) {
+      write.restoreRowOrder(rows.subList(firstRowIndex, rows.size()));
+    }
   }
 
   private void collectResults() {

@@ -1,10 +1,12 @@
 package dev.lockstep.gateway.execution;
 
 import dev.lockstep.gateway.query.QueryContext;
+import dev.lockstep.gateway.query.Rejections;
 import dev.lockstep.gateway.schema.ChangesView;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.sql.Parameter;
+import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.Versions;
@@ -79,6 +81,10 @@ record StatementContext(Session session, Versions versions) implements QueryCont
   @Override
   public List<@Nullable String> evaluateQuery(
       String sql, List<Parameter> parameters, boolean requiresShardZero) {
-    return session.evaluateQuery(sql, parameters, requiresShardZero);
+    try {
+      return session.evaluateQuery(sql, parameters, requiresShardZero);
+    } catch (PostgresException error) {
+      throw Rejections.isRejection(error) ? Rejections.toSqlException(error) : error;
+    }
   }
 }

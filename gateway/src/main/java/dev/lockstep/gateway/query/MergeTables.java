@@ -31,6 +31,8 @@ final class MergeTables implements AutoCloseable {
   MergeTables(ShardSession session) {
     this.session = session;
     session.executeSql("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE");
+    // PostgreSQL cannot detect a wait for a lock that the client's own transaction holds.
+    session.executeSql("SET LOCAL lock_timeout = '10s'");
   }
 
   ShardSession getSession() {

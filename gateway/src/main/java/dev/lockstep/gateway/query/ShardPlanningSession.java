@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.query;
 
-import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.merge.PlanningSession;
 import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.Field;
@@ -11,7 +10,6 @@ import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -22,9 +20,6 @@ import java.util.function.Supplier;
  */
 record ShardPlanningSession(ShardSession session, StatementBinder binder, boolean inTransaction)
     implements PlanningSession {
-  /** The SQLSTATE classes of errors that the statement text causes. Others are not rejections. */
-  private static final Set<String> REJECTION_CLASSES = Set.of("42", "22", "0A");
-
   static List<Field> readFields(Response response) {
     Message description = response.awaitRowDescription();
     return description == null ? List.of() : Field.decodeRowDescription(description);
@@ -63,12 +58,12 @@ record ShardPlanningSession(ShardSession session, StatementBinder binder, boolea
       runSavepointCommand("RELEASE");
       return result;
     } catch (PostgresException error) {
-      if (!REJECTION_CLASSES.contains(error.getSqlState().substring(0, 2))) {
+      if (!Rejections.isRejection(error)) {
         throw error;
       }
       runSavepointCommand("ROLLBACK TO");
       runSavepointCommand("RELEASE");
-      throw new SqlException(error.getSqlState(), String.valueOf(error.getMessage()), null);
+      throw Rejections.toSqlException(error);
     }
   }
 

@@ -20,7 +20,7 @@ record CatalogFunctions(String remoteRelations) {
       Words.parseSet("pg_relation_size pg_table_size pg_indexes_size pg_total_relation_size");
 
   private static final Set<String> OID_COLUMNS =
-      Words.parseSet("oid inhrelid attrelid indexrelid indrelid");
+      Words.parseSet("oid inhrelid attrelid indexrelid indrelid conrelid adrelid");
 
   /** Returns the index after a cast to regclass that starts at {@code index}, or -1. */
   static int skipRegclassCast(TokenRange tokens, int index) {
@@ -70,22 +70,33 @@ record CatalogFunctions(String remoteRelations) {
 
   private @Nullable String rewriteCall(String name, TokenRange call, List<TokenRange> arguments) {
     TokenRange first = arguments.getFirst();
-    if (name.equals("pg_get_indexdef")) {
-      boolean isWholeDefinition = arguments.size() == 1 || arguments.get(1).getText().equals("0");
-      String text =
-          isWholeDefinition
-              ? "COALESCE(" + call + ", " + renderLookup(first, name) + ")"
-              : call.getText();
-      return CatalogTables.renameNamespaces(text);
-
-    } else if (SIZE_FUNCTIONS.contains(name) && arguments.size() == 1) {
+    if (SIZE_FUNCTIONS.contains(name) && arguments.size() == 1) {
       return "COALESCE(" + call + ", " + renderLookup(first, name) + "::int8)";
-    } else if (name.equals("pg_get_expr") && first.get(first.size() - 1).isWord("relpartbound")) {
-      return "COALESCE(" + call + ", " + renderLookup(arguments.getLast(), name) + ")";
     }
-    return name.equals("pg_table_is_visible")
-        ? "COALESCE(" + call + ", " + renderLookup(first, "name") + " IS NOT NULL)"
-        : null;
+    return switch (name) {
+      case "pg_get_indexdef" ->
+          arguments.size() == 1 || arguments.get(1).getText().equals("0")
+              ? CatalogTables.renameNamespaces(
+                  "COALESCE(" + call + ", " + renderLookup(first, name) + ")")
+              : renderCallOnParent(call, first);
+      case "pg_get_expr" -> {
+        TokenRange relation = arguments.get(Math.min(1, arguments.size() - 1));
+        yield first.get(first.size() - 1).isWord("relpartbound")
+            ? "COALESCE(" + call + ", " + renderLookup(relation, name) + ")"
+            : renderCallOnParent(call, relation);
+      }
+      case "pg_table_is_visible" ->
+          "COALESCE(" + call + ", " + renderLookup(first, "name") + " IS NOT NULL)";
+      default -> null;
+    };
+  }
+
+  /** Returns {@code call} with a virtual {@code oid} replaced by the OID of its parent. */
+  private String renderCallOnParent(TokenRange call, TokenRange oid) {
+    SqlEditor editor = new SqlEditor(call);
+    editor.replaceTokens(
+        oid, "COALESCE(%s::regclass, (%s)::regclass)".formatted(renderLookup(oid, "parent"), oid));
+    return editor.renderText();
   }
 
   private String renderLookup(TokenRange oid, String property) {

@@ -77,6 +77,7 @@ record CatalogScope(ParsedQuery query, List<Parameter> parameters, NameResolver 
     return tokens.stream()
             .anyMatch(token -> token.kind() == Token.Kind.STRING && token.value().equals("i"))
         || referencesTable("pg_index")
+        || referencesTable("pg_constraint")
         || !(selectsKinds || referencesTable("pg_attribute") || referencesTable("pg_type"));
   }
 
@@ -106,6 +107,9 @@ record CatalogScope(ParsedQuery query, List<Parameter> parameters, NameResolver 
   private boolean isRestrictedToShard(int shardId) {
     return query.relations().stream()
         .filter(reference -> CatalogTables.EXTENDED_TABLES.contains(reference.name().name()))
+        .filter(
+            reference ->
+                !reference.name().name().equals("pg_attrdef") || !referencesTable("pg_attribute"))
         .allMatch(
             reference ->
                 findRelationConditions(reference).stream()

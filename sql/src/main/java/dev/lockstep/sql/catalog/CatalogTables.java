@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class CatalogTables {
   /** The tables that get rows for the relations of other shards. */
   static final Set<String> EXTENDED_TABLES =
-      Set.of("pg_class", "pg_attribute", "pg_index", "pg_inherits");
+      Set.of("pg_class", "pg_attribute", "pg_index", "pg_inherits", "pg_constraint", "pg_attrdef");
 
   private static final Map<String, String> RELATION_COLUMNS =
       Map.of(
@@ -61,7 +61,7 @@ final class CatalogTables {
         """
          FROM (SELECT key::oid AS oid, e.* FROM pg_catalog.jsonb_each(%s),
            pg_catalog.jsonb_to_record(value) AS e (name name, kind "char", parent regclass,
-             partition oid, pages int4, tuples float4)) AS r
+             partition oid, pages int4, tuples float4, constraints jsonb)) AS r
         """
             .formatted(remoteRelations);
     return "("
@@ -139,6 +139,20 @@ final class CatalogTables {
           "SELECT r.oid, a.*"
               + remoteSource
               + " JOIN pg_catalog.pg_attribute a ON attrelid = r.parent";
+      case "pg_attrdef" ->
+          "SELECT d.oid, r.oid, adnum, adbin"
+              + remoteSource
+              + " JOIN pg_catalog.pg_attrdef d ON adrelid = r.parent";
+      case "pg_constraint" ->
+          // The OID is that of the parent's constraint, for which pg_get_constraintdef works.
+          """
+          SELECT k.*, 'public'::regnamespace::oid %s
+          CROSS JOIN pg_catalog.jsonb_array_elements(r.constraints) AS document
+          JOIN pg_catalog.pg_constraint p
+            ON p.conrelid = r.parent AND p.conname = document ->> 'parent_name',
+          pg_catalog.jsonb_populate_record(p, document || jsonb_build_object('oid', p.oid)) AS k
+          """
+              .formatted(remoteSource);
       default -> "SELECT r.oid, r.parent::oid, 1, false" + remoteSource;
     };
   }

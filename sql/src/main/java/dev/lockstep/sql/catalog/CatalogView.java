@@ -95,6 +95,7 @@ final class CatalogView {
   }
 
   private String renderJsonQuery(List<String> names) {
+    String defaultFilter = viewName.endsWith("schemata\"") ? "schema_name !~ '^lockstep_'" : "true";
     String nameList = names.stream().map(Sql::quoteLiteral).collect(Collectors.joining(", "));
     return """
     SELECT document FROM (SELECT %s FROM %s AS v WHERE %s OFFSET 0) AS renamed (document)
@@ -104,6 +105,6 @@ final class CatalogView {
             CatalogTables.renameNamespaces(
                 "pg_catalog.json_strip_nulls(pg_catalog.to_json(v))::text"),
             viewName,
-            names.isEmpty() ? "true" : tableColumn + " IN (" + nameList + ")");
+            names.isEmpty() ? defaultFilter : tableColumn + " IN (" + nameList + ")");
   }
 }

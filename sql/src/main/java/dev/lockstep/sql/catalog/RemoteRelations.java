@@ -127,13 +127,17 @@ record RemoteRelations(Catalog catalog) {
     SELECT '"' || virtual_oid + position - 1 || '":' || pg_catalog.json_build_object(
       'name', c.relname, 'kind', c.relkind, 'partition', virtual_oid,
       'parent', (pg_catalog.pg_identify_object('pg_class'::regclass, inhparent, 0)).identity,
+      'constraints', ARRAY(SELECT to_jsonb(k) - 'conbin' || jsonb_build_object(
+          'parent_name', COALESCE((SELECT conname FROM pg_constraint WHERE oid = k.conparentid), conname),
+          'conrelid', virtual_oid, 'conindid', COALESCE(virtual_oid - 1 + array_position(%2$s, conindid), 0))
+        FROM pg_catalog.pg_constraint k WHERE conrelid = c.oid),
       'pages', c.relpages, 'tuples', c.reltuples,
       'pg_get_expr', pg_get_expr(c.relpartbound, c.oid), 'pg_get_indexdef', pg_get_indexdef(c.oid),
       'pg_relation_size', pg_relation_size(c.oid), 'pg_table_size', pg_table_size(c.oid),
       'pg_indexes_size', pg_indexes_size(c.oid),
       'pg_total_relation_size', pg_total_relation_size(c.oid))
-    FROM (VALUES %s) AS partitions (virtual_oid, real_oid),
-      pg_catalog.unnest(%s) WITH ORDINALITY AS members (oid, position)
+    FROM (VALUES %1$s) AS partitions (virtual_oid, real_oid),
+      pg_catalog.unnest(%2$s) WITH ORDINALITY AS members (oid, position)
       JOIN pg_catalog.pg_class c USING (oid) JOIN pg_catalog.pg_inherits ON inhrelid = c.oid
     """
         .formatted(rows, renderMemberArray("real_oid"));

@@ -36,6 +36,7 @@ final class FilterResolver implements RouteResolver {
     return new Route.MultiShardWrite(
         shardIds.stream()
             .mapToObj(shardId -> new ShardStatement(shardId, sql, parameters))
-            .toList());
+            .toList(),
+        List.of());
   }
 }

@@ -74,14 +74,18 @@ final class InsertResolver implements RouteResolver {
               : renderStatement(rows, parameters));
     }
     filters.checkMultiShardWrite(shardIds);
-    return new Route.MultiShardWrite(splitRows(rows, parameters));
-  }
-
-  /** With RETURNING, only consecutive rows share a statement, which preserves the row order. */
-  private List<ShardStatement> splitRows(List<Row> rows, List<Parameter> parameters) {
-    if (!insert.hasReturning()) {
+    // DO UPDATE needs all rows of a shard in one statement, to reject a key that occurs twice.
+    // DO NOTHING omits rows from RETURNING, so only sending them in order preserves their order.
+    if (!insert.hasReturning() || !insert.suffix().containsKeywords("do", "nothing")) {
       rows.sort(Comparator.comparingInt(Row::shardId));
     }
+    return new Route.MultiShardWrite(
+        splitRows(rows, parameters), rows.stream().map(Row::index).toList());
+  }
+
+  /** Returns one statement for each run of rows that have the same shard. */
+  private List<ShardStatement> splitRows(List<Row> rows, List<Parameter> parameters) {
+
     List<ShardStatement> statements = new ArrayList<>();
     int start = 0;
     for (int end = 1; end <= rows.size(); end++) {

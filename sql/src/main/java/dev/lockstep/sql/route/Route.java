@@ -15,8 +15,21 @@ public sealed interface Route {
   /**
    * Statements that must commit atomically. The row count is their sum, and RETURNING rows are
    * concatenated in list order. A shard can occur more than once.
+   *
+   * @param rowIndexes for each VALUES row of the statements, its index in the client's statement
    */
-  record MultiShardWrite(List<ShardStatement> statements) implements Route {}
+  record MultiShardWrite(List<ShardStatement> statements, List<Integer> rowIndexes)
+      implements Route {
+    /** Puts the concatenated RETURNING rows in the client's order, if each VALUES row has one. */
+    public <T> void restoreRowOrder(List<T> rows) {
+      if (rows.size() == rowIndexes.size()) {
+        List<T> concatenated = List.copyOf(rows);
+        for (int index = 0; index < concatenated.size(); index++) {
+          rows.set(rowIndexes.get(index), concatenated.get(index));
+        }
+      }
+    }
+  }
 
   /**
    * A read that combines rows of several shards.

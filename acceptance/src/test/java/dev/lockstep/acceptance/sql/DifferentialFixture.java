@@ -1,0 +1,79 @@
+package dev.lockstep.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.lockstep.cluster.SqlEndpoint;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.server.PostgresLogin;
+import dev.lockstep.postgres.server.TemporaryPostgres;
+import dev.lockstep.testkit.CommandOutput;
+import dev.lockstep.testkit.TestCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/** A cluster of three shards, and one plain PostgreSQL that defines the expected results. */
+final class DifferentialFixture implements BeforeAllCallback, AfterAllCallback {
+  static final long SEED = Long.getLong("lockstep.seed", 1);
+
+  private static final int SHARD_COUNT = 3;
+
+  private final TemporaryPostgres reference = new TemporaryPostgres();
+  private TestCluster cluster;
+
+  @Override
+  public void beforeAll(ExtensionContext context)
+      throws IOException, InterruptedException, SQLException {
+    reference.start();
+    try (Connection admin = reference.getAdminLogin().openConnection()) {
+      Jdbc.execute(admin, "DROP SCHEMA lockstep_replication CASCADE");
+    }
+    cluster = TestCluster.startMinimal(SHARD_COUNT);
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) throws IOException {
+    try (reference) {
+      if (cluster != null) {
+        cluster.close();
+      }
+    }
+  }
+
+  /** Starts a copy-and-swap change that stays uncommitted, and waits for its shadow tables. */
+  void startPostponedChange(String sql) throws IOException, InterruptedException {
+    CommandOutput output =
+        cluster.runCli("alter", "--strategy", "copy", "--postpone", "--detach", "-c", sql);
+    assertThat(output.exitCode()).as(output.stderr()).isZero();
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(
+            () ->
+                cluster
+                        .runCli("status", "--json")
+                        .parseJson()
+                        .at("/progress/shard_counts/READY")
+                        .asInt()
+                    == SHARD_COUNT);
+  }
+
+  SqlEndpoint getGateway() {
+    return cluster.getConnection().getOperatorEndpoints().getFirst();
+  }
+
+  PostgresLogin getReference() {
+    return reference.getApplicationLogin();
+  }
+
+  DifferentialSession openSession(Map<String, String> driverProperties) throws SQLException {
+    return new DifferentialSession(
+        getGateway().openConnection(driverProperties),
+        getReference().openConnection(driverProperties));
+  }
+}

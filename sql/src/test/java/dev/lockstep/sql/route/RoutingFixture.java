@@ -1,0 +1,86 @@
+package dev.lockstep.sql.route;
+
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.TableDefinition;
+import dev.lockstep.core.model.TableSchema;
+import dev.lockstep.core.model.TableSchema.Column;
+import dev.lockstep.sql.Analyzer;
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Statement;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Table {@code t} with partition {@code p<n>} for day {@code n + 1} of January 2000 on shard n. */
+final class RoutingFixture implements RoutingContext {
+  static final int SHARD_COUNT = 5;
+  static final Router ROUTER = new Router(new Catalog(1, List.of(createTable())));
+
+  boolean metadataAvailable = true;
+  int confirmationCount;
+
+  private static Table createTable() {
+    List<Column> columns =
+        List.of(
+            new Column("id", "bigint", true, null, false),
+            new Column("day", "date", true, "CURRENT_DATE", false),
+            new Column("at", "timestamp with time zone", false, "now()", false));
+    return new Table(
+        7,
+        new TableDefinition("t", "", Map.of(), "day", KeyType.DATE),
+        1,
+        new TableSchema(columns, List.of()),
+        List.of(),
+        IntStream.range(0, 4)
+            .mapToObj(day -> new Partition(day, "p" + day, day, day + 1L, day))
+            .toList());
+  }
+
+  Route resolveRoute(String sql, Parameter... parameters) {
+    return ROUTER
+        .planQuery((Statement.Query) Analyzer.analyzeStatement(sql))
+        .resolveRoute(List.of(parameters), this);
+  }
+
+  @Override
+  public Instant getTransactionTime() {
+    return Instant.parse("2000-01-03T23:59:59.999999Z");
+  }
+
+  @Override
+  public String getChangesQuery() {
+    return "SELECT 'c' AS id";
+  }
+
+  @Override
+  public boolean confirmCatalog() {
+    confirmationCount++;
+    return metadataAvailable;
+  }
+
+  @Override
+  public int getShardCount() {
+    return SHARD_COUNT;
+  }
+
+  @Override
+  public String getTimeZone() {
+    return "UTC";
+  }
+
+  @Override
+  public List<String> evaluateQuery(
+      String sql, List<Parameter> parameters, boolean requiresShardZero) {
+    throw new SqlException("22000", "the fixture has no PostgreSQL", null);
+  }
+
+  @Override
+  public List<String> queryShards(Map<Integer, String> sqlByShardId) {
+    return List.of("{}");
+  }
+}
