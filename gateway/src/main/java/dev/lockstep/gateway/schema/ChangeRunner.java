@@ -5,6 +5,7 @@ import dev.lockstep.client.ChangeRequest;
 import dev.lockstep.client.ChangeStatus;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.core.metadata.ChangeCommand;
+import dev.lockstep.core.model.AbortReasons;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.gateway.session.ClientErrors;
 import dev.lockstep.gateway.session.Session;
@@ -44,7 +45,9 @@ record ChangeRunner(Session session) {
       case COMMITTED -> session.refreshCatalog();
       case ABORTED ->
           throw new SqlException(
-              session.getCancellation().isRequested() ? "57014" : "40000",
+              session.getCancellation().isRequested()
+                  ? "57014"
+                  : AbortReasons.findSqlState(String.valueOf(status.reason())).orElse("40000"),
               "change " + changeId + " aborted: " + status.reason(),
               null);
       case RUNNING, UNKNOWN -> throw createUnknownOutcome(changeId, status.reason());

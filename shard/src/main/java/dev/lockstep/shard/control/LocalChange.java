@@ -2,6 +2,7 @@ package dev.lockstep.shard.control;
 
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.ChangePhase;
+import dev.lockstep.core.model.AbortReasons;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionPhase;
@@ -98,7 +99,9 @@ final class LocalChange {
         intent.shardId(),
         intent.changeId(),
         phase,
-        failure != null && votesNo ? failure.message() : null,
+        failure != null && votesNo
+            ? AbortReasons.formatReason(failure.message(), failure.sqlState())
+            : null,
         progress.waitingFor(),
         intent.partitions().stream()
             .map(partition -> describePartition(partition, progress))
