@@ -1,8 +1,8 @@
 package dev.lockstep.shard.control;
 
 import dev.lockstep.core.metadata.ShardChange;
-import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.AbortReasons;
+import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionPhase;
