@@ -10,7 +10,6 @@ import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServices;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
-import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
@@ -26,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GatedRpcType implements RpcType {
   static final String GATE_PARAMETER = "lockstep.vote-gate";
-  static final String GROUP_PARAMETER = "lockstep.group";
 
   @Override
   public String name() {
@@ -40,20 +38,16 @@ public final class GatedRpcType implements RpcType {
 
   private static final class GatedFactory extends GrpcFactory {
     private final VoteGate gate;
-    private final RaftGroup group;
     private volatile @Nullable GrpcServicesImpl services;
 
     GatedFactory(Parameters parameters) {
       super(parameters);
       gate = parameters.getNonNull(GATE_PARAMETER, VoteGate.class);
-      group = parameters.getNonNull(GROUP_PARAMETER, RaftGroup.class);
     }
 
     @Override
     public GrpcServices newRaftServerRpc(RaftServer server) {
       services = (GrpcServicesImpl) super.newRaftServerRpc(applyGate(RaftServer.class, server));
-      // The first address of a peer is kept, so those of the cluster file override the log's.
-      services.addRaftPeers(group.getPeers());
       return applyGate(GrpcServices.class, services);
     }
 

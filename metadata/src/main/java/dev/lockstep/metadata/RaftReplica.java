@@ -51,7 +51,7 @@ final class RaftReplica implements AutoCloseable {
             .setGroup(group)
             .setStateMachine(stateMachine)
             .setProperties(RaftSettings.createProperties(context))
-            .setParameters(RaftSettings.createParameters(context.credentials(), gate, group))
+            .setParameters(RaftSettings.createParameters(context.credentials(), gate))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
     server.start();

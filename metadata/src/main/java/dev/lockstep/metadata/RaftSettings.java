@@ -44,9 +44,8 @@ final class RaftSettings {
             .toList());
   }
 
-  static Parameters createParameters(Credentials credentials, VoteGate gate, RaftGroup group) {
+  static Parameters createParameters(Credentials credentials, VoteGate gate) {
     Parameters parameters = new Parameters();
-    parameters.put(GatedRpcType.GROUP_PARAMETER, group, RaftGroup.class);
     parameters.put(GatedRpcType.GATE_PARAMETER, gate, VoteGate.class);
     GrpcConfigKeys.TLS.setConf(
         parameters,
