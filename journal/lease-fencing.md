@@ -32,6 +32,18 @@ The renewals also drive the *quorum clock*. The shard and vote timeouts must cou
 quorum and survive takeovers. A counter that each committed renewal advances does both, and needs no
 further record. One renewal adds at most 1 s, or the first one after an outage would add the outage.
 
+## One timeout was wrong in both directions
+
+The first 120-shard demo, at a load average of 250 on 32 cores, had 5 takeovers without a fault, while
+every real crash cost the full 1.5 s. A candidate now probes the holder after 0.5 s without a renewal.
+A refused connection means takeover at once; no answer, after 2 s; a holder that answers gets 6 s,
+because slow metadata writes would delay a successor just as much.
+
+| Fault | Fixed 1.5 s | With the probe |
+|---|---|---|
+| SIGKILL | 1,664 ms, 1,687 ms | 707 ms |
+| SIGSTOP | Not measured; the same path as SIGKILL | 2,286 ms |
+
 ## Details that were easy to get wrong
 
 - A candidate counts only time during which its own reads succeed. Otherwise each metadata election

@@ -153,6 +153,7 @@ public final class ChangeClient {
   public ChangeStatus awaitOutcome(
       String changeId, Duration quorumTimeout, Consumer<ChangeStatus> observer)
       throws InterruptedException {
+    double percent = 0;
     for (long pollMillis = MIN_POLL_MILLIS;
         ;
         pollMillis = Math.min(pollMillis + 2, MAX_POLL_MILLIS)) {
@@ -160,7 +161,9 @@ public final class ChangeClient {
       if (status.state() != ChangeState.RUNNING) {
         return status;
       }
-      observer.accept(status);
+      // A new coordinator reports no progress until the shards have answered it.
+      percent = Math.max(percent, status.percent());
+      observer.accept(status.withPercent(percent));
       Thread.sleep(pollMillis);
     }
   }

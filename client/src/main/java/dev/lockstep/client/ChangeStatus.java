@@ -80,6 +80,25 @@ public record ChangeStatus(
         change.events());
   }
 
+  ChangeStatus withPercent(double newPercent) {
+    return new ChangeStatus(
+        id,
+        table,
+        state,
+        phase,
+        newPercent,
+        epoch,
+        reason,
+        waitingFor,
+        strategy,
+        statements,
+        submittedAt,
+        decidedAt,
+        controls,
+        progress,
+        events);
+  }
+
   public boolean isFinal() {
     return state == ChangeState.COMMITTED || state == ChangeState.ABORTED;
   }

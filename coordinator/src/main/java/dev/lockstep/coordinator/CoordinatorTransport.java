@@ -1,5 +1,6 @@
 package dev.lockstep.coordinator;
 
+import dev.lockstep.core.coordinator.HolderStatus;
 import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.CoordinatorView;
@@ -10,6 +11,8 @@ import dev.lockstep.core.model.StepResult;
 /** The blocking remote calls of a coordinator. A failed call throws. Thread-safe. */
 public interface CoordinatorTransport {
   CoordinatorView readView();
+
+  HolderStatus probeHolder(String nodeName);
 
   CommandResult executeCommand(Command command);
 

@@ -5,6 +5,7 @@ import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.ShardClient;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.core.coordinator.CoordinatorEnvironment;
+import dev.lockstep.core.coordinator.HolderStatus;
 import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.CoordinatorView;
@@ -17,6 +18,9 @@ import dev.lockstep.core.model.StepResult;
 import dev.lockstep.rpc.ClusterConfig;
 import dev.lockstep.rpc.NodeConfig;
 import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.NodeHealth;
+import dev.lockstep.rpc.RpcClient;
+import dev.lockstep.rpc.RpcException;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -30,11 +34,16 @@ public final class RpcTransport implements CoordinatorTransport {
   private static final Duration SHARD_TIMEOUT =
       Duration.ofMillis(CoordinatorEnvironment.SHARD_TIMEOUT_MILLIS);
 
+  private static final Duration PROBE_TIMEOUT =
+      Duration.ofMillis(CoordinatorEnvironment.PROBE_TIMEOUT_MILLIS);
+
+  private final RpcClient rpc;
   private final ClusterConfig cluster;
   private final MetadataClient metadata;
   private final ShardClient shards;
 
   public RpcTransport(NodeContext context) {
+    rpc = context.rpcClient();
     cluster = context.cluster();
     metadata = new MetadataClient(cluster, context.rpcClient());
     shards = new ShardClient(context.rpcClient(), new CatalogCache(metadata));
@@ -54,6 +63,20 @@ public final class RpcTransport implements CoordinatorTransport {
                   .toList()));
     }
     return view;
+  }
+
+  @Override
+  public HolderStatus probeHolder(String nodeName) {
+    try {
+      return rpc.call(nodeName, NodeHealth.METHOD, nodeName, PROBE_TIMEOUT).leader()
+          ? HolderStatus.ACTIVE
+          : HolderStatus.STOPPED;
+    } catch (RpcException failure) {
+      if (failure.getKind() == RpcException.Kind.NOT_EXECUTED) {
+        return HolderStatus.STOPPED;
+      }
+      throw failure;
+    }
   }
 
   @Override

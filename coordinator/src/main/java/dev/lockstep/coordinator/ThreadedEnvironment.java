@@ -1,6 +1,7 @@
 package dev.lockstep.coordinator;
 
 import dev.lockstep.core.coordinator.CoordinatorEnvironment;
+import dev.lockstep.core.coordinator.HolderStatus;
 import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.CoordinatorView;
@@ -71,6 +72,11 @@ final class ThreadedEnvironment implements CoordinatorEnvironment {
   public void requestReport(
       int shardId, String changeId, Consumer<Optional<ShardReport>> callback) {
     startCall(() -> transport.requestReport(shardId, changeId), callback);
+  }
+
+  @Override
+  public void probeHolder(String nodeName, Consumer<Optional<HolderStatus>> callback) {
+    startCall(() -> transport.probeHolder(nodeName), callback);
   }
 
   private <R> void startCall(Supplier<R> call, Consumer<Optional<R>> callback) {

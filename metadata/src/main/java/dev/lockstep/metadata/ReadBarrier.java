@@ -1,16 +1,11 @@
 package dev.lockstep.metadata;
 
 import dev.lockstep.client.SharedRead;
-import dev.lockstep.rpc.NodeConfig;
 import dev.lockstep.rpc.NodeContext;
-import dev.lockstep.rpc.NodeRole;
 import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.rpc.RpcMethod;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
@@ -25,8 +20,6 @@ import org.apache.ratis.server.RaftServer;
  * <p>Thread-safe. Concurrent reads share one round of messages.
  */
 final class ReadBarrier {
-  private static final RpcMethod<String, Long> GET_TERM =
-      new RpcMethod<>("GetRaftTerm", String.class, Long.class);
   private static final RpcMethod<String, Long> GET_READ_INDEX =
       new RpcMethod<>("GetReadIndex", String.class, Long.class);
   private static final Duration TIMEOUT = Duration.ofMillis(600);
@@ -34,22 +27,18 @@ final class ReadBarrier {
 
   private final NodeContext context;
   private final RaftServer.Division division;
-  private final List<String> peerNames;
+  private final TermConfirmation termConfirmation;
   private final SharedRead<Long> leaderRead = new SharedRead<>(this::confirmCommitIndex);
   private final SharedRead<Long> followerRead = new SharedRead<>(this::requestReadIndex);
 
   ReadBarrier(NodeContext context, RaftServer.Division division, VoteGate gate) {
     this.context = context;
     this.division = division;
-    this.peerNames =
-        context.cluster().getNodes(NodeRole.METADATA).stream()
-            .map(NodeConfig::name)
-            .filter(name -> !name.equals(context.node().name()))
-            .toList();
+    this.termConfirmation = new TermConfirmation(context);
     context
         .rpcServer()
         .register(
-            GET_TERM,
+            TermConfirmation.GET_TERM,
             _ -> {
               long term = division.getInfo().getCurrentTerm();
               if (!gate.permitsLeaderOf(term)) {
@@ -96,37 +85,13 @@ final class ReadBarrier {
       throw new RequestDeclinedException("this replica is not the leader of term " + term);
     }
     long commitIndex = division.getRaftLog().getLastCommittedIndex();
-    if (!isTermConfirmed(term) || division.getInfo().getCurrentTerm() != term) {
-      throw new RequestDeclinedException("no majority confirmed term " + term);
+    try {
+      if (termConfirmation.confirmTerm(term) && division.getInfo().getCurrentTerm() == term) {
+        return commitIndex;
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
-    return commitIndex;
-  }
-
-  private boolean isTermConfirmed(long term) {
-    if (peerNames.isEmpty()) {
-      return true;
-    }
-    int requiredCount = (peerNames.size() + 1) / 2;
-    AtomicInteger confirmationCount = new AtomicInteger();
-    AtomicInteger replyCount = new AtomicInteger();
-    CompletableFuture<Boolean> confirmed = new CompletableFuture<>();
-    for (String peerName : peerNames) {
-      var _ =
-          context
-              .rpcClient()
-              .callAsync(peerName, GET_TERM, context.node().name(), TIMEOUT)
-              .whenComplete(
-                  (peerTerm, failure) -> {
-                    if (failure == null
-                        && peerTerm == term
-                        && confirmationCount.incrementAndGet() >= requiredCount) {
-                      confirmed.complete(true);
-                    }
-                    if (replyCount.incrementAndGet() == peerNames.size()) {
-                      confirmed.complete(false);
-                    }
-                  });
-    }
-    return confirmed.join();
+    throw new RequestDeclinedException("no majority confirmed term " + term);
   }
 }

@@ -72,10 +72,26 @@ class MetadataGroupTest {
                   .toList());
       CoordinatorLease lease = waitForOtherHolder(connection, null);
       for (int round = 0; round < 2; round++) {
+        await()
+            .atMost(TIMEOUT)
+            .until(
+                () ->
+                    connection
+                            .metadata()
+                            .query(new Query.GetSummary(), TIMEOUT)
+                            .lease()
+                            .renewalCount()
+                        > 2);
         long startNanos = System.nanoTime();
-        connection.getLocalNode(lease.holder()).kill();
+        if (round == 0) {
+          connection.getLocalNode(lease.holder()).kill();
+        } else {
+          connection.getLocalNode(lease.holder()).pause();
+        }
         CoordinatorLease next = waitForOtherHolder(connection, lease.holder());
-        System.out.printf("takeover: %d ms%n", (System.nanoTime() - startNanos) / 1_000_000);
+        System.out.printf(
+            "takeover after %s: %d ms%n",
+            round == 0 ? "SIGKILL" : "SIGSTOP", (System.nanoTime() - startNanos) / 1_000_000);
         assertThat(next.epoch()).isGreaterThan(lease.epoch());
         lease = next;
       }

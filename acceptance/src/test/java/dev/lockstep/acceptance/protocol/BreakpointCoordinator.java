@@ -5,6 +5,7 @@ import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.coordinator.CoordinatorNode;
 import dev.lockstep.coordinator.CoordinatorTransport;
 import dev.lockstep.coordinator.RpcTransport;
+import dev.lockstep.core.coordinator.HolderStatus;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
@@ -99,6 +100,11 @@ public final class BreakpointCoordinator implements CoordinatorTransport {
   @Override
   public CoordinatorView readView() {
     return delegate.readView();
+  }
+
+  @Override
+  public HolderStatus probeHolder(String nodeName) {
+    return delegate.probeHolder(nodeName);
   }
 
   @Override

@@ -122,7 +122,9 @@ class CrashMatrixTest {
             new Breakpoint(changeId, transition.getSimpleName(), mode, SHARD_ID));
     protocol.submitChange(
         changeId, commits ? "int DEFAULT 1" : "int CHECK (day <> 1)", RecoveryPolicy.RESUME);
-    String victim = selectVictim.apply(hit.get());
+    String leaseHolder = hit.get();
+    protocol.waitForFullReplication();
+    String victim = selectVictim.apply(leaseHolder);
     ProcessHandle process = protocol.getCluster().getNode(victim).findProcess().orElseThrow();
     Change change;
     try {

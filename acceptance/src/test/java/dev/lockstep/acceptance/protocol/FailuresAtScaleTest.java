@@ -127,6 +127,7 @@ class FailuresAtScaleTest {
             new Breakpoint("interrupted", "OpenVote", Breakpoint.Mode.BEFORE, ANY_SHARD));
     protocol.submitChange("interrupted", "int", RecoveryPolicy.RESUME);
     String leaseHolder = hit.get();
+    protocol.waitForFullReplication();
     List<LocalNode> nodes =
         IntStream.range(0, SHARD_COUNT)
             .mapToObj(index -> protocol.getCluster().getNode("shard-" + index))

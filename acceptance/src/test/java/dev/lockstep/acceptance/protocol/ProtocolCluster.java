@@ -220,6 +220,25 @@ final class ProtocolCluster implements AutoCloseable {
             Objects::nonNull);
   }
 
+  /**
+   * Waits until every shard has both standbys, so that killing a node is the loss of one replica.
+   */
+  void waitForFullReplication() {
+    IntStream.range(0, shardCount)
+        .forEach(
+            shardId ->
+                awaitCondition()
+                    .untilAsserted(
+                        () ->
+                            assertThat(
+                                    queryShard(
+                                        shardId,
+                                        "SELECT pid FROM pg_stat_replication WHERE state ="
+                                            + " 'streaming' AND sync_state = 'quorum'"))
+                                .as("standbys of shard %d", shardId)
+                                .hasSize(2)));
+  }
+
   private void waitForWritesToEveryShard() {
     int expectedCount = writer.getAcknowledgedIds().size() + 2 * shardCount;
     awaitCondition().until(() -> writer.getAcknowledgedIds().size() >= expectedCount);

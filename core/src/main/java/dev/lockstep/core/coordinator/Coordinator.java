@@ -18,13 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Not thread-safe: all methods and all callbacks of the environment run on one thread.
  */
 public final class Coordinator {
-  /** How long a candidate observes no renewal before it takes the lease over. */
-  static final long TAKEOVER_TIMEOUT_MILLIS = 1_500;
-
   private static final long VIEW_INTERVAL_MILLIS = 100;
-
-  /** A longer gap between views is a metadata outage, during which the holder could not renew. */
-  private static final long MAX_OBSERVATION_GAP_MILLIS = 300;
+  private static final long STANDBY_VIEW_INTERVAL_MILLIS = 250;
 
   private final String nodeName;
   private final long incarnationId;
@@ -35,14 +30,14 @@ public final class Coordinator {
   private @Nullable CoordinatorView view;
   private @Nullable LeaseHolder holder;
   private long lastHeldEpoch;
-  private long viewReceivedAtMillis;
-  private long leaseUnchangedMillis;
+  private LeaseMonitor leaseMonitor;
 
   /** Creates a candidate; {@code incarnationId} must differ between starts of the same node. */
   public Coordinator(String nodeName, long incarnationId, CoordinatorEnvironment environment) {
     this.nodeName = nodeName;
     this.incarnationId = incarnationId;
     this.environment = environment;
+    this.leaseMonitor = new LeaseMonitor(CoordinatorLease.NONE, environment);
   }
 
   /**
@@ -94,26 +89,19 @@ public final class Coordinator {
   }
 
   private boolean isAvailable(CoordinatorLease lease) {
-    return lease.holder() == null
-        || lease.isHeldBy(nodeName, incarnationId)
-        || leaseUnchangedMillis >= TAKEOVER_TIMEOUT_MILLIS;
+    return lease.isHeldBy(nodeName, incarnationId) || leaseMonitor.hasExpired();
   }
 
   private void receiveView(Optional<CoordinatorView> reply) {
     long nowMillis = environment.getMonotonicMillis();
-    viewSchedule.completeCall(nowMillis + VIEW_INTERVAL_MILLIS);
+    viewSchedule.completeCall(
+        nowMillis + (holder == null ? STANDBY_VIEW_INTERVAL_MILLIS : VIEW_INTERVAL_MILLIS));
     if (reply.isEmpty()) {
       return;
     }
     CoordinatorLease lease = reply.get().lease();
-    if (view != null && view.lease().equals(lease)) {
-      leaseUnchangedMillis +=
-          Math.min(nowMillis - viewReceivedAtMillis, MAX_OBSERVATION_GAP_MILLIS);
-    } else {
-      leaseUnchangedMillis = 0;
-    }
+    leaseMonitor = leaseMonitor.observeLease(lease);
     view = reply.get();
-    viewReceivedAtMillis = nowMillis;
     if (!lease.isHeldBy(nodeName, incarnationId)) {
       holder = null;
     } else if (lease.epoch() > lastHeldEpoch) {

@@ -22,12 +22,17 @@ public interface CoordinatorEnvironment {
   /** The time after which a shard call yields an empty reply. */
   long SHARD_TIMEOUT_MILLIS = 5_000;
 
+  /** The time after which a probe of the lease holder yields an empty reply. */
+  long PROBE_TIMEOUT_MILLIS = 1_500;
+
   long getMonotonicMillis();
 
   /** Returns the time that commands carry for display. No protocol rule depends on it. */
   long getWallClockMillis();
 
   void readView(Consumer<Optional<CoordinatorView>> callback);
+
+  void probeHolder(String nodeName, Consumer<Optional<HolderStatus>> callback);
 
   void executeCommand(Command command, Consumer<Optional<CommandResult>> callback);
 

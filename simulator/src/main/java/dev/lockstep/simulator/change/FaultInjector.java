@@ -64,6 +64,10 @@ final class FaultInjector {
     if (stopped) {
       return;
     }
+    if (cluster.profile == FaultProfile.ALL && scheduler.drawBoolean(0.2)) {
+      scheduler.drawElement(cluster.shards).blockMetadataReads(scheduler.drawInt(8_000));
+      return;
+    }
     SimulatedNode target =
         switch (scheduler.drawInt(cluster.profile == FaultProfile.ALL ? 9 : 4)) {
           case 0, 1, 2 -> cluster.getLeaseHolder();

@@ -16,7 +16,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes of one simulation, with one managed table. */
 final class SimulatedCluster {
@@ -77,11 +79,11 @@ final class SimulatedCluster {
   }
 
   SimulatedCoordinator getLeaseHolder() {
-    String holder = checker.getMetadata().lease().holder();
-    return coordinators.stream()
-        .filter(node -> node.getName().equals(holder))
-        .findFirst()
-        .orElse(coordinators.getFirst());
+    return findCoordinator(checker.getMetadata().lease().holder()).orElse(coordinators.getFirst());
+  }
+
+  Optional<SimulatedCoordinator> findCoordinator(@Nullable String name) {
+    return coordinators.stream().filter(node -> node.getName().equals(name)).findFirst();
   }
 
   boolean hasInvalidRow(String changeId, int shardId) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.coordinator.Coordinator;
 import dev.lockstep.core.coordinator.CoordinatorEnvironment;
+import dev.lockstep.core.coordinator.HolderStatus;
 import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.CoordinatorView;
@@ -43,6 +44,21 @@ final class SimulatedCoordinator extends SimulatedNode implements CoordinatorEnv
   @Override
   public void readView(Consumer<Optional<CoordinatorView>> callback) {
     cluster.metadata.executeQuery(this, new Query.GetCoordinatorView(), wrapCallback(callback));
+  }
+
+  @Override
+  public void probeHolder(String nodeName, Consumer<Optional<HolderStatus>> callback) {
+    SimulatedCoordinator holder = cluster.findCoordinator(nodeName).orElseThrow();
+    cluster.network.call(
+        this,
+        holder,
+        PROBE_TIMEOUT_MILLIS,
+        reply ->
+            reply.accept(
+                requireNonNull(holder.coordinator).getHeldEpoch() == 0
+                    ? HolderStatus.STOPPED
+                    : HolderStatus.ACTIVE),
+        wrapCallback(callback));
   }
 
   @Override

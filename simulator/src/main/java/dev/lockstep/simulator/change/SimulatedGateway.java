@@ -16,6 +16,7 @@ final class SimulatedGateway extends SimulatedNode {
   private final SimulatedCluster cluster;
   private long cachedVersion;
   private long lastSeenVersion;
+  private long previousSeenVersion;
 
   SimulatedGateway(SimulatedCluster cluster, int index) {
     super(cluster.scheduler, "gateway-" + index);
@@ -44,6 +45,7 @@ final class SimulatedGateway extends SimulatedNode {
   }
 
   private void sendStatement() {
+    sendStatementOfIdleGateway();
     boolean write = scheduler.drawBoolean(0.5);
     int targetCount = write ? 1 : 3;
     long reportedVersion = cluster.checker.getReportedVersion();
@@ -65,6 +67,24 @@ final class SimulatedGateway extends SimulatedNode {
     }
   }
 
+  /** Models a new connection through a gateway that has not noticed the latest change. */
+  private void sendStatementOfIdleGateway() {
+    long requestedVersion = previousSeenVersion;
+    long reportedVersion = cluster.checker.getReportedVersion();
+    SimulatedShard shard = scheduler.drawElement(cluster.shards);
+    cluster.network.<OptionalLong>call(
+        this,
+        shard,
+        STATEMENT_TIMEOUT_MILLIS,
+        reply -> shard.executeStatement(requestedVersion, false, reply),
+        reply ->
+            reply
+                .orElse(OptionalLong.empty())
+                .ifPresent(
+                    version ->
+                        cluster.checker.checkStatement(List.of(version), reportedVersion, 0)));
+  }
+
   private void completeStatement(List<OptionalLong> replies, long reportedVersion) {
     if (replies.stream().anyMatch(OptionalLong::isEmpty)) {
       refreshCatalog();
@@ -73,7 +93,10 @@ final class SimulatedGateway extends SimulatedNode {
     List<Long> versions = replies.stream().map(OptionalLong::orElseThrow).toList();
     scheduler.incrementCounter("statement served");
     cluster.checker.checkStatement(versions, reportedVersion, lastSeenVersion);
-    lastSeenVersion = versions.getFirst();
+    if (versions.getFirst() != lastSeenVersion) {
+      previousSeenVersion = lastSeenVersion;
+      lastSeenVersion = versions.getFirst();
+    }
     scheduleStatement();
   }
 }

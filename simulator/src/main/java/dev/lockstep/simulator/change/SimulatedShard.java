@@ -38,6 +38,7 @@ final class SimulatedShard extends SimulatedNode {
   private final Set<String> readyChangeIds = new HashSet<>();
   private final Map<String, Long> leaseExpiryMillis = new HashMap<>();
   private int nextRowId;
+  private long metadataBlockedUntilMillis;
 
   SimulatedShard(SimulatedCluster cluster, int shardId) {
     super(cluster.scheduler, "shard-" + shardId);
@@ -60,6 +61,12 @@ final class SimulatedShard extends SimulatedNode {
     scheduleTimer(
         scheduler.drawInt(VIEW_INTERVAL_MILLIS),
         () -> schedulePeriodicTimer(VIEW_INTERVAL_MILLIS, () -> readView(List.of(), _ -> {})));
+  }
+
+  /** Drops the shard's metadata reads, and thereby all steps, while gateways still reach it. */
+  void blockMetadataReads(int durationMillis) {
+    scheduler.recordEvent("control plane partition", shardId, durationMillis);
+    metadataBlockedUntilMillis = scheduler.getNowMillis() + durationMillis;
   }
 
   void receiveStep(Step step, Consumer<StepResult> reply) {
@@ -142,6 +149,9 @@ final class SimulatedShard extends SimulatedNode {
   }
 
   private void readView(List<String> additionalIds, Consumer<ShardView> callback) {
+    if (scheduler.getNowMillis() < metadataBlockedUntilMillis) {
+      return;
+    }
     long sentAtMillis = getMonotonicMillis();
     List<String> runningIds = getData().getRunningChangeIds();
     List<String> requestedIds = Stream.concat(runningIds.stream(), additionalIds.stream()).toList();
