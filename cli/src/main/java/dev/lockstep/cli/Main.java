@@ -1,5 +1,7 @@
 package dev.lockstep.cli;
 
+import dev.lockstep.cli.adoption.AdoptCommand;
+import dev.lockstep.cli.adoption.ReleaseCommand;
 import dev.lockstep.cli.bench.BenchCommand;
 import dev.lockstep.cli.bench.DemoCommand;
 import dev.lockstep.cli.change.AlterCommand;
@@ -44,6 +46,8 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       MetadataCommand.class,
       VerifyCommand.class,
+      AdoptCommand.class,
+      ReleaseCommand.class,
     })
 public final class Main {
   /** The exit code of a request that is refused or invalid. */

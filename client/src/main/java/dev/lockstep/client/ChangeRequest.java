@@ -57,9 +57,12 @@ public record ChangeRequest(
       }
     }
     // An unknown index may be created by an earlier statement; PostgreSQL checks that.
-    indexes.stream()
-        .filter(QualifiedName::isInPublicSchema)
-        .forEach(index -> catalog.findTableByIndex(index.name()).ifPresent(tables::add));
+    indexes.forEach(
+        index ->
+            catalog
+                .findTableByIndex(index.name())
+                .filter(index::isInSchemaOf)
+                .ifPresent(tables::add));
     List<String> names = tables.stream().map(Table::name).distinct().toList();
     if (names.isEmpty()) {
       throw new SqlException(
@@ -80,7 +83,7 @@ public record ChangeRequest(
     }
     return catalog
         .findTable(name.name())
-        .filter(_ -> name.isInPublicSchema())
+        .filter(name::isInSchemaOf)
         .orElseThrow(
             () ->
                 new SqlException(

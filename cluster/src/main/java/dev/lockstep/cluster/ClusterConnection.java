@@ -6,6 +6,8 @@ import dev.lockstep.client.ShardMethods;
 import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.postgres.external.ExternalServer;
+import dev.lockstep.postgres.external.Fleet;
 import dev.lockstep.postgres.server.PostgresRole;
 import dev.lockstep.rpc.ClusterConfig;
 import dev.lockstep.rpc.Credentials;
@@ -16,7 +18,10 @@ import dev.lockstep.rpc.Passwords;
 import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -98,6 +103,28 @@ public record ClusterConnection(
   public List<SqlEndpoint> getApplicationEndpoints() {
     return getGatewayEndpoints(
         Passwords.APPLICATION_LOGIN, credentials.getPasswords().application());
+  }
+
+  /** Connects to the primary of a shard, supervised or external, as the agent's role. */
+  public Connection connectToPrimary(int shardId) throws SQLException {
+    return config().externalShards()
+        ? getExternalServer(shardId).findPrimary().openConnection()
+        : getPrimaryEndpoint(shardId).openConnection();
+  }
+
+  /** Returns the libpq URL of the shard whose primary or agent is {@code nodeName}. */
+  public String formatShardUrl(String nodeName, int shardId, boolean includePassword) {
+    return config().externalShards()
+        ? getExternalServer(shardId).formatUrl(includePassword)
+        : getReplicaEndpoint(nodeName, shardId).formatUrl(includePassword);
+  }
+
+  private ExternalServer getExternalServer(int shardId) {
+    try {
+      return Fleet.readStored(credentials.getDirectory()).servers().get(shardId);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   /** Returns the agent's login at the PostgreSQL that the metadata names as the primary. */

@@ -1,5 +1,6 @@
 package dev.lockstep.cluster;
 
+import dev.lockstep.postgres.external.Fleet;
 import dev.lockstep.rpc.ClusterConfig;
 import dev.lockstep.rpc.Credentials;
 import dev.lockstep.rpc.DurableFiles;
@@ -14,6 +15,7 @@ import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the cluster file and the credentials of a new cluster. */
 public final class ClusterInitializer {
@@ -23,11 +25,17 @@ public final class ClusterInitializer {
 
   /** Initializes {@code directory}, which must not hold a cluster file. */
   public static void initializeCluster(Path directory, ClusterLayout layout) throws IOException {
+    initializeCluster(directory, layout, null);
+  }
+
+  /** Initializes a cluster whose agents attach to {@code fleet}, unless that is null. */
+  public static void initializeCluster(Path directory, ClusterLayout layout, @Nullable Fleet fleet)
+      throws IOException {
     Path clusterFile = directory.resolve(ClusterConfig.FILE_NAME);
     if (Files.exists(clusterFile)) {
       throw new IllegalArgumentException(clusterFile + " already exists");
     }
-    ClusterConfig config = layout.createConfig();
+    ClusterConfig config = layout.createConfig(fleet != null);
     Path credentials = Files.createDirectories(directory.resolve(Credentials.DIRECTORY_NAME));
     Files.setPosixFilePermissions(credentials, PosixFilePermissions.fromString("rwx------"));
     try {
@@ -43,6 +51,9 @@ public final class ClusterInitializer {
     Path passwordFile =
         Files.write(credentials.resolve("passwords.json"), Json.toBytes(generatePasswords()));
     Files.setPosixFilePermissions(passwordFile, PosixFilePermissions.fromString("rw-------"));
+    if (fleet != null) {
+      fleet.writeStored(credentials);
+    }
     syncDirectory(credentials);
     Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(clusterFile.toFile(), config);
     DurableFiles.syncPath(clusterFile);

@@ -71,6 +71,10 @@ public record ClusterLayout(
 
   /** Assigns names, ports and replicas, under a new cluster id. */
   public ClusterConfig createConfig() {
+    return createConfig(false);
+  }
+
+  ClusterConfig createConfig(boolean externalShards) {
     List<NodeConfig> nodes = new ArrayList<>();
     gatewayHosts.forEach(host -> addNode(nodes, NodeRole.GATEWAY, host, List.of()));
     metadataHosts.forEach(host -> addNode(nodes, NodeRole.METADATA, host, List.of()));
@@ -80,7 +84,11 @@ public record ClusterLayout(
       addNode(nodes, NodeRole.SHARD, host, getHostedShardIds(index));
     }
     return new ClusterConfig(
-        ClusterConfig.FORMAT_VERSION, UUID.randomUUID().toString(), shardCount, nodes);
+        ClusterConfig.FORMAT_VERSION,
+        UUID.randomUUID().toString(),
+        shardCount,
+        nodes,
+        externalShards);
   }
 
   private int getShardNodeCount() {

@@ -92,7 +92,7 @@ public record ClusterStatus(
               primary,
               primary == null
                   ? null
-                  : connection.getReplicaEndpoint(primary, shardId).formatUrl(includePasswords),
+                  : connection.formatShardUrl(primary, shardId, includePasswords),
               readReplicas(connection, shardId, upNames));
         });
   }

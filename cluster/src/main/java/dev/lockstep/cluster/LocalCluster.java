@@ -1,5 +1,6 @@
 package dev.lockstep.cluster;
 
+import dev.lockstep.core.metadata.Query;
 import dev.lockstep.rpc.Parallel;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +48,15 @@ public record LocalCluster(ClusterConnection connection) {
 
   /** Returns when every shard has a primary that serves. */
   public void waitUntilServing() throws IOException, InterruptedException {
+    if (connection.config().externalShards()
+        && connection
+            .metadata()
+            .query(new Query.GetCatalog(), STARTUP_TIMEOUT)
+            .tables()
+            .isEmpty()) {
+      // Agents attach to external servers only while a table is adopted.
+      return;
+    }
     long deadline = System.nanoTime() + STARTUP_TIMEOUT.toNanos();
     Parallel.forEach(
         IntStream.range(0, connection.config().shardCount()).boxed().toList(),

@@ -55,7 +55,7 @@ public final class TableVerifier {
   public TableVerifier(ClusterConnection cluster, Table table) {
     this.cluster = cluster;
     this.table = table;
-    this.location = TableDdl.ofManagedTable(table.tableId(), table.name());
+    this.location = new TableDdl(table.getNamespace(), table.name());
   }
 
   public Verification verifyTable() throws IOException, InterruptedException {
@@ -91,7 +91,7 @@ public final class TableVerifier {
 
   private ShardResult verifyShard(int shardId) throws InterruptedException {
     String subject = "shard " + shardId;
-    try (Connection primary = cluster.getPrimaryEndpoint(shardId).openConnection()) {
+    try (Connection primary = cluster.connectToPrimary(shardId)) {
       waitUntil(primary, connection -> findLeftovers(connection).isEmpty());
       compareLists(subject, List.of(), findLeftovers(primary));
       List<Relation> relations = TableInspector.readRelations(primary, location);
@@ -104,7 +104,9 @@ public final class TableVerifier {
           describeSchema(table.schema()),
           describeSchema(ChangePlanner.readSchema(primary, location.getTable())));
       Contents contents = TableInspector.readContents(primary, location);
-      compareStandbys(shardId, primary, contents);
+      if (!table.isAdopted()) {
+        compareStandbys(shardId, primary, contents);
+      }
       return new ShardResult(relations, contents);
     } catch (SQLException | IllegalStateException failure) {
       problems.add(subject + " cannot be read: " + failure.getMessage());

@@ -1,10 +1,12 @@
 package dev.lockstep.cluster;
 
+import dev.lockstep.postgres.external.Fleet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import org.jspecify.annotations.Nullable;
 
 /** A local cluster on free ports that is killed and deleted on close or when the JVM exits. */
 public final class TemporaryCluster implements AutoCloseable {
@@ -14,11 +16,17 @@ public final class TemporaryCluster implements AutoCloseable {
 
   /** Initializes the cluster without starting it. The base port of {@code layout} is ignored. */
   public TemporaryCluster(ClusterLayout layout) throws IOException {
+    this(layout, null);
+  }
+
+  /** Creates a cluster whose agents attach to {@code fleet}, unless that is null. */
+  public TemporaryCluster(ClusterLayout layout, @Nullable Fleet fleet) throws IOException {
     ports = new PortReservation(layout.getPortCount());
     Path directory = Files.createTempDirectory("lockstep-cluster-");
     // Under root, PostgreSQL runs as another user that must traverse the directory.
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx--x--x"));
-    ClusterInitializer.initializeCluster(directory, layout.withBasePort(ports.getBasePort()));
+    ClusterInitializer.initializeCluster(
+        directory, layout.withBasePort(ports.getBasePort()), fleet);
     cluster = new LocalCluster(ClusterConnection.open(directory));
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }

@@ -1,5 +1,7 @@
 package dev.lockstep.core;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Names of the PostgreSQL schemas that Lockstep owns on a shard. Table ids and schema versions are
  * never reused, so neither are these names.
@@ -13,6 +15,13 @@ public final class Namespaces {
   /** Returns the namespace that holds the committed hierarchy of a table. */
   public static String getLive(long tableId) {
     return "lockstep_t" + tableId;
+  }
+
+  /**
+   * Returns the live namespace of a table; {@code adoptedNamespace} is null unless it is adopted.
+   */
+  public static String getLive(long tableId, @Nullable String adoptedNamespace) {
+    return adoptedNamespace == null ? getLive(tableId) : adoptedNamespace;
   }
 
   /** Returns the namespace in which a change builds the new hierarchy. */

@@ -10,9 +10,14 @@ import java.util.List;
  * The content of the cluster file. It holds no secret.
  *
  * @param clusterId a UUID that distinguishes this cluster's stored data from another's
+ * @param externalShards whether the agents attach to existing PostgreSQL servers and run none
  */
 public record ClusterConfig(
-    int formatVersion, String clusterId, int shardCount, List<NodeConfig> nodes) {
+    int formatVersion,
+    String clusterId,
+    int shardCount,
+    List<NodeConfig> nodes,
+    boolean externalShards) {
   public static final int FORMAT_VERSION = 1;
   public static final String FILE_NAME = "cluster.json";
 

@@ -59,6 +59,10 @@ public final class Credentials {
     }
   }
 
+  public Path getDirectory() {
+    return directory;
+  }
+
   public Passwords getPasswords() {
     return passwords;
   }

@@ -51,6 +51,7 @@ public record NodeRelocation(List<NodeConfig> nodes) {
         cluster.formatVersion(),
         cluster.clusterId(),
         cluster.shardCount(),
-        cluster.nodes().stream().map(node -> byName.getOrDefault(node.name(), node)).toList());
+        cluster.nodes().stream().map(node -> byName.getOrDefault(node.name(), node)).toList(),
+        cluster.externalShards());
   }
 }

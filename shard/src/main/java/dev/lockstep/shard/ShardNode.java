@@ -4,6 +4,7 @@ import dev.lockstep.client.MetadataClient;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.shard.control.ControlService;
 import dev.lockstep.shard.data.DataServer;
+import dev.lockstep.shard.external.ExternalShard;
 import dev.lockstep.shard.replica.HostedReplicas;
 import java.io.IOException;
 
@@ -18,6 +19,14 @@ public final class ShardNode {
     ShardMetrics metrics = new ShardMetrics(context);
     PrimaryLifecycle lifecycle =
         metrics.observePrimaries(new ControlService(context, metadata, dataServer));
+    if (context.cluster().externalShards()) {
+      ExternalShard external = new ExternalShard(context, metadata, lifecycle);
+      return () -> {
+        try (dataServer) {
+          external.close();
+        }
+      };
+    }
     HostedReplicas replicas = HostedReplicas.start(context, metadata, lifecycle);
     metrics.registerGauges(replicas);
     dataServer.setProblemSource(replicas::findProblem);

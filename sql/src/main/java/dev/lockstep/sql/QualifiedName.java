@@ -1,5 +1,6 @@
 package dev.lockstep.sql;
 
+import dev.lockstep.core.model.Table;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,11 @@ public record QualifiedName(@Nullable String schema, String name, int start, int
   /** Returns whether the name is unqualified or qualified with {@code public}. */
   public boolean isInPublicSchema() {
     return schema == null || schema.equals("public");
+  }
+
+  /** Returns whether the qualifier, if any, denotes the namespace of {@code table}. */
+  public boolean isInSchemaOf(Table table) {
+    return isInPublicSchema() || table.getNamespace().equals(schema);
   }
 
   /** Returns {@code sql}, the text this name was read from, with the name replaced. */

@@ -6,6 +6,7 @@ import dev.lockstep.cluster.JvmOptions;
 import dev.lockstep.cluster.LocalCluster;
 import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.cluster.TemporaryCluster;
+import dev.lockstep.postgres.external.Fleet;
 import dev.lockstep.rpc.NodeConfig;
 import dev.lockstep.rpc.NodeHealth;
 import dev.lockstep.rpc.NodeRole;
@@ -17,6 +18,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A running cluster of real processes for a test. Node logs outlive it in {@code
@@ -27,7 +29,13 @@ public final class TestCluster implements AutoCloseable {
 
   /** Starts a cluster of {@code layout}, and returns when every shard serves. */
   public TestCluster(ClusterLayout layout) throws IOException, InterruptedException {
-    temporary = new TemporaryCluster(layout);
+    this(layout, null);
+  }
+
+  /** Starts a cluster whose agents attach to {@code fleet}, unless that is null. */
+  public TestCluster(ClusterLayout layout, @Nullable Fleet fleet)
+      throws IOException, InterruptedException {
+    temporary = new TemporaryCluster(layout, fleet);
     try {
       Path directory = getConnection().directory();
       Path logs = Path.of("target", "cluster-logs").resolve(directory.getFileName());

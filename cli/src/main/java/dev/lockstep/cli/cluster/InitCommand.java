@@ -3,9 +3,11 @@ package dev.lockstep.cli.cluster;
 import dev.lockstep.cli.ClusterOption;
 import dev.lockstep.cluster.ClusterInitializer;
 import dev.lockstep.cluster.ClusterLayout;
+import dev.lockstep.postgres.external.Fleet;
 import dev.lockstep.rpc.ClusterConfig;
 import dev.lockstep.rpc.NodeConfig;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
@@ -51,18 +53,28 @@ final class InitCommand implements Callable<Integer> {
   @Option(names = "--base-port", paramLabel = "P", description = "The first port on each host.")
   int basePort = ClusterLayout.DEFAULT_BASE_PORT;
 
+  @Option(
+      names = "--external",
+      paramLabel = "FILE",
+      description =
+          "Attaches to the existing servers in FILE, as for adopt, instead of running PostgreSQL.")
+  @Nullable Path externalShardFile;
+
   @Override
   public Integer call() throws IOException {
+    Fleet fleet = externalShardFile == null ? null : Fleet.parseFile(externalShardFile);
+    int shardCount = shape.shardCount == null ? hosts.size() : shape.shardCount;
     ClusterInitializer.initializeCluster(
         cluster.getDirectory(),
         new ClusterLayout(
-            shape.shardCount == null ? hosts.size() : shape.shardCount,
-            shape.replicaCount,
+            fleet == null ? shardCount : fleet.servers().size(),
+            fleet == null ? shape.replicaCount : 1,
             hosts,
             selectHosts(metadataHosts, 5),
             selectHosts(coordinatorHosts, 3),
             selectHosts(gatewayHosts, 2),
-            basePort));
+            basePort),
+        fleet);
     for (NodeConfig node : ClusterConfig.readFile(cluster.getPath()).nodes()) {
       System.out.println(node.host() + "\t" + node.name());
     }

@@ -14,7 +14,17 @@ public sealed interface CatalogCommand extends Command {
   record CreateTable(String requestId, TableDefinition definition, TableSchema schema)
       implements CatalogCommand {}
 
-  /** Drops a table that has no running change. */
+  /**
+   * Records a table that exists on external servers, with all of {@code partitions} or not at all.
+   */
+  record AdoptTable(
+      String requestId,
+      TableDefinition definition,
+      TableSchema schema,
+      List<NewPartition> partitions)
+      implements CatalogCommand {}
+
+  /** Drops a table that has no running change. An adopted table keeps its data. */
   record DropTable(String requestId, long tableId) implements CatalogCommand {}
 
   /** Creates all of {@code partitions} or none. Rejected with VOTE_OPEN during a vote. */

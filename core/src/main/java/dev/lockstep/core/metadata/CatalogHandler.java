@@ -29,6 +29,7 @@ final class CatalogHandler {
     CommandResult result =
         switch (command) {
           case CatalogCommand.CreateTable create -> createTable(create);
+          case CatalogCommand.AdoptTable adopt -> adoptTable(adopt);
           case CatalogCommand.DropTable drop -> applyToTable(drop.tableId(), this::dropTable);
           case CatalogCommand.CreatePartitions create ->
               modifyPartitions(
@@ -93,6 +94,21 @@ final class CatalogHandler {
             List.of(),
             List.of()));
     return state.acceptCommand();
+  }
+
+  private CommandResult adoptTable(CatalogCommand.AdoptTable command) {
+    if (collectRelationNames().contains(command.definition().name())) {
+      return rejectDuplicateName(command.definition().name());
+    }
+    return createPartitions(
+        new Table(
+            ++state.lastId,
+            command.definition(),
+            Table.INITIAL_VERSION,
+            command.schema(),
+            List.of(),
+            List.of()),
+        command.partitions());
   }
 
   private CommandResult dropTable(Table table) {

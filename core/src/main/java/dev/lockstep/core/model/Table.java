@@ -1,5 +1,6 @@
 package dev.lockstep.core.model;
 
+import dev.lockstep.core.Namespaces;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -22,6 +23,15 @@ public record Table(
 
   public String name() {
     return definition.name();
+  }
+
+  public boolean isAdopted() {
+    return definition.adoptedNamespace() != null;
+  }
+
+  /** Returns the PostgreSQL schema that holds the table on each shard. */
+  public String getNamespace() {
+    return Namespaces.getLive(tableId, definition.adoptedNamespace());
   }
 
   public String keyColumn() {

@@ -143,6 +143,11 @@ record CatalogEditor(Session session) {
     for (QualifiedName name : drop.tables()) {
       ManagedRelation relation = getRouter().findRelation(name);
       if (relation != null) {
+        if (relation.partition() == null && relation.table().isAdopted()) {
+          throw SqlException.createUnsupported(
+              "adopted table \"" + name + "\" cannot be dropped through a gateway",
+              "Run lockstep release, then drop it on each server.");
+        }
         relations.add(relation);
       } else if (drop.ifExists()) {
         session

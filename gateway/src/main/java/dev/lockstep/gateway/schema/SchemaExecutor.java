@@ -100,9 +100,13 @@ public record SchemaExecutor(Session session) {
   }
 
   private boolean isManagedIndex(QualifiedName name) {
-    return name.isInPublicSchema()
-        && (getRouter().getCatalog().findTableByIndex(name.name()).isPresent()
-            || session.getTransaction().getSchemaStatements().stream()
+    return getRouter()
+            .getCatalog()
+            .findTableByIndex(name.name())
+            .filter(name::isInSchemaOf)
+            .isPresent()
+        || (name.isInPublicSchema()
+            && session.getTransaction().getSchemaStatements().stream()
                 .anyMatch(
                     queued ->
                         queued instanceof Statement.CreateIndex create

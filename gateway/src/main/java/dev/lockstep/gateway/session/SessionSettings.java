@@ -71,6 +71,7 @@ public final class SessionSettings {
         List.of("TimeZone", "DateStyle", "IntervalStyle", "extra_float_digits", "bytea_output")) {
       ddlValues.compute(name, (_, _) -> values.get(name.toLowerCase(Locale.ROOT)));
     }
+    ddlValues.putIfAbsent("TimeZone", "UTC");
     return ddlValues;
   }
 

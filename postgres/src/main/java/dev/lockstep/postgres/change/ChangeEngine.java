@@ -1,11 +1,13 @@
 package dev.lockstep.postgres.change;
 
+import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.change.copy.CopyAndSwapChange;
 import dev.lockstep.postgres.change.copy.NamespaceSwap;
+import dev.lockstep.postgres.change.copy.RenameSwap;
 import dev.lockstep.postgres.change.inplace.FallbackChange;
 import dev.lockstep.postgres.change.inplace.InPlaceChange;
 import dev.lockstep.postgres.change.inplace.StrategySelector;
@@ -14,6 +16,7 @@ import dev.lockstep.postgres.change.plan.ChangePlanner;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Plans schema changes and opens them on one shard. Stateless and thread-safe. */
 public final class ChangeEngine {
@@ -46,10 +49,20 @@ public final class ChangeEngine {
 
   /** Returns the change that {@code intent} describes, without accessing the database. */
   public ChangeExecution openChange(Intent intent) {
+    return openChange(intent, null);
+  }
+
+  /** Opens a change of a table that shares {@code adoptedNamespace}, unless that is null. */
+  public ChangeExecution openChange(Intent intent, @Nullable String adoptedNamespace) {
     TableLayout layout =
-        TableLayout.ofManagedTable(intent.tableId(), intent.tableName(), intent.targetVersion());
+        TableLayout.ofManagedTable(intent.tableId(), intent.tableName(), intent.targetVersion())
+            .withLiveNamespace(Namespaces.getLive(intent.tableId(), adoptedNamespace));
     CopyAndSwapChange copy =
-        new CopyAndSwapChange(environment, intent, layout, new NamespaceSwap());
+        new CopyAndSwapChange(
+            environment,
+            intent,
+            layout,
+            adoptedNamespace == null ? new NamespaceSwap() : new RenameSwap());
     if (intent.plan().strategy() == Strategy.COPY) {
       return copy;
     }

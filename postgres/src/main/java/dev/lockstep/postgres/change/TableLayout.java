@@ -37,6 +37,15 @@ public record TableLayout(
     return new TableLayout(liveNamespace, tableName, scratch, scratch, scratch);
   }
 
+  public TableLayout withLiveNamespace(String namespace) {
+    return new TableLayout(namespace, tableName, shadowNamespace, retiredNamespace, workNamespace);
+  }
+
+  /** Returns whether the table is adopted, so that its namespace can hold other relations. */
+  public boolean sharesNamespace() {
+    return !liveNamespace.matches("lockstep_t[0-9]+");
+  }
+
   public String qualifyLive(String name) {
     return qualifyName(liveNamespace, name);
   }

@@ -1,19 +1,43 @@
 package dev.lockstep.postgres.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.lockstep.postgres.ConnectionSource;
+import dev.lockstep.postgres.Jdbc;
+import java.net.URLEncoder;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Properties;
 
-/** One role's login to the Lockstep database of a local server: loopback TCP and SCRAM, no TLS. */
-public record PostgresLogin(String host, int port, String database, String user, String password)
+/**
+ * One role's login to a shard's database.
+ *
+ * @param tlsProperties the driver's sslmode and sslrootcert
+ * @param connectScript SQL that must succeed on each new connection, or empty
+ */
+public record PostgresLogin(
+    String host,
+    int port,
+    String database,
+    String user,
+    String password,
+    Map<String, String> tlsProperties,
+    String connectScript)
     implements ConnectionSource {
+  /** Creates the login to a local server, without TLS. */
+  public PostgresLogin(String host, int port, String database, String user, String password) {
+    this(host, port, database, user, password, Map.of("sslmode", "disable"), "");
+  }
+
+  public PostgresLogin withConnectScript(String script) {
+    return new PostgresLogin(host, port, database, user, password, tlsProperties, script);
+  }
 
   /** Returns the JDBC URL, without credentials. */
   public String getJdbcUrl() {
-    return "jdbc:postgresql://" + host + ":" + port + "/" + database;
+    return "jdbc:postgresql://" + host + ":" + port + "/" + URLEncoder.encode(database, UTF_8);
   }
 
   @Override
@@ -26,12 +50,21 @@ public record PostgresLogin(String host, int port, String database, String user,
     Properties properties = new Properties();
     properties.setProperty("user", user);
     properties.setProperty("password", password);
-    properties.setProperty("sslmode", "disable");
+    properties.putAll(tlsProperties);
     properties.setProperty("gssEncMode", "disable");
     properties.setProperty("assumeMinServerVersion", "15");
     properties.setProperty("ApplicationName", "lockstep");
     properties.putAll(driverProperties);
-    return DriverManager.getConnection(getJdbcUrl(), properties);
+    Connection connection = DriverManager.getConnection(getJdbcUrl(), properties);
+    try {
+      if (!connectScript.isEmpty()) {
+        Jdbc.execute(connection, connectScript);
+      }
+      return connection;
+    } catch (SQLException failure) {
+      connection.close();
+      throw failure;
+    }
   }
 
   @Override

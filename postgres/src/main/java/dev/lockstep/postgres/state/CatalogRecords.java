@@ -30,10 +30,11 @@ public final class CatalogRecords {
   public static void insertTable(Connection connection, Table table) throws SQLException {
     Jdbc.update(
         connection,
-        "INSERT INTO lockstep.managed_table VALUES (?, ?, ?)",
+        "INSERT INTO lockstep.managed_table VALUES (?, ?, ?, ?::text)",
         table.tableId(),
         table.name(),
-        Table.INITIAL_VERSION);
+        Table.INITIAL_VERSION,
+        table.definition().adoptedNamespace());
   }
 
   public static void deleteTable(Connection connection, long tableId) throws SQLException {

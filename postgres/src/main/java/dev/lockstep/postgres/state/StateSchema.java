@@ -20,7 +20,8 @@ final class StateSchema {
       CREATE TABLE lockstep.managed_table (
         table_id bigint PRIMARY KEY,
         table_name text NOT NULL,
-        schema_version bigint NOT NULL);
+        schema_version bigint NOT NULL,
+        adopted_namespace text);
       CREATE TABLE lockstep.managed_partition (
         partition_id bigint PRIMARY KEY,
         table_id bigint NOT NULL REFERENCES lockstep.managed_table ON DELETE CASCADE,

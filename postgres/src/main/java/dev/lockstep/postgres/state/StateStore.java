@@ -38,8 +38,11 @@ public final class StateStore implements AutoCloseable {
           Map<Long, StoredTable> tables =
               Jdbc.queryList(
                       connection,
-                      "SELECT table_id, table_name, schema_version FROM lockstep.managed_table",
-                      row -> new StoredTable(row.getLong(1), row.getString(2), row.getLong(3)))
+                      "SELECT table_id, table_name, schema_version, adopted_namespace FROM"
+                          + " lockstep.managed_table",
+                      row ->
+                          new StoredTable(
+                              row.getLong(1), row.getString(2), row.getLong(3), row.getString(4)))
                   .stream()
                   .collect(Collectors.toUnmodifiableMap(StoredTable::tableId, Function.identity()));
           List<StoredChange> changes = readChanges(connection, "marked");

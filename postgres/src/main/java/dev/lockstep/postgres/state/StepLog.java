@@ -43,7 +43,13 @@ public final class StepLog {
   public static void admitDecision(Connection connection, String changeId, ShardAction action)
       throws SQLException {
     lockState(connection);
-    appendAudit(connection, changeId, action == ShardAction.SWAP ? "Commit" : "Abort", null, null);
+    String step =
+        switch (action) {
+          case SWAP -> "Commit";
+          case ROLL_BACK -> "Abort";
+          case BEGIN, PREPARE -> "Rebuild";
+        };
+    appendAudit(connection, changeId, step, null, null);
   }
 
   /** Audits a step: as applied if {@code rejection} is null. */

@@ -1,9 +1,11 @@
 package dev.lockstep.postgres.state;
 
+import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.ShardPhase;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A snapshot of a shard's durable protocol state.
@@ -19,7 +21,16 @@ public record StoredState(
     Map<Long, StoredTable> tables,
     List<StoredChange> markedChanges) {
   /** A managed table at its local schema version. */
-  public record StoredTable(long tableId, String name, long schemaVersion) {}
+  public record StoredTable(
+      long tableId, String name, long schemaVersion, @Nullable String adoptedNamespace) {
+    public boolean isAdopted() {
+      return adoptedNamespace != null;
+    }
+
+    public String getNamespace() {
+      return Namespaces.getLive(tableId, adoptedNamespace);
+    }
+  }
 
   /** A change's local phase, with its metadata record as of the last transition. */
   public record StoredChange(ShardPhase phase, ShardChange record) {}

@@ -63,6 +63,44 @@ public record TableDdl(String namespace, String tableName) {
   /** Creates a table and then attaches it, which unlike PARTITION OF waits for no reader. */
   public void createPartition(Connection connection, Partition partition, KeyType keyType)
       throws SQLException {
+    attachNewPartition(
+        connection,
+        partition,
+        keyType,
+        GRANT_TABLE.formatted(qualifyName(namespace, partition.name())));
+  }
+
+  /** Creates a partition of an adopted table, with the parent's owner, unless it exists. */
+  public void ensureAdoptedPartition(Connection connection, Partition partition, KeyType keyType)
+      throws SQLException {
+    if (!hasPartition(connection, partition.name())) {
+      String owner =
+          Jdbc.queryOne(
+              connection,
+              "SELECT relowner::regrole FROM pg_class WHERE oid = ?::regclass",
+              row -> row.getString(1),
+              getTable());
+      attachNewPartition(
+          connection,
+          partition,
+          keyType,
+          "ALTER TABLE " + qualifyName(namespace, partition.name()) + " OWNER TO " + owner);
+    }
+  }
+
+  public boolean hasPartition(Connection connection, String partitionName) throws SQLException {
+    return Jdbc.queryOne(
+        connection,
+        "SELECT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = to_regclass(?) AND inhparent ="
+            + " to_regclass(?))",
+        row -> row.getBoolean(1),
+        qualifyName(namespace, partitionName),
+        getTable());
+  }
+
+  private void attachNewPartition(
+      Connection connection, Partition partition, KeyType keyType, String privilegeStatement)
+      throws SQLException {
     String name = qualifyName(namespace, partition.name());
     Jdbc.execute(
         connection,
@@ -79,7 +117,7 @@ public record TableDdl(String namespace, String tableName) {
                 getTable(),
                 formatBound(keyType, partition.lowerBound()),
                 formatBound(keyType, partition.upperBound()),
-                GRANT_TABLE.formatted(name)));
+                privilegeStatement));
   }
 
   /** Drops a partition, or fails with 55P03 rather than hold up clients behind a long query. */

@@ -90,7 +90,8 @@ public final class TableValidator {
     }
   }
 
-  private static KeyType readKeyType(Connection connection, TableDdl ddl) throws SQLException {
+  /** Throws 0A000 unless the table has a primary key and a supported partition key. */
+  public static KeyType readKeyType(Connection connection, TableDdl ddl) throws SQLException {
     String typeName =
         Jdbc.queryOptional(connection, QUERY_KEY_TYPE, row -> row.getString(1), ddl.getTable())
             .orElseThrow(

@@ -47,6 +47,12 @@ record CatalogReconciler(LocalState state, StateStore store, PrimaryEnvironment 
         }
       }
     }
+    if (catalog.tables().stream()
+        .anyMatch(
+            table ->
+                LostStateRebuilder.findMissingRevision(table, state.getStored()).isPresent())) {
+      return;
+    }
     state.setServableCatalogVersion(catalog.version());
     if (dropFailure != null) {
       throw dropFailure;
@@ -74,10 +80,14 @@ record CatalogReconciler(LocalState state, StateStore store, PrimaryEnvironment 
   private void createTable(Table table, long catalogVersion) throws SQLException {
     store.runTransaction(
         connection -> {
-          Jdbc.execute(
-              connection, new SessionSettings(table.definition().settings()).buildApplyStatement());
-          getDdl(table)
-              .createTable(connection, table.definition().createStatement(), environment.stride());
+          if (!table.isAdopted()) {
+            Jdbc.execute(
+                connection,
+                new SessionSettings(table.definition().settings()).buildApplyStatement());
+            getDdl(table)
+                .createTable(
+                    connection, table.definition().createStatement(), environment.stride());
+          }
           CatalogRecords.insertTable(connection, table);
           if (environment.primary().shardId() == 0) {
             // A gateway that does not know the table routes it here, as an unpartitioned one.
@@ -91,7 +101,9 @@ record CatalogReconciler(LocalState state, StateStore store, PrimaryEnvironment 
         connection -> {
           CatalogRecords.raiseMinimumVersion(connection, catalogVersion);
           CatalogRecords.deleteTable(connection, table.tableId());
-          TableDdl.ofManagedTable(table.tableId(), table.name()).dropTable(connection);
+          if (!table.isAdopted()) {
+            TableDdl.ofManagedTable(table.tableId(), table.name()).dropTable(connection);
+          }
         });
   }
 
@@ -100,7 +112,11 @@ record CatalogReconciler(LocalState state, StateStore store, PrimaryEnvironment 
     TransactionHook creation =
         connection -> {
           CatalogRecords.insertPartition(connection, table.tableId(), partition);
-          getDdl(table).createPartition(connection, partition, table.keyType());
+          if (table.isAdopted()) {
+            getDdl(table).ensureAdoptedPartition(connection, partition, table.keyType());
+          } else {
+            getDdl(table).createPartition(connection, partition, table.keyType());
+          }
         };
     Optional<ChangeExecution> change = findRunningChange(table);
     if (change.isPresent()) {
@@ -116,7 +132,10 @@ record CatalogReconciler(LocalState state, StateStore store, PrimaryEnvironment 
         connection -> {
           CatalogRecords.raiseMinimumVersion(connection, catalogVersion);
           CatalogRecords.deletePartition(connection, partitionId);
-          getDdl(table).dropPartition(connection, name);
+          // The operator of an external server may have detached or dropped it.
+          if (getDdl(table).hasPartition(connection, name)) {
+            getDdl(table).dropPartition(connection, name);
+          }
         };
     Optional<ChangeExecution> change = findRunningChange(table);
     if (change.isPresent()) {
@@ -139,6 +158,6 @@ record CatalogReconciler(LocalState state, StateStore store, PrimaryEnvironment 
   }
 
   private static TableDdl getDdl(Table table) {
-    return TableDdl.ofManagedTable(table.tableId(), table.name());
+    return new TableDdl(table.getNamespace(), table.name());
   }
 }

@@ -13,6 +13,7 @@ import dev.lockstep.core.participant.Participant;
 import dev.lockstep.postgres.change.BuildProgress;
 import dev.lockstep.postgres.change.ChangeEngine;
 import dev.lockstep.postgres.change.ChangeExecution;
+import dev.lockstep.postgres.state.StoredState;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +27,11 @@ final class LocalChange {
   private volatile ShardPhase storedPhase = ShardPhase.IDLE;
   private volatile @Nullable LeasedView sourceVersionLease;
 
-  LocalChange(ShardChange record, ChangeEngine engine) {
+  LocalChange(ShardChange record, ChangeEngine engine, StoredState stored) {
     this.record = record;
-    this.execution = engine.openChange(Objects.requireNonNull(record.intent()));
+    Intent intent = Objects.requireNonNull(record.intent());
+    StoredState.StoredTable table = stored.tables().get(intent.tableId());
+    this.execution = engine.openChange(intent, table == null ? null : table.adoptedNamespace());
   }
 
   ChangeExecution getExecution() {

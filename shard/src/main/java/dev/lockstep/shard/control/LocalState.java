@@ -1,6 +1,5 @@
 package dev.lockstep.shard.control;
 
-import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.postgres.change.ChangeEngine;
@@ -77,7 +76,7 @@ final class LocalState {
   }
 
   LocalChange openChange(ShardChange record) {
-    return changes.computeIfAbsent(record.changeId(), _ -> new LocalChange(record, engine));
+    return changes.computeIfAbsent(record.changeId(), _ -> new LocalChange(record, engine, stored));
   }
 
   void closeChange(LocalChange change) {
@@ -133,7 +132,12 @@ final class LocalState {
 
   /** Publishes schema versions before phases; {@link VersionAuthority} reads in reverse order. */
   private void publishState(StoredState state) {
-    liveNamespaces = state.tables().keySet().stream().sorted().map(Namespaces::getLive).toList();
+    liveNamespaces =
+        state.tables().values().stream()
+            .map(StoredState.StoredTable::getNamespace)
+            .distinct()
+            .sorted()
+            .toList();
     stored = state;
     state
         .markedChanges()

@@ -54,6 +54,11 @@ record PreflightHandler(
   }
 
   ValidateResult validateTable(ValidateRequest request) throws SQLException {
+    if (environment.primary().isExternal()) {
+      return new Refusal(
+          SqlStates.FEATURE_NOT_SUPPORTED,
+          "on external servers, create a partitioned table on each server and then adopt it");
+    }
     try {
       TableValidator.ValidTable table =
           TableValidator.validateTable(
@@ -83,7 +88,8 @@ record PreflightHandler(
   }
 
   private static TableLayout getLayout(StoredTable table) {
-    return TableLayout.ofManagedTable(table.tableId(), table.name(), table.schemaVersion());
+    return TableLayout.ofManagedTable(table.tableId(), table.name(), table.schemaVersion())
+        .withLiveNamespace(table.getNamespace());
   }
 
   private static Refusal convertToRefusal(SQLException failure) throws SQLException {

@@ -4,6 +4,7 @@ import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.postgres.table.SequenceStride;
 import dev.lockstep.shard.PrimaryContext;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 
@@ -18,7 +19,8 @@ record PrimaryEnvironment(
 
   @Override
   public long getFreeDiskBytes() {
-    return primary.dataDirectory().toFile().getUsableSpace();
+    Path directory = primary.dataDirectory();
+    return directory == null ? Long.MAX_VALUE : directory.toFile().getUsableSpace();
   }
 
   @Override

@@ -75,6 +75,8 @@ record StepHandler(
             Catalog catalog = leased.view().catalog();
             if (catalog != null) {
               reconciler.applyCatalog(catalog);
+              new LostStateRebuilder(primary.shardId(), state, views, transitions)
+                  .advanceRebuilds(catalog);
             }
           }
         });

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.control;
 
+import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.participant.VersionGate;
 import dev.lockstep.postgres.state.StoredState.StoredTable;
 import dev.lockstep.shard.Replication;
@@ -48,6 +49,22 @@ record VersionAuthority(
     StoredTable table = state.getStored().tables().get(requested.tableId());
     if (table == null) {
       return Verdict.STALE;
+    }
+    if (table.isAdopted()) {
+      // An external server can lose its vote, so only the metadata proves that a version is
+      // current.
+      LeasedView leased = views.findLatest().orElse(null);
+      if (leased == null) {
+        return Verdict.BEHIND;
+      }
+      Catalog newerCatalog = leased.view().catalog();
+      if (newerCatalog != null
+          && newerCatalog
+              .findTable(table.tableId())
+              .filter(committed -> committed.schemaVersion() > requested.schemaVersion())
+              .isPresent()) {
+        return Verdict.STALE;
+      }
     }
     return switch (VersionGate.checkVersion(
         requested.schemaVersion(), table.schemaVersion(), prepared, leaseValid)) {

@@ -60,8 +60,9 @@ final class BackendConnection implements AutoCloseable {
     this.login = login;
     this.socket = openSocket(login);
     try {
-      reader = new MessageReader(socket.getInputStream());
-      writer = new MessageWriter(socket.getOutputStream());
+      Socket transport = BackendStartup.negotiateTls(socket, login);
+      reader = new MessageReader(transport.getInputStream());
+      writer = new MessageWriter(transport.getOutputStream());
       cancelKey = BackendStartup.logIn(login, reader, writer);
       socket.setSoTimeout(0);
     } catch (IOException failure) {

@@ -14,11 +14,51 @@ import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.ScramKeys;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.net.Socket;
+import java.sql.SQLException;
 import java.util.Base64;
+import java.util.Properties;
+import javax.net.ssl.SSLSocket;
+import org.postgresql.jdbc.SslMode;
+import org.postgresql.ssl.LibPQFactory;
+import org.postgresql.ssl.PGjdbcHostnameVerifier;
 
 /** The client side of PostgreSQL's connection startup and SCRAM exchange. */
 final class BackendStartup {
   private BackendStartup() {}
+
+  /** Returns {@code socket}, or a TLS socket over it, as the login's sslmode requires. */
+  static Socket negotiateTls(Socket socket, PostgresLogin login) throws IOException {
+    Properties properties = new Properties();
+    properties.putAll(login.tlsProperties());
+    try {
+      SslMode mode = SslMode.of(properties);
+      if (mode == SslMode.DISABLE) {
+        return socket;
+      }
+      new PayloadWriter(8)
+          .writeInt(8)
+          .writeInt(FrontendType.SSL_REQUEST_CODE)
+          .drainTo(socket.getOutputStream());
+      if (socket.getInputStream().read() != 'S') {
+        if (mode.requireEncryption()) {
+          throw new ProtocolException(login + " does not support TLS");
+        }
+        return socket;
+      }
+      SSLSocket tls =
+          (SSLSocket)
+              new LibPQFactory(properties).createSocket(socket, login.host(), login.port(), true);
+      tls.startHandshake();
+      if (mode.verifyPeerName()
+          && !PGjdbcHostnameVerifier.INSTANCE.verify(login.host(), tls.getSession())) {
+        throw new ProtocolException("the certificate of " + login + " does not name its host");
+      }
+      return tls;
+    } catch (SQLException failure) {
+      throw new IOException(failure.getMessage(), failure);
+    }
+  }
 
   /** Logs in and returns the body of BackendKeyData. */
   static byte[] logIn(PostgresLogin login, MessageReader reader, MessageWriter writer)
@@ -26,6 +66,15 @@ final class BackendStartup {
     PayloadWriter startup = new PayloadWriter(128).writeInt(FrontendType.PROTOCOL_3_0);
     startup.writeString("user").writeString(login.user());
     startup.writeString("database").writeString(login.database());
+    // Gateways assume these defaults, which an external server may not have.
+    startup
+        .writeString("TimeZone")
+        .writeString("UTC")
+        .writeString("DateStyle")
+        .writeString("ISO, MDY");
+    startup.writeString("IntervalStyle").writeString("postgres");
+    startup.writeString("standard_conforming_strings").writeString("on");
+    startup.writeString("default_transaction_isolation").writeString("read committed");
     startup.writeString("client_encoding").writeString("UTF8").writeByte(0);
     writer.writeInt(Integer.BYTES + startup.size()).writeBytes(startup.toByteArray());
     writer.flush();
@@ -43,6 +92,13 @@ final class BackendStartup {
           throw new ProtocolException(
               login + " requires unsupported authentication method " + code);
         }
+      }
+    }
+    if (!login.connectScript().isEmpty()) {
+      writer.beginMessage(FrontendType.QUERY).writeString(login.connectScript()).endMessage();
+      writer.flush();
+      while (readReply(reader).type() != BackendType.READY_FOR_QUERY) {
+        // Only an error matters.
       }
     }
     return cancelKey;

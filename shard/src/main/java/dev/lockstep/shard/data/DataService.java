@@ -69,7 +69,10 @@ public final class DataService implements AutoCloseable {
     admission = new Admission(primary, authority);
     sessionPool =
         new ConnectionPool(
-            primary, Math.max(maxConnections / 4, maxConnections - RESERVED_CONNECTIONS));
+            primary,
+            primary.isExternal()
+                ? maxConnections / 4
+                : Math.max(maxConnections / 4, maxConnections - RESERVED_CONNECTIONS));
     batchPool = new ConnectionPool(primary, WriteBatcher.MAX_CONCURRENT_BATCHES);
     decisions = new DecisionStore(primary);
     resolver = new PreparedTransactionResolver(node, primary);

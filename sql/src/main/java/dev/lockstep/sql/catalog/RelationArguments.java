@@ -1,6 +1,5 @@
 package dev.lockstep.sql.catalog;
 
-import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
@@ -106,7 +105,7 @@ final class RelationArguments {
         names.findRelation(partition == null ? name.name() : partition.name());
     Optional<Table> table =
         relation == null ? catalog.findTableByIndex(name.name()) : Optional.of(relation.table());
-    return table.map(owner -> Sql.qualifyName(Namespaces.getLive(owner.tableId()), name.name()));
+    return table.map(owner -> Sql.qualifyName(owner.getNamespace(), name.name()));
   }
 
   NavigableSet<Integer> getShardIds() {

@@ -1,6 +1,5 @@
 package dev.lockstep.sql.query;
 
-import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
@@ -14,12 +13,12 @@ public record ManagedRelation(Table table, @Nullable Partition partition) {
   public String getQualifiedName() {
     return partition == null
         ? getParentName()
-        : Sql.qualifyName(Namespaces.getLive(table.tableId()), partition.name());
+        : Sql.qualifyName(table.getNamespace(), partition.name());
   }
 
   /** Returns the quoted name of the partitioned table, which exists on every shard. */
   public String getParentName() {
-    return Sql.qualifyName(Namespaces.getLive(table.tableId()), table.name());
+    return Sql.qualifyName(table.getNamespace(), table.name());
   }
 
   public List<String> getColumnNames() {

@@ -1,6 +1,5 @@
 package dev.lockstep.sql.query;
 
-import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
@@ -45,11 +44,7 @@ public final class NameResolver {
 
   public @Nullable ManagedRelation findRelation(QualifiedName name) {
     ManagedRelation relation = relations.get(name.name());
-    return relation != null
-            && (name.isInPublicSchema()
-                || Namespaces.getLive(relation.table().tableId()).equals(name.schema()))
-        ? relation
-        : null;
+    return relation != null && name.isInSchemaOf(relation.table()) ? relation : null;
   }
 
   /** Returns the partition called {@code name}, or the one whose index has that generated name. */
@@ -96,8 +91,7 @@ public final class NameResolver {
         if (relation != null && tokens.get(index + 3).isSymbol(".")) {
           editor.replaceTokens(tokens.slice(index, index + 2), " ");
         } else if (relation != null) {
-          editor.replaceToken(
-              schema, Sql.quoteIdentifier(Namespaces.getLive(relation.table().tableId())));
+          editor.replaceToken(schema, Sql.quoteIdentifier(relation.table().getNamespace()));
         }
       }
     }

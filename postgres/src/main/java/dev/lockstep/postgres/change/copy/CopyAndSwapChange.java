@@ -142,6 +142,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
           checkpoints.advanceStage(connection, Set.of(Stage.PREPARED), Stage.SWAPPED);
           CaptureTriggers.retireFunctions(connection, layout);
           if (!gateClosed.get()) {
+            swapMethod.awaitUngatedClients(connection);
             gate.closeGate();
             gateClosed.set(true);
           }

@@ -62,6 +62,7 @@ final class ShadowHierarchy {
             DdlStatement.parseStatements(plan.statements(), layout),
             PlanConstants.readFromPlan(plan));
 
+    SwapObstacles.checkNames(connection, layout);
     List<String> swapStatements = new ArrayList<>(sequences.planTransfer(connection, environment));
     // Existing rows may violate a NOT VALID constraint, so the shadow receives it only at the swap.
     for (CheckConstraint constraint :
@@ -140,6 +141,7 @@ final class ShadowHierarchy {
    */
   void checkLiveDefinition(Connection connection) throws SQLException {
     SwapObstacles.checkTable(connection, layout);
+    SwapObstacles.checkNames(connection, layout);
     Map<String, String> expected = new HashMap<>();
     expected.put(layout.tableName(), checkpoints.readDefinition(connection).fingerprint());
     checkpoints

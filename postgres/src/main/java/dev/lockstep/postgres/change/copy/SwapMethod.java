@@ -15,6 +15,9 @@ public interface SwapMethod {
   /** Returns how long a swap retries before it terminates the sessions that block its lock. */
   Duration getBlockerGrace();
 
+  /** Waits a bounded time for clients that the gate cannot protect, before it closes. */
+  default void awaitUngatedClients(Connection connection) throws SQLException {}
+
   /**
    * Moves the live hierarchy to the retired namespace and the shadow hierarchy to the live one. It
    * runs in the swap's transaction, under its lock.

@@ -68,6 +68,7 @@ public final class ChangePlanner {
       PlanConstants constants = PlanConstants.createForPlanning();
       RowMapping mapping = ShadowDdl.applyStatements(connection, scratch, statements, constants);
       checkMapping(connection, scratch, mapping);
+      SwapObstacles.checkNames(connection, scratch);
 
       return new ChangePlan(
           statements.stream().map(DdlStatement::text).toList(),

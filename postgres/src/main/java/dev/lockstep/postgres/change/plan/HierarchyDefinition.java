@@ -90,6 +90,18 @@ public record HierarchyDefinition(
             row -> VerbatimSql.getStrings(row, "grants"),
             layout.shadowNamespace(),
             layout.liveNamespace()));
+    if (layout.sharesNamespace()) {
+      // A relation can pass only to an owner who may create it in its namespace.
+      statements.addAll(
+          Jdbc.queryList(
+              connection,
+              "SELECT DISTINCT format('GRANT CREATE ON SCHEMA %I TO %s', ?::text,"
+                  + " relowner::regrole) FROM pg_partition_tree(?::regclass) JOIN pg_class ON oid ="
+                  + " relid",
+              row -> row.getString(1),
+              layout.shadowNamespace(),
+              layout.getLiveTable()));
+    }
     for (RelationDefinition relation : relations) {
       statements.addAll(
           relation.buildCreateStatements(

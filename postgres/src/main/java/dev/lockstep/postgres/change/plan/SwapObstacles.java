@@ -1,11 +1,13 @@
 package dev.lockstep.postgres.change.plan;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlStates;
 import dev.lockstep.postgres.change.TableLayout;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Finds the objects and properties of a table that a swap would lose or leave on the retired copy.
@@ -42,7 +44,37 @@ public final class SwapObstacles {
       ORDER BY 1 LIMIT 10
       """;
 
+  private static final String QUERY_NAME_CONFLICTS =
+      """
+      WITH member AS MATERIALIZED (SELECT relid::oid FROM pg_partition_tree(?::regclass))
+      SELECT live.relname FROM pg_class shadow JOIN pg_class live USING (relname)
+      WHERE shadow.relnamespace = ?::regnamespace AND live.relnamespace = ?::regnamespace
+        AND coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = live.oid),
+          (SELECT refobjid FROM pg_depend WHERE live.relkind = 'S' AND classid = live.tableoid
+             AND objid = live.oid AND refclassid = live.tableoid), live.oid) NOT IN (TABLE member)
+      """;
+
   private SwapObstacles() {}
+
+  /**
+   * Throws 42P07 if the shadow has a name that another table's relation has in the live namespace.
+   */
+  public static void checkNames(Connection connection, TableLayout layout) throws SQLException {
+    if (!layout.sharesNamespace()) {
+      return;
+    }
+    Optional<String> name =
+        Jdbc.queryOptional(
+            connection,
+            QUERY_NAME_CONFLICTS,
+            row -> row.getString(1),
+            layout.getLiveTable(),
+            Sql.quoteIdentifier(layout.shadowNamespace()),
+            Sql.quoteIdentifier(layout.liveNamespace()));
+    if (name.isPresent()) {
+      throw new SQLException("relation \"" + name.get() + "\" already exists", "42P07");
+    }
+  }
 
   /** Describes up to ten obstacles, such as views, foreign keys, triggers and publications. */
   public static List<String> findObstacles(Connection connection, TableLayout layout)

@@ -1,0 +1,68 @@
+package dev.lockstep.postgres.change.copy;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Swaps a table that shares its namespace by moving each relation between namespaces. Clients may
+ * connect directly, past the gate, so the swap also excludes readers: a statement that waits for
+ * its lock resolves the name again and finds the new table.
+ */
+public final class RenameSwap implements SwapMethod {
+  private static final Duration READER_GRACE = Duration.ofSeconds(3);
+
+  /** A snapshot that predates the vote lacks rows of the copy, as after any table rewrite. */
+  private static final String AWAIT_SNAPSHOTS =
+      """
+      DO $$ BEGIN
+        WHILE clock_timestamp() < now() + interval '1 second' AND EXISTS (
+            SELECT FROM pg_stat_activity WHERE datname = current_database() AND xact_start < now()
+              AND backend_type = 'client backend' AND backend_xmin IS NOT NULL) LOOP
+          PERFORM pg_sleep(0.005), pg_stat_clear_snapshot();
+        END LOOP;
+      END $$
+      """;
+
+  @Override
+  public String getLockMode() {
+    return "ACCESS EXCLUSIVE";
+  }
+
+  @Override
+  public Duration getBlockerGrace() {
+    return READER_GRACE;
+  }
+
+  @Override
+  public void awaitUngatedClients(Connection connection) throws SQLException {
+    Jdbc.execute(connection, AWAIT_SNAPSHOTS);
+  }
+
+  @Override
+  public void exchangeTables(Connection connection, TableLayout layout) throws SQLException {
+    List<String> statements = new ArrayList<>();
+    statements.add("CREATE SCHEMA " + Sql.quoteIdentifier(layout.retiredNamespace()));
+    statements.addAll(buildMoves(connection, layout.getLiveTable(), layout.retiredNamespace()));
+    statements.addAll(buildMoves(connection, layout.getShadowTable(), layout.liveNamespace()));
+    VerbatimSql.executeAll(connection, statements);
+  }
+
+  /** Indexes, constraints and owned sequences move with their table. */
+  private static List<String> buildMoves(Connection connection, String table, String namespace)
+      throws SQLException {
+    return Jdbc.queryList(
+        connection,
+        "SELECT format('ALTER TABLE %s.%I SET SCHEMA %I', relnamespace::regnamespace, relname,"
+            + " ?::text) FROM pg_partition_tree(?::regclass) JOIN pg_class ON oid = relid",
+        row -> row.getString(1),
+        namespace,
+        table);
+  }
+}

@@ -1,0 +1,154 @@
+package dev.lockstep.postgres.external;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.server.PostgresLogin;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * One shard's PostgreSQL that Lockstep neither runs nor replicates.
+ *
+ * @param candidates the agent's login at each host that can become the primary
+ * @param applicationUser the role under which gateways run client SQL
+ */
+public record ExternalServer(
+    List<PostgresLogin> candidates, String applicationUser, String applicationPassword) {
+  private static final int DEFAULT_PORT = 5432;
+  private static final Pattern URL =
+      Pattern.compile("postgres(?:ql)?://([^:@/]+)(?::([^@/]*))?@([^/@]+)/([^?@]+)(?:\\?(.*))?");
+  private static final Pattern HOST =
+      Pattern.compile("([\\w.-]+|\\[[\\p{XDigit}:.]+])(?::(\\d{1,5}))?");
+  private static final List<String> PARAMETER_NAMES =
+      List.of("application_user", "application_password", "sslmode", "sslrootcert");
+
+  /**
+   * Parses a libpq URL. An error message never contains a part of it, which could be a password.
+   */
+  static ExternalServer parseUrl(String url) {
+    Matcher parts = URL.matcher(url);
+    if (!parts.matches()) {
+      throw new IllegalArgumentException(
+          "expected"
+              + " postgresql://USER:PASSWORD@HOST:PORT/DATABASE?application_user=USER&application_password=PASSWORD");
+    }
+    Map<String, String> parameters =
+        parseParameters(Objects.requireNonNullElse(parts.group(5), ""));
+    String user = decodeComponent(parts.group(1));
+    String applicationUser = parameters.remove("application_user");
+    String applicationPassword =
+        Objects.requireNonNullElse(parameters.remove("application_password"), "");
+    if (applicationUser == null || applicationUser.equals(user)) {
+      throw new IllegalArgumentException(
+          "the parameter application_user must name a role other than the agent's");
+    }
+    parameters.putIfAbsent("sslmode", "prefer");
+    List<PostgresLogin> candidates = new ArrayList<>();
+    for (String address : parts.group(3).split(",", -1)) {
+      Matcher host = HOST.matcher(address);
+      if (!host.matches()) {
+        throw new IllegalArgumentException("expected a comma-separated list of HOST or HOST:PORT");
+      }
+      candidates.add(
+          new PostgresLogin(
+              host.group(1),
+              host.group(2) == null ? DEFAULT_PORT : Integer.parseInt(host.group(2)),
+              decodeComponent(parts.group(4)),
+              user,
+              decodeComponent(Objects.requireNonNullElse(parts.group(2), "")),
+              Map.copyOf(parameters),
+              ""));
+    }
+    return new ExternalServer(candidates, applicationUser, applicationPassword);
+  }
+
+  private static Map<String, String> parseParameters(String query) {
+    Map<String, String> parameters = new HashMap<>();
+    for (String parameter : query.isEmpty() ? new String[0] : query.split("&", -1)) {
+      String[] nameAndValue = parameter.split("=", 2);
+      if (nameAndValue.length != 2 || !PARAMETER_NAMES.contains(nameAndValue[0])) {
+        throw new IllegalArgumentException("the supported parameters are " + PARAMETER_NAMES);
+      }
+      parameters.put(nameAndValue[0], decodeComponent(nameAndValue[1]));
+    }
+    return parameters;
+  }
+
+  private static String decodeComponent(String text) {
+    try {
+      return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
+    } catch (IllegalArgumentException _) {
+      throw new IllegalArgumentException("invalid percent-encoding");
+    }
+  }
+
+  /** Returns the agent's login at the only candidate that accepts writes. */
+  public PostgresLogin findPrimary() throws SQLException {
+    List<PostgresLogin> primaries = new ArrayList<>();
+    List<String> refusals = new ArrayList<>();
+    for (PostgresLogin candidate : candidates) {
+      try (Connection connection =
+          candidate.openConnection(Map.of("connectTimeout", "3", "socketTimeout", "10"))) {
+        if (Jdbc.queryOne(connection, "SELECT pg_is_in_recovery()", row -> row.getBoolean(1))) {
+          refusals.add(candidate + " is a standby");
+        } else {
+          primaries.add(candidate);
+        }
+      } catch (SQLException failure) {
+        refusals.add(candidate + ": " + failure.getMessage());
+      }
+    }
+    if (primaries.size() != 1) {
+      throw new SQLException(
+          primaries.isEmpty()
+              ? String.join("; ", refusals)
+              : "more than one host accepts writes: " + primaries,
+          "08001");
+    }
+    return primaries.getFirst();
+  }
+
+  /** Returns the libpq URL of the agent's login. */
+  public String formatUrl(boolean includePassword) {
+    PostgresLogin login = candidates.getFirst();
+    return "postgresql://%s%s@%s/%s?target_session_attrs=primary"
+        .formatted(
+            encodeComponent(login.user()),
+            includePassword ? ":" + encodeComponent(login.password()) : "",
+            candidates.stream()
+                .map(candidate -> candidate.host() + ":" + candidate.port())
+                .collect(Collectors.joining(",")),
+            encodeComponent(login.database()));
+  }
+
+  private static String encodeComponent(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  public PostgresLogin getApplicationLogin(PostgresLogin agentLogin) {
+    return new PostgresLogin(
+        agentLogin.host(),
+        agentLogin.port(),
+        agentLogin.database(),
+        applicationUser,
+        applicationPassword,
+        agentLogin.tlsProperties(),
+        agentLogin.connectScript());
+  }
+
+  @Override
+  public String toString() {
+    return candidates.toString();
+  }
+}

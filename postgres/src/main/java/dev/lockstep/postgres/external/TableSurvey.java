@@ -1,0 +1,190 @@
+package dev.lockstep.postgres.external;
+
+import dev.lockstep.core.metadata.CatalogCommand;
+import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.TableDefinition;
+import dev.lockstep.core.model.TableSchema;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.plan.ChangePlanner;
+import dev.lockstep.postgres.change.plan.SwapObstacles;
+import dev.lockstep.postgres.server.PostgresLogin;
+import dev.lockstep.postgres.table.TableDdl;
+import dev.lockstep.postgres.table.TableInspector;
+import dev.lockstep.postgres.table.TableValidator;
+import dev.lockstep.sql.Analyzer;
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.key.EvaluationContext;
+import dev.lockstep.sql.key.KeyEvaluator;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one external server holds of a table that is to be adopted.
+ *
+ * @param relations the parent, then its partitions
+ * @param platform the properties of the server that must be equal on all shards
+ * @param problems the reasons, local to this server, why the table cannot be adopted
+ */
+public record TableSurvey(
+    int shardId,
+    TableDefinition definition,
+    TableSchema schema,
+    List<TableInspector.Relation> relations,
+    List<CatalogCommand.NewPartition> partitions,
+    String platform,
+    List<String> problems,
+    List<String> warnings) {
+  private static final String QUERY_KEY_COLUMN =
+      """
+      SELECT attname FROM pg_partitioned_table
+      JOIN pg_attribute ON attrelid = partrelid AND attnum = partattrs[0]
+      WHERE partrelid = ?::regclass AND partstrat = 'r' AND partnatts = 1
+      """;
+  private static final String QUERY_BOUNDS =
+      """
+      SELECT relname, pg_get_expr(relpartbound, oid) FROM pg_inherits JOIN pg_class ON oid = inhrelid
+      WHERE inhparent = ?::regclass
+      """;
+  private static final String QUERY_PLATFORM =
+      """
+      SELECT format('PostgreSQL %s, locale %s', current_setting('server_version_num')::int / 10000,
+        concat_ws('/', datcollate, datctype, to_json(d) ->> 'daticulocale', to_json(d) ->> 'datlocale'))
+      FROM pg_database d WHERE datname = current_database()
+      """;
+  private static final String QUERY_PROBLEMS =
+      """
+      SELECT DISTINCT problem FROM pg_class parent, pg_partition_tree(parent.oid) tree, pg_class c,
+        CAST(? AS name) application, quote_ident(current_user) agent, LATERAL (VALUES
+        (current_setting('server_version_num')::int >= 150000, 'PostgreSQL 15 or later is required'),
+        (getdatabaseencoding() = 'UTF8', 'the database encoding must be UTF8'),
+        (c.relnamespace = parent.relnamespace, format('partition %s is not in the schema of its table', relid)),
+        (pg_has_role(c.relowner, 'USAGE'), format('requires: GRANT %s TO %s', c.relowner::regrole, agent)),
+        (has_database_privilege(current_database(), 'CREATE'),
+          format('requires: GRANT CREATE ON DATABASE %I TO %s', current_database(), agent)),
+        (has_schema_privilege(c.relnamespace, 'CREATE'),
+          format('requires: GRANT CREATE ON SCHEMA %s TO %s', c.relnamespace::regnamespace, agent)),
+        (has_schema_privilege(parent.relowner, parent.relnamespace, 'CREATE'),
+          format('requires: GRANT CREATE ON SCHEMA %s TO %s', parent.relnamespace::regnamespace, parent.relowner::regrole)),
+        (has_database_privilege(application, current_database(), 'TEMP'),
+          format('requires: GRANT TEMP ON DATABASE %I TO %I', current_database(), application)),
+        (pg_has_role('pg_signal_backend', 'USAGE'), 'requires: GRANT pg_signal_backend TO ' || agent),
+        (pg_has_role('pg_read_all_stats', 'USAGE'), 'requires: GRANT pg_read_all_stats TO ' || agent),
+        (NOT pg_has_role(application, current_user, 'MEMBER'),
+          format('application_user %I must not be a superuser or a member of %s', application, agent)),
+        (NOT EXISTS (SELECT FROM pg_default_acl WHERE defaclrole = agent::regrole AND defaclnamespace = 0),
+          format('the default privileges of %s would apply to every copy of the table', agent)),
+        (NOT EXISTS (SELECT FROM pg_publication p WHERE puballtables OR EXISTS (
+           SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid AND pnnspid = c.relnamespace)),
+          'a swap cannot preserve: a publication of all tables or of the schema'),
+        (NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = c.oid),
+          'a swap cannot preserve: a subscription')) requirement(holds, problem)
+      WHERE parent.oid = ?::regclass AND c.oid = tree.relid AND NOT holds ORDER BY 1
+      """;
+  private static final String QUERY_WARNINGS =
+      """
+      SELECT 'max_prepared_transactions is 0, so a gateway cannot commit a write that spans shards'
+      WHERE current_setting('max_prepared_transactions') = '0'
+      UNION ALL SELECT 'no synchronous standby is configured, so a failover can lose acknowledged writes'
+      WHERE current_setting('synchronous_standby_names') = ''
+      """;
+
+  /** Reads the server without modifying it; throws if the table is missing or of another kind. */
+  public static TableSurvey surveyTable(
+      ExternalServer server, Attachment attachment, TableDdl table) throws SQLException {
+    PostgresLogin login = server.findPrimary();
+    server.getApplicationLogin(login).openConnection().close();
+    try (Connection connection = login.openConnection()) {
+      Jdbc.execute(
+          connection,
+          "SET default_transaction_read_only = on; SET lock_timeout = '10s'; SET search_path ="
+              + " pg_catalog");
+      attachment.isInstalled(connection);
+      String name = table.getTable();
+      String keyColumn =
+          Jdbc.queryOptional(connection, QUERY_KEY_COLUMN, row -> row.getString(1), name)
+              .orElseThrow(
+                  () ->
+                      SqlStates.createRefusal(name + " is not partitioned by range on one column"));
+      KeyType keyType = TableValidator.readKeyType(connection, table);
+      List<String> problems =
+          new ArrayList<>(
+              Jdbc.queryList(
+                  connection,
+                  QUERY_PROBLEMS,
+                  row -> row.getString(1),
+                  server.applicationUser(),
+                  name));
+      TableLayout layout =
+          TableLayout.ofManagedTable(0, table.tableName(), 0).withLiveNamespace(table.namespace());
+      SwapObstacles.findObstacles(connection, layout)
+          .forEach(obstacle -> problems.add("a swap cannot preserve: " + obstacle));
+      List<CatalogCommand.NewPartition> partitions = new ArrayList<>();
+      for (var bound :
+          Jdbc.queryList(
+              connection,
+              QUERY_BOUNDS,
+              row -> Map.entry(row.getString(1), row.getString(2)),
+              name)) {
+        if (bound.getValue().equals("DEFAULT")) {
+          problems.add("partition \"" + bound.getKey() + "\" is a DEFAULT partition");
+        } else {
+          var range =
+              (Statement.CreatePartition)
+                  Analyzer.analyzeStatement("CREATE TABLE p PARTITION OF t " + bound.getValue());
+          partitions.add(
+              new CatalogCommand.NewPartition(
+                  bound.getKey(),
+                  evaluateBound(connection, range.lowerBound(), keyType).orElse(Long.MIN_VALUE),
+                  evaluateBound(connection, range.upperBound(), keyType).orElse(Long.MAX_VALUE),
+                  attachment.shardId()));
+        }
+      }
+      return new TableSurvey(
+          attachment.shardId(),
+          new TableDefinition(
+              table.tableName(), "", Map.of(), keyColumn, keyType, table.namespace()),
+          ChangePlanner.readSchema(connection, name),
+          TableInspector.readRelations(connection, table),
+          partitions,
+          Jdbc.queryOne(connection, QUERY_PLATFORM, row -> row.getString(1)),
+          problems,
+          Jdbc.queryList(connection, QUERY_WARNINGS, row -> row.getString(1)));
+    }
+  }
+
+  private static OptionalLong evaluateBound(
+      Connection connection, @Nullable String expression, KeyType keyType) {
+    return expression == null
+        ? OptionalLong.empty()
+        : OptionalLong.of(
+            KeyEvaluator.evaluateBound(expression, keyType, new BoundContext(connection)));
+  }
+
+  /** Evaluates bounds, which have no parameters and carry their own UTC offset. */
+  private record BoundContext(Connection connection) implements EvaluationContext {
+    @Override
+    public String getTimeZone() {
+      return "UTC";
+    }
+
+    @Override
+    public List<@Nullable String> evaluateQuery(
+        String sql, List<Parameter> parameters, boolean requiresShardZero) {
+      try {
+        return new ArrayList<>(Jdbc.queryList(connection, sql, row -> row.getString(1)));
+      } catch (SQLException failure) {
+        throw new SqlException(
+            SqlStates.getState(failure), SqlStates.describeFailure(failure), null);
+      }
+    }
+  }
+}
