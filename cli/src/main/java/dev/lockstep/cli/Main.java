@@ -3,6 +3,7 @@ package dev.lockstep.cli;
 import dev.lockstep.cli.adoption.AdoptCommand;
 import dev.lockstep.cli.adoption.ReleaseCommand;
 import dev.lockstep.cli.bench.BenchCommand;
+import dev.lockstep.cli.bench.ChaosCommand;
 import dev.lockstep.cli.bench.DemoCommand;
 import dev.lockstep.cli.change.AlterCommand;
 import dev.lockstep.cli.change.ControlCommand;
@@ -33,6 +34,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DemoCommand.class,
       BenchCommand.class,
+      ChaosCommand.class,
       AlterCommand.class,
       StatusCommand.class,
       WaitCommand.class,

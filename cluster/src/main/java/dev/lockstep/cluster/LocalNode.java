@@ -113,7 +113,8 @@ public record LocalNode(Path clusterDirectory, NodeConfig config) {
     }
   }
 
-  private List<ProcessHandle> listProcesses() {
+  /** Returns the JVM, the postmasters and their descendants. */
+  public List<ProcessHandle> listProcesses() {
     List<ProcessHandle> processes = new ArrayList<>();
     for (var root : Stream.concat(findProcess().stream(), listPostmasters().stream()).toList()) {
       if (!processes.contains(root)) {

@@ -18,8 +18,8 @@ public record LatencyChart(LatencyLog log, long fromNanos, long toNanos, List<Ma
           new Series("p50", 50, "#009e73"));
   private static final List<String> DECADES =
       List.of("0.1 ms", "1 ms", "10 ms", "100 ms", "1 s", "10 s", "100 s");
-  private static final int LEFT = 70;
-  private static final int WIDTH = 900;
+  public static final int LEFT = 70;
+  public static final int WIDTH = 900;
   private static final int BOTTOM = 400;
   private static final int DECADE_HEIGHT = 60;
 

@@ -1,0 +1,228 @@
+package dev.lockstep.testkit.chaos;
+
+import dev.lockstep.client.CatalogCache;
+import dev.lockstep.client.ChangeClient;
+import dev.lockstep.client.ChangeRequest;
+import dev.lockstep.client.ChangeStatus;
+import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.core.metadata.ChangeCommand;
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.RecoveryPolicy;
+import dev.lockstep.core.model.Strategy;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.testkit.history.ChangeReply;
+import dev.lockstep.testkit.history.ChangeReply.Scenario;
+import dev.lockstep.testkit.history.ChangeReply.State;
+import dev.lockstep.testkit.history.Interval;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+
+/** Runs changes one after another and records every reply. Not thread-safe. */
+final class ChangeOperator {
+  private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(10);
+  private static final long POLL_INTERVAL_MILLIS = 50;
+  private static final int MAX_CANCEL_DELAY_MILLIS = 2_000;
+  private static final List<Scenario> SCENARIOS =
+      List.of(
+          Scenario.REWRITE,
+          Scenario.REWRITE,
+          Scenario.REWRITE,
+          Scenario.NO_REWRITE,
+          Scenario.NO_REWRITE,
+          Scenario.NO_REWRITE,
+          Scenario.POSTPONED,
+          Scenario.CANCELLED,
+          Scenario.INVALID);
+
+  private final ChangeClient client;
+  private final HistoryRecorder recorder;
+  private final Random random;
+  private final LongSupplier rewriteRowsPerSecond;
+  private final Consumer<String> log;
+  private final List<Submission> accepted = new ArrayList<>();
+  private long nextNumber;
+  private long committedNumber;
+
+  private record Submission(long number, Scenario scenario) {
+    String getId() {
+      return ChangeReply.formatId(number);
+    }
+  }
+
+  private interface Request {
+    ChangeStatus sendRequest() throws InterruptedException;
+  }
+
+  ChangeOperator(
+      ClusterConnection cluster,
+      HistoryRecorder recorder,
+      Random random,
+      LongSupplier rewriteRowsPerSecond,
+      Consumer<String> log) {
+    this.client =
+        new ChangeClient(
+            cluster.metadata(), cluster.rpcClient(), new CatalogCache(cluster.metadata()));
+    this.recorder = recorder;
+    this.random = random;
+    this.rewriteRowsPerSecond = rewriteRowsPerSecond;
+    this.log = log;
+  }
+
+  int getAcceptedCount() {
+    return accepted.size();
+  }
+
+  /** Runs a random change, and then asks again for the outcome of a random earlier one. */
+  void runRandomChange() throws InterruptedException {
+    runChange(SCENARIOS.get(random.nextInt(SCENARIOS.size())));
+    waitForOutcome(accepted.get((int) (random.nextDouble() * accepted.size())));
+  }
+
+  void rereadOutcomes() throws InterruptedException {
+    for (Submission change : accepted) {
+      waitForOutcome(change);
+    }
+  }
+
+  State runChange(Scenario scenario) throws InterruptedException {
+    Submission change = new Submission(nextNumber++, scenario);
+    if (!submitChange(change)) {
+      return State.REFUSED;
+    }
+    if (scenario == Scenario.CANCELLED) {
+      Thread.sleep(random.nextInt(MAX_CANCEL_DELAY_MILLIS));
+      sendControl(
+          change,
+          new ChangeCommand.Cancel(change.getId(), "cancelled", System.currentTimeMillis()));
+    } else if (scenario == Scenario.POSTPONED) {
+      Submission competitor = new Submission(nextNumber++, Scenario.COMPETING);
+      // The competitor is accepted legitimately only if a fault has aborted the postponed change.
+      if (submitChange(competitor)) {
+        var _ = recordReply(change, () -> client.getStatus(change.getId()));
+        finishChange(competitor);
+      }
+      sendControl(change, new ChangeCommand.Cutover(change.getId(), System.currentTimeMillis()));
+    }
+    return finishChange(change);
+  }
+
+  /** Returns false if the change was refused. */
+  private boolean submitChange(Submission change) throws InterruptedException {
+    Scenario scenario = change.scenario();
+    var controls =
+        new ChangeControls(
+            false,
+            scenario == Scenario.REWRITE ? rewriteRowsPerSecond.getAsLong() : 0,
+            scenario == Scenario.POSTPONED);
+    var options =
+        new ChangeOptions(
+            Strategy.AUTO,
+            RecoveryPolicy.RESUME,
+            ChangeOptions.DEFAULT.shardTimeoutMillis(),
+            controls);
+    var request =
+        new ChangeRequest(
+            change.getId(),
+            ChaosTable.formatChangeSql(change.number(), committedNumber, scenario),
+            Map.of(),
+            options);
+    long startNanos = System.nanoTime();
+    try {
+      recordReply(change, () -> ChangeStatus.of(client.submitChange(request, () -> {}), null));
+      accepted.add(change);
+      return true;
+    } catch (SqlException refusal) {
+      String reason = refusal.getSqlState() + " " + refusal.getMessage();
+      recorder
+          .replies()
+          .add(
+              new ChangeReply(
+                  change.number(),
+                  scenario,
+                  Interval.ofElapsed(startNanos),
+                  State.REFUSED,
+                  false,
+                  "",
+                  reason));
+      log.accept("%s %s: REFUSED %s".formatted(change.getId(), scenario, reason));
+      return false;
+    }
+  }
+
+  private void sendControl(Submission change, ChangeCommand command) throws InterruptedException {
+    try {
+      repeatRequest(
+          change, () -> client.applyControl(command), reply -> reply.state() != State.UNKNOWN);
+    } catch (SqlException refusal) {
+      log.accept(change.getId() + ": " + refusal.getMessage());
+    }
+  }
+
+  private State finishChange(Submission change) throws InterruptedException {
+    ChangeReply outcome = waitForOutcome(change);
+    if (outcome.state() == State.COMMITTED) {
+      committedNumber = change.number();
+    }
+    log.accept(
+        "%s %s: %s %s %s"
+            .formatted(
+                change.getId(),
+                change.scenario(),
+                outcome.state(),
+                outcome.strategy(),
+                outcome.reason()));
+    return outcome.state();
+  }
+
+  private ChangeReply waitForOutcome(Submission change) throws InterruptedException {
+    return repeatRequest(change, () -> client.getStatus(change.getId()), ChangeReply::isFinal);
+  }
+
+  private ChangeReply repeatRequest(
+      Submission change, Request request, Predicate<ChangeReply> isExpected)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    ChangeReply reply = recordReply(change, request);
+    while (!isExpected.test(reply) && recorder.livenessFailures().isEmpty()) {
+      if (System.nanoTime() - startNanos > CHANGE_TIMEOUT.toNanos()) {
+        recorder
+            .livenessFailures()
+            .add("no outcome after " + CHANGE_TIMEOUT + ": " + client.getStatus(change.getId()));
+      }
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+      reply = recordReply(change, request);
+    }
+    return reply;
+  }
+
+  private ChangeReply recordReply(Submission change, Request request) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    ChangeStatus status;
+    try {
+      status = request.sendRequest();
+    } catch (MetadataUnavailableException failure) {
+      status = ChangeStatus.ofUnknown(change.getId(), failure);
+    }
+    var reply =
+        new ChangeReply(
+            change.number(),
+            change.scenario(),
+            Interval.ofElapsed(startNanos),
+            State.valueOf(status.state().name()),
+            Set.of("VOTING", "APPLYING").contains(status.phase()),
+            Objects.toString(status.strategy(), ""),
+            Objects.toString(status.reason(), ""));
+    recorder.replies().add(reply);
+    return reply;
+  }
+}

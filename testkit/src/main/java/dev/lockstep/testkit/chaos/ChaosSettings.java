@@ -1,0 +1,24 @@
+package dev.lockstep.testkit.chaos;
+
+import java.time.Duration;
+
+/**
+ * The parameters of a run.
+ *
+ * @param seed selects the operations, changes and faults; their interleaving is not reproducible
+ * @param duration faults continue until it has passed and {@code minChangeCount} changes have ended
+ */
+public record ChaosSettings(
+    long seed, Duration duration, int minChangeCount, int shardCount, int partitionCount) {
+  private static final int MAX_PARTITION_COUNT = 10_000;
+
+  public ChaosSettings {
+    if (partitionCount < 1 || partitionCount > MAX_PARTITION_COUNT) {
+      throw new IllegalArgumentException(
+          "the partition count must be from 1 to "
+              + MAX_PARTITION_COUNT
+              + ", not "
+              + partitionCount);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.lockstep.testkit.chaos;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.testkit.history.ChangeReply;
+import dev.lockstep.testkit.history.Row;
+import dev.lockstep.testkit.history.ShardContents;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * The table under test and its keys. Every change redefines the column {@code marker} as its own
+ * number, so each returned row identifies the schema of the shard that produced it. Thread-safe.
+ */
+final class ChaosTable {
+  /**
+   * A key is {@code sequence * DAY_LIMIT + day}. Each initial partition has a row of sequence 0.
+   */
+  static final int DAY_LIMIT = 1_000_000;
+
+  static final int INITIAL_ROWS_PER_PARTITION = 100;
+
+  private static final int HOT_PARTITION_COUNT = 12;
+  private static final int HOT_KEYS_PER_PARTITION = 2;
+
+  private final int initialPartitionCount;
+  private final AtomicInteger partitionCount;
+  private final AtomicLong writeCount = new AtomicLong();
+  private final AtomicLong sequence = new AtomicLong(INITIAL_ROWS_PER_PARTITION);
+
+  ChaosTable(int initialPartitionCount) {
+    this.initialPartitionCount = initialPartitionCount;
+    this.partitionCount = new AtomicInteger(initialPartitionCount);
+  }
+
+  void createTable(Connection connection) throws SQLException {
+    Jdbc.execute(
+        connection,
+        """
+        CREATE TABLE chaos (
+          id bigint, day int, value bigint NOT NULL, marker bigint NOT NULL DEFAULT 0,
+          PRIMARY KEY (id, day)
+        ) PARTITION BY RANGE (day)
+        """);
+    Jdbc.execute(
+        connection,
+        IntStream.range(0, initialPartitionCount)
+            .mapToObj(ChaosTable::formatPartitionSql)
+            .collect(Collectors.joining(";")));
+  }
+
+  /** Adds the next day, which moves most inserts to another shard. Repeatable after a failure. */
+  void addPartition(Connection connection) throws SQLException {
+    Jdbc.execute(connection, formatPartitionSql(partitionCount.get()));
+    partitionCount.incrementAndGet();
+  }
+
+  private static String formatPartitionSql(int day) {
+    return "CREATE TABLE IF NOT EXISTS chaos_%1$d PARTITION OF chaos FOR VALUES FROM (%1$d) TO (%2$d)"
+        .formatted(day, day + 1);
+  }
+
+  static List<String> formatChangeSql(
+      long number, long committedNumber, ChangeReply.Scenario scenario) {
+    String definition =
+        switch (scenario) {
+          case REWRITE, POSTPONED -> "GENERATED ALWAYS AS (" + number + " + 0 * value) STORED";
+          case INVALID -> "DEFAULT " + number + ", ADD CHECK (id <> 0)";
+          case NO_REWRITE, CANCELLED, COMPETING -> "NOT NULL DEFAULT " + number;
+        };
+    return List.of(
+        "ALTER TABLE chaos DROP COLUMN marker, ADD COLUMN marker bigint " + definition,
+        "DROP INDEX IF EXISTS " + ShardContents.formatIndexName(committedNumber),
+        "CREATE INDEX " + ShardContents.formatIndexName(number) + " ON chaos (value)");
+  }
+
+  static List<Row> listInitialRows(int day) {
+    return LongStream.range(0, INITIAL_ROWS_PER_PARTITION)
+        .mapToObj(index -> new Row(index * DAY_LIMIT + day, 0))
+        .toList();
+  }
+
+  static int getDay(long key) {
+    return (int) (key % DAY_LIMIT);
+  }
+
+  /** Returns an unused key in the partition that is {@code age} days older than the newest. */
+  long allocateKey(int age) {
+    int count = partitionCount.get();
+    return sequence.getAndIncrement() * DAY_LIMIT + Math.floorMod(count - 1 - age, count);
+  }
+
+  Row createWrite(long key) {
+    return new Row(key, writeCount.incrementAndGet());
+  }
+
+  /** Returns an upper bound of the number of rows. */
+  long estimateRowCount() {
+    return (long) initialPartitionCount * INITIAL_ROWS_PER_PARTITION + sequence.get();
+  }
+
+  /** Returns a key that all clients update and read, and that is never deleted. */
+  long selectSharedKey(Random random) {
+    int dayCount =
+        random.nextInt(4) == 0
+            ? initialPartitionCount
+            : Math.min(HOT_PARTITION_COUNT, initialPartitionCount);
+    return random.nextLong(HOT_KEYS_PER_PARTITION) * DAY_LIMIT + random.nextInt(dayCount);
+  }
+}

@@ -1,0 +1,140 @@
+package dev.lockstep.testkit.chaos;
+
+import dev.lockstep.client.MetadataMethods;
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.LocalNode;
+import dev.lockstep.core.failover.ReplicaState;
+import dev.lockstep.core.failover.ReplicaStatus;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.rpc.NodeConfig;
+import dev.lockstep.rpc.NodeHealth;
+import dev.lockstep.rpc.NodeRole;
+import dev.lockstep.testkit.history.Fault;
+import dev.lockstep.testkit.history.Interval;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Injects one random fault at a time into some groups of redundant nodes. It destroys the disks of
+ * at most a minority of a group, and waits for the group to recover before the next fault, so no
+ * promise is void. Not thread-safe.
+ */
+record FaultSchedule(
+    List<List<LocalNode>> groups,
+    FaultInjector injector,
+    HistoryRecorder recorder,
+    Random random,
+    Consumer<String> log) {
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
+  private static final int MIN_FAULT_MILLIS = 300;
+  private static final int MAX_FAULT_MILLIS = 8_000;
+  private static final long POLL_INTERVAL_MILLIS = 300;
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+  void injectFaults(Duration maxGap, CountDownLatch stopSignal)
+      throws IOException, InterruptedException {
+    while (!stopSignal.await(random.nextLong(maxGap.toMillis()), TimeUnit.MILLISECONDS)
+        && recorder.livenessFailures().isEmpty()) {
+      List<LocalNode> group = groups.get(random.nextInt(groups.size()));
+      NodeRole role = group.getFirst().config().role();
+      List<FaultKind> kinds =
+          Stream.of(FaultKind.values()).filter(kind -> kind.appliesTo(role)).toList();
+      FaultKind kind = kinds.get(random.nextInt(kinds.size()));
+      List<LocalNode> nodes = selectNodes(group, kind);
+      List<String> names = nodes.stream().map(node -> node.config().name()).toList();
+      Duration duration = Duration.ofMillis(random.nextInt(MIN_FAULT_MILLIS, MAX_FAULT_MILLIS));
+      log.accept("%s %s for %d ms".formatted(kind, names, duration.toMillis()));
+      long startNanos = System.nanoTime();
+      injector.injectFault(kind, nodes, duration);
+      boolean removesQuorum = role == NodeRole.METADATA && nodes.size() > group.size() / 2;
+      recorder
+          .faults()
+          .add(
+              new Fault(
+                  role.name().toLowerCase(Locale.ROOT),
+                  kind.name(),
+                  names,
+                  Interval.ofElapsed(startNanos),
+                  removesQuorum));
+      waitForRecovery(group, kind + " of " + names);
+    }
+  }
+
+  /** Prefers the leader. A quarter of the faults that keep the data can include a majority. */
+  private List<LocalNode> selectNodes(List<LocalNode> group, FaultKind kind) {
+    List<LocalNode> nodes = new ArrayList<>(group);
+    Collections.shuffle(nodes, random);
+    if (random.nextInt(4) > 0) {
+      IntStream.range(0, nodes.size())
+          .filter(index -> probeNode(nodes.get(index)).filter(NodeHealth::leader).isPresent())
+          .findFirst()
+          .ifPresent(index -> Collections.swap(nodes, 0, index));
+    }
+    boolean limitedToMinority = random.nextInt(4) > 0 || kind.destroysData();
+    int maxCount = limitedToMinority ? Math.max(1, (nodes.size() - 1) / 2) : nodes.size();
+    return nodes.subList(0, 1 + random.nextInt(maxCount));
+  }
+
+  private void waitForRecovery(List<LocalNode> group, String cause) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!group.stream().allMatch(this::isHealthy)) {
+      if (System.nanoTime() - startNanos > RECOVERY_TIMEOUT.toNanos()) {
+        List<String> names =
+            group.stream()
+                .filter(node -> !isHealthy(node))
+                .map(node -> node.config().name())
+                .toList();
+        recorder
+            .livenessFailures()
+            .add(names + " did not recover within " + RECOVERY_TIMEOUT + " after " + cause);
+        return;
+      }
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+  }
+
+  private boolean isHealthy(LocalNode node) {
+    ClusterConnection connection = injector.cluster().connection();
+    NodeConfig config = node.config();
+    return switch (config.role()) {
+      case COORDINATOR, GATEWAY -> probeNode(node).isPresent();
+      case METADATA ->
+          !connection
+              .rpcClient()
+              .collectReplies(
+                  List.of(config),
+                  MetadataMethods.QUERY,
+                  new MetadataMethods.QueryRequest(new Query.GetSummary()),
+                  PROBE_TIMEOUT)
+              .isEmpty();
+      case SHARD ->
+          config.shardIds().stream()
+              .allMatch(
+                  shardId ->
+                      connection
+                          .probeReplica(config.name(), shardId)
+                          .filter(FaultSchedule::isCaughtUp)
+                          .isPresent());
+    };
+  }
+
+  private static boolean isCaughtUp(ReplicaStatus status) {
+    return status.state() == ReplicaState.PRIMARY
+        || (status.state() == ReplicaState.STREAMING && status.caughtUp());
+  }
+
+  private Optional<NodeHealth> probeNode(LocalNode node) {
+    return injector.cluster().connection().probeNode(node.config().name());
+  }
+}

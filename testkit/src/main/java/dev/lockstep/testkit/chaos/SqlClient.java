@@ -1,0 +1,101 @@
+package dev.lockstep.testkit.chaos;
+
+import dev.lockstep.cluster.SqlEndpoint;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.testkit.history.Operation;
+import dev.lockstep.testkit.history.Operation.Kind;
+import dev.lockstep.testkit.history.Row;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+
+/** One application client. It reconnects to a random gateway after a failure. Not thread-safe. */
+final class SqlClient {
+  private static final int MAX_THINK_MILLIS = 100;
+  private static final long RECONNECT_DELAY_MILLIS = 200;
+  static final Map<String, String> DRIVER_PROPERTIES = Map.of("socketTimeout", "120");
+  private static final AtomicInteger CONNECTION_COUNT = new AtomicInteger();
+
+  private final ChaosTable table;
+  private final List<SqlEndpoint> gateways;
+  private final HistoryRecorder recorder;
+  private final Random random;
+  private final Deque<Long> deletableKeys = new ArrayDeque<>();
+
+  SqlClient(ChaosTable table, List<SqlEndpoint> gateways, HistoryRecorder recorder, Random random) {
+    this.table = table;
+    this.gateways = gateways;
+    this.recorder = recorder;
+    this.random = random;
+  }
+
+  /** Runs operations of the given {@code kinds} until {@code stopped}. */
+  void runOperations(List<Kind> kinds, BooleanSupplier stopped) throws InterruptedException {
+    while (!stopped.getAsBoolean()) {
+      SqlEndpoint gateway = gateways.get(random.nextInt(gateways.size()));
+      try (Connection connection = gateway.openConnection(DRIVER_PROPERTIES)) {
+        int connectionId = CONNECTION_COUNT.incrementAndGet();
+        while (!stopped.getAsBoolean()) {
+          runOperation(connection, connectionId, kinds.get(random.nextInt(kinds.size())));
+          Thread.sleep(random.nextInt(MAX_THINK_MILLIS));
+        }
+      } catch (SQLException _) {
+        Thread.sleep(RECONNECT_DELAY_MILLIS);
+      }
+    }
+  }
+
+  private void runOperation(Connection connection, int connectionId, Kind kind)
+      throws SQLException, InterruptedException {
+    if (kind == Kind.DELETE && deletableKeys.isEmpty()) {
+      return;
+    }
+    Operation operation =
+        new OperationRunner(connection)
+            .runOperation(connectionId, kind, runner -> runStatements(runner, kind));
+    recorder.operations().add(operation);
+    if (operation.outcome() != Operation.Outcome.OK) {
+      Jdbc.execute(connection, "ROLLBACK");
+    } else if (kind == Kind.INSERT) {
+      deletableKeys.add(operation.writes().getFirst().key());
+    }
+  }
+
+  private void runStatements(OperationRunner runner, Kind kind)
+      throws SQLException, InterruptedException {
+    switch (kind) {
+      case INSERT ->
+          runner.insertRows(List.of(createRow(random.nextInt(10) == 0 ? random.nextInt(30) : 0)));
+      case MULTI_ROW_INSERT -> runner.insertRows(List.of(createRow(0), createRow(1), createRow(2)));
+      case UPDATE -> runner.updateRow(table.createWrite(table.selectSharedKey(random)));
+      case UPSERT -> runner.upsertRow(table.createWrite(table.selectSharedKey(random)));
+      case DELETE -> runner.deleteRow(deletableKeys.remove());
+      case READ -> runner.readRow(table.selectSharedKey(random));
+      case SCAN -> runner.scanPartitions(random.nextBoolean());
+      case TRANSACTION -> runTransaction(runner);
+    }
+  }
+
+  /** Adjacent days are on different shards. The delays let a swap fall between the statements. */
+  private void runTransaction(OperationRunner runner) throws SQLException, InterruptedException {
+    runner.beginTransaction(random.nextBoolean() ? "READ COMMITTED" : "REPEATABLE READ");
+    runner.readRow(table.selectSharedKey(random));
+    int firstAge = random.nextInt(3);
+    for (int age = firstAge; age < firstAge + 2; age++) {
+      Thread.sleep(random.nextInt(MAX_THINK_MILLIS));
+      runner.insertRows(List.of(createRow(age)));
+    }
+    runner.updateRow(table.createWrite(table.selectSharedKey(random)));
+    runner.commitTransaction();
+  }
+
+  private Row createRow(int age) {
+    return table.createWrite(table.allocateKey(age));
+  }
+}

@@ -1,0 +1,49 @@
+package dev.lockstep.testkit.history;
+
+/**
+ * One answer to a submission, control command or status request.
+ *
+ * @param number increases with each submission; the schema of the change returns it in every row
+ * @param voting whether the reported phase was the vote or a later one
+ * @param reason the cause of REFUSED or ABORTED, and otherwise empty
+ */
+public record ChangeReply(
+    long number,
+    Scenario scenario,
+    Interval interval,
+    State state,
+    boolean voting,
+    String strategy,
+    String reason) {
+  /** What the operator does. */
+  public enum Scenario {
+    /** Requests a rewrite by throttled copy. */
+    REWRITE,
+    /** Requests a change that needs no rewrite, with the strategy {@code auto}. */
+    NO_REWRITE,
+    /** Adds a constraint that one row violates. */
+    INVALID,
+    /** Cancels after a random delay. */
+    CANCELLED,
+    /** Postpones the cutover until a COMPETING change has been submitted. */
+    POSTPONED,
+    COMPETING
+  }
+
+  /** The reported state. */
+  public enum State {
+    REFUSED,
+    RUNNING,
+    COMMITTED,
+    ABORTED,
+    UNKNOWN
+  }
+
+  public static String formatId(long number) {
+    return "chaos-" + number;
+  }
+
+  public boolean isFinal() {
+    return state != State.RUNNING && state != State.UNKNOWN;
+  }
+}

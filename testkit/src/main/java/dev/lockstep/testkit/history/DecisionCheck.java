@@ -1,0 +1,122 @@
+package dev.lockstep.testkit.history;
+
+import dev.lockstep.testkit.history.ChangeReply.Scenario;
+import dev.lockstep.testkit.history.ChangeReply.State;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** P3, P4 and P7: what operators were told about changes. */
+record DecisionCheck(History history, List<Violation> violations) {
+  private static final long ANSWER_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
+
+  /** The documented ways in which a fault ends a valid change. */
+  private static final Pattern FAULT_REASON =
+      Pattern.compile(
+          "^never submitted$|^57P03|had no reachable primary for|did not vote within|intent");
+
+  void checkDecisions() {
+    history
+        .groupReplies()
+        .values()
+        .forEach(
+            replies -> {
+              checkOutcomeIsStable(replies);
+              checkAnswerTime(replies);
+            });
+    history.listOutcomes().forEach(this::checkOutcomeHasCause);
+    checkMutualExclusion();
+  }
+
+  private void checkOutcomeIsStable(List<ChangeReply> replies) {
+    ChangeReply outcome = replies.stream().filter(ChangeReply::isFinal).findFirst().orElse(null);
+    if (outcome == null) {
+      violations.add(new Violation("P4", "no final answer followed " + replies.getLast()));
+      return;
+    }
+    replies.stream()
+        .filter(reply -> reply.state() != outcome.state() && reply.state() != State.UNKNOWN)
+        .filter(reply -> reply.isFinal() || outcome.interval().endsBefore(reply.interval()))
+        .findFirst()
+        .ifPresent(reply -> violations.add(new Violation("P3", reply + " contradicts " + outcome)));
+  }
+
+  /** UNKNOWN requires any answer, and a change that is voting or decided requires a final one. */
+  private void checkAnswerTime(List<ChangeReply> replies) {
+    ChangeReply pending = null;
+    boolean voting = false;
+    for (ChangeReply reply : replies) {
+      if (pending != null
+          && getLongestQuorumNanos(pending.interval().endNanos(), reply.interval().endNanos())
+              > ANSWER_TIMEOUT_NANOS) {
+        violations.add(new Violation("P4", "no answer in 60 s with a quorum after " + pending));
+        return;
+      }
+      voting |= reply.voting();
+      if (reply.isFinal() || (reply.state() == State.RUNNING && !voting)) {
+        pending = null;
+        voting = false;
+      } else if (pending == null) {
+        pending = reply;
+      }
+    }
+  }
+
+  private long getLongestQuorumNanos(long fromNanos, long toNanos) {
+    List<Interval> outages =
+        history.faults().stream()
+            .filter(Fault::removesQuorum)
+            .map(Fault::interval)
+            .filter(outage -> outage.endNanos() > fromNanos && outage.startNanos() < toNanos)
+            .sorted(Comparator.comparingLong(Interval::startNanos))
+            .toList();
+    long longestNanos = 0;
+    long quorumStartNanos = fromNanos;
+    for (Interval outage : outages) {
+      longestNanos = Math.max(longestNanos, outage.startNanos() - quorumStartNanos);
+      quorumStartNanos = outage.endNanos();
+    }
+    return Math.max(longestNanos, toNanos - quorumStartNanos);
+  }
+
+  private void checkOutcomeHasCause(ChangeReply outcome) {
+    if (outcome.state() == State.COMMITTED) {
+      if (outcome.scenario() == Scenario.INVALID) {
+        violations.add(new Violation("P1", "a change that a row violates committed: " + outcome));
+      }
+      return;
+    }
+    String reason = outcome.reason();
+    boolean intended =
+        switch (outcome.scenario()) {
+          case INVALID -> reason.contains("check constraint");
+          case CANCELLED -> reason.contains("cancelled");
+          case COMPETING -> reason.startsWith("55006");
+          case REWRITE, NO_REWRITE, POSTPONED -> false;
+        };
+    if (!intended && !FAULT_REASON.matcher(reason).find()) {
+      violations.add(new Violation("P9", "a change failed without a documented cause: " + outcome));
+    }
+  }
+
+  private void checkMutualExclusion() {
+    ChangeReply lastRunning = null;
+    for (List<ChangeReply> replies : history.groupReplies().values()) {
+      for (ChangeReply reply : replies) {
+        boolean accepted = reply.state() == State.RUNNING || reply.state() == State.COMMITTED;
+        if (accepted
+            && lastRunning != null
+            && reply.interval().endsBefore(lastRunning.interval())) {
+          violations.add(new Violation("P7", reply + " was accepted before " + lastRunning));
+          break;
+        }
+      }
+      lastRunning =
+          replies.stream()
+              .filter(reply -> reply.state() == State.RUNNING)
+              .max(Comparator.comparingLong(reply -> reply.interval().startNanos()))
+              .orElse(lastRunning);
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package dev.lockstep.testkit.history;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * All that the clients of one run sent and received, and the final state.
+ *
+ * @param scannedPartitionCount the number of partitions from which every scan must receive a row
+ * @param livenessFailures each recovery that did not complete although no fault prevented it
+ */
+public record History(
+    int formatVersion,
+    Interval interval,
+    int scannedPartitionCount,
+    List<Operation> operations,
+    List<ChangeReply> replies,
+    List<Fault> faults,
+    List<ShardContents> shards,
+    List<String> livenessFailures) {
+  public static final int FORMAT_VERSION = 1;
+
+  /** Returns the replies by change number, each list in order of arrival. */
+  public NavigableMap<Long, List<ChangeReply>> groupReplies() {
+    return replies.stream()
+        .sorted(Comparator.comparingLong(reply -> reply.interval().endNanos()))
+        .collect(Collectors.groupingBy(ChangeReply::number, TreeMap::new, Collectors.toList()));
+  }
+
+  /** Returns the first final reply of each change that has one, by change number. */
+  public List<ChangeReply> listOutcomes() {
+    return groupReplies().values().stream()
+        .flatMap(group -> group.stream().filter(ChangeReply::isFinal).limit(1))
+        .toList();
+  }
+
+  List<ChangeReply> listCommits() {
+    return listOutcomes().stream()
+        .filter(reply -> reply.state() == ChangeReply.State.COMMITTED)
+        .toList();
+  }
+}

@@ -1,0 +1,235 @@
+package dev.lockstep.testkit.history;
+
+import static dev.lockstep.testkit.history.Operation.Outcome.FAILED;
+import static dev.lockstep.testkit.history.Operation.Outcome.OK;
+import static dev.lockstep.testkit.history.Operation.Outcome.UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.testkit.history.ChangeReply.Scenario;
+import dev.lockstep.testkit.history.ChangeReply.State;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HistoryCheckerTest {
+  private final HistoryBuilder history = new HistoryBuilder();
+
+  @Test
+  void acceptsBothSchemasBeforeTheCommitIsReported() {
+    history.addRead(12, 10, 0L).addRead(15, 10, 1L).addScan(OK, "", 4);
+    assertViolatedPromises();
+  }
+
+  @Test
+  void acceptsAnUnknownWriteThatIsLost() {
+    history.addWrite(5, 6, UNKNOWN, new Row(1, 11), new Row(2, 12));
+    assertViolatedPromises();
+  }
+
+  @Test
+  void acceptsAnUnknownWriteThatTakesEffectLate() {
+    history
+        .addWrite(5, 6, UNKNOWN, new Row(1, 11))
+        .addWrite(7, 8, OK, new Row(1, 12))
+        .addRead(9, 12);
+    history.finalRows.set(0, new Row(1, 11));
+    assertViolatedPromises();
+  }
+
+  @Test
+  void acceptsUnknownWhileTheQuorumIsLost() {
+    history.addQuorumLoss(35, 150).addReply(3, 40, State.UNKNOWN).addReply(3, 200, State.ABORTED);
+    assertViolatedPromises();
+  }
+
+  @Test
+  void detectsAnOldSchemaAfterTheCommit() {
+    history.addRead(21, 10, 0L);
+    assertViolatedPromises("P1");
+  }
+
+  @Test
+  void detectsTheSchemaOfAnAbortedChange() {
+    history.addRead(25, 10, 2L);
+    assertViolatedPromises("P1");
+  }
+
+  @Test
+  void detectsAPartitionLeftOnTheOldSchema() {
+    history.finalMarkers.add(0L);
+    assertViolatedPromises("P1");
+  }
+
+  @Test
+  void detectsAMissingIndex() {
+    history.indexes.clear();
+    assertViolatedPromises("P1");
+  }
+
+  @Test
+  void detectsAShardThatCommittedAnAbortedChange() {
+    history.addReply(3, 40, State.ABORTED).addSteps(3, 2, "Begin", "Prepare", "Commit");
+    assertViolatedPromises("P1");
+  }
+
+  @Test
+  void detectsMixedSchemasInOneOperation() {
+    history.addRead(15, 10, 0L, 1L);
+    assertViolatedPromises("P2");
+  }
+
+  @Test
+  void detectsAConnectionThatReturnsToAnOlderSchema() {
+    history.addRead(12, 10, 1L).addRead(15, 10, 0L);
+    assertViolatedPromises("P2");
+  }
+
+  @Test
+  void detectsAReversedDecision() {
+    history.addReply(1, 40, State.ABORTED);
+    assertViolatedPromises("P3");
+  }
+
+  @Test
+  void detectsAForgottenDecision() {
+    history.addReply(2, 40, State.RUNNING);
+    assertViolatedPromises("P3");
+  }
+
+  @Test
+  void detectsADecisionThatAShardDoesNotStore() {
+    history.storedCommits.removeLast();
+    assertViolatedPromises("P3");
+  }
+
+  @Test
+  void detectsALateAnswerAfterTheQuorumReturned() {
+    history.addQuorumLoss(35, 150).addReply(3, 40, State.UNKNOWN).addReply(3, 211, State.ABORTED);
+    assertViolatedPromises("P4");
+  }
+
+  @Test
+  void detectsAVoteThatStaysOpen() {
+    history
+        .addReply(3, 40, State.RUNNING, Scenario.CANCELLED, true)
+        .addReply(3, 70, State.RUNNING)
+        .addReply(3, 101, State.ABORTED);
+    assertViolatedPromises("P4");
+  }
+
+  @Test
+  void detectsAChangeWithoutAnOutcome() {
+    history.addReply(3, 40, State.RUNNING);
+    assertViolatedPromises("P4");
+  }
+
+  @Test
+  void detectsALostInsert() {
+    history.finalRows.clear();
+    assertViolatedPromises("P5");
+  }
+
+  @Test
+  void detectsALostUpdate() {
+    history.addWrite(5, 6, OK, new Row(1, 11));
+    assertViolatedPromises("P5");
+  }
+
+  @Test
+  void detectsADeletedRowThatReturns() {
+    history.addWrite(5, 6, OK, new Row(1, Row.ABSENT));
+    assertViolatedPromises("P5");
+  }
+
+  @Test
+  void detectsADuplicateRow() {
+    history.finalRows.add(new Row(1, 10));
+    assertViolatedPromises("P5");
+  }
+
+  @Test
+  void detectsTheEffectOfAFailedWrite() {
+    history.addWrite(5, 6, FAILED, new Row(1, 11)).addRead(7, 11);
+    assertViolatedPromises("P5");
+  }
+
+  @Test
+  void detectsAnUnknownWriteThatIsReadAndThenLost() {
+    history.addWrite(5, 6, UNKNOWN, new Row(1, 11)).addRead(7, 11);
+    assertViolatedPromises("P5");
+  }
+
+  @Test
+  void detectsAStaleRead() {
+    history.addWrite(5, 6, OK, new Row(1, 11)).addRead(7, 10);
+    history.finalRows.set(0, new Row(1, 11));
+    assertViolatedPromises("P5");
+  }
+
+  @Test
+  void detectsAPartialTransaction() {
+    history.addWrite(5, 6, UNKNOWN, new Row(2, 11), new Row(3, 12));
+    history.finalRows.add(new Row(2, 11));
+    assertViolatedPromises("P5");
+  }
+
+  @Test
+  void detectsAStepFromAFencedEpoch() {
+    history.addReply(3, 40, State.ABORTED).addSteps(3, 1, "Abort");
+    assertViolatedPromises("P6");
+  }
+
+  @Test
+  void detectsTwoRunningChanges() {
+    history.addReply(2, 5, State.RUNNING);
+    assertViolatedPromises("P7");
+  }
+
+  @Test
+  void detectsALeftoverObject() {
+    history.leftovers.add("schema lockstep_t1_v3");
+    assertViolatedPromises("P8");
+  }
+
+  @Test
+  void detectsAStepOfAnUnsubmittedChange() {
+    history.addSteps(3, 2, "Begin");
+    assertViolatedPromises("P8");
+  }
+
+  @Test
+  void detectsAStepOfARefusedChange() {
+    history.addReply(3, 40, State.REFUSED).addSteps(3, 2, "Begin", "Abort");
+    assertViolatedPromises("P8");
+  }
+
+  @Test
+  void detectsAnIncompleteScan() {
+    history.addScan(OK, "", 3);
+    assertViolatedPromises("P9");
+  }
+
+  @Test
+  void detectsAPermanentErrorForValidSql() {
+    history.addScan(FAILED, "42P01 relation does not exist", 0);
+    assertViolatedPromises("P9");
+  }
+
+  @Test
+  void detectsAnAbortWithoutACause() {
+    history.addReply(3, 40, State.ABORTED, Scenario.REWRITE, false);
+    assertViolatedPromises("P9");
+  }
+
+  @Test
+  void detectsADivergentStandby() {
+    history.divergentReplicas.add("shard-1");
+    assertViolatedPromises("P9");
+  }
+
+  private void assertViolatedPromises(String... expectedPromises) {
+    List<Violation> violations = HistoryChecker.findViolations(history.buildHistory());
+    assertThat(violations.stream().map(Violation::promise).distinct())
+        .as("%s", violations)
+        .containsExactly(expectedPromises);
+  }
+}
