@@ -34,6 +34,9 @@ public final class JvmOptions {
               small
                   + " -Xms16m -Xmx384m -XX:TrimNativeHeapInterval=5000"
                   + " -Dio.grpc.netty.shaded.io.netty.eventLoopThreads=1"
+                  + " -Dio.grpc.netty.shaded.io.netty.allocator.numDirectArenas=1"
+                  + " -Dio.grpc.netty.shaded.io.netty.allocator.numHeapArenas=1"
+                  + " -Dio.grpc.netty.shaded.io.netty.allocator.maxOrder=6"
                   + " -XX:Tier4InvocationThreshold=50000 -XX:Tier4MinInvocationThreshold=10000"
                   + " -XX:Tier4CompileThreshold=150000 -XX:Tier4BackEdgeThreshold=400000";
           case METADATA, COORDINATOR -> small + " -Xms64m -Xmx512m -XX:TieredStopAtLevel=1";

@@ -29,6 +29,9 @@ final class JobConsole {
                   layout.metadataHosts().size(),
                   cluster.directory()));
       temporary.getCluster().start();
+      printLine(
+          "dashboard: %s (for the operator's password: lockstep cluster status --show-credentials --cluster %s)"
+              .formatted(cluster.getDashboardUrls().getFirst(), cluster.directory()));
       return runOnCluster(job, cluster);
     }
   }

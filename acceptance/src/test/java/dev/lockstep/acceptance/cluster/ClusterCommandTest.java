@@ -1,0 +1,116 @@
+package dev.lockstep.acceptance.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.lockstep.bench.load.EventTable;
+import dev.lockstep.cluster.ClusterInitializer;
+import dev.lockstep.cluster.ClusterLayout;
+import dev.lockstep.rpc.ClusterConfig;
+import dev.lockstep.rpc.Credentials;
+import dev.lockstep.rpc.NodeHealth;
+import dev.lockstep.rpc.RpcClient;
+import dev.lockstep.rpc.RpcException;
+import dev.lockstep.testkit.CommandOutput;
+import dev.lockstep.testkit.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterCommandTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.startMinimal(2);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void keepsDataAcrossDownAndUp() throws Exception {
+    new EventTable("events", 4, 10).createAndLoad(cluster.getConnection().getOperatorEndpoints());
+    String expected = runSuccessfully("verify").stdout();
+
+    runSuccessfully("cluster", "down");
+    assertThat(cluster.getCluster().getNodes())
+        .allMatch(node -> node.findProcess().isEmpty() && node.listPostmasters().isEmpty());
+    runSuccessfully("cluster", "up");
+
+    assertThat(runSuccessfully("verify").stdout()).isEqualTo(expected).contains("40 rows");
+  }
+
+  @Test
+  void signalsNodes() throws Exception {
+    long firstPid = readGatewayStatus().get("pid").asLong();
+    runSuccessfully("cluster", "pause", "gateway-1");
+    assertThat(readGatewayStatus().get("up").asBoolean()).isFalse();
+    runSuccessfully("cluster", "resume", "gateway-1");
+    assertThat(readGatewayStatus().get("up").asBoolean()).isTrue();
+    runSuccessfully("cluster", "kill", "gateway-1");
+    assertThat(readGatewayStatus().get("pid").isNull()).isTrue();
+    runSuccessfully("cluster", "start", "gateway-1");
+    assertThat(readGatewayStatus().get("pid").asLong()).isPositive().isNotEqualTo(firstPid);
+  }
+
+  @Test
+  void showsPasswordsOnlyOnRequest() throws Exception {
+    String password = cluster.getConnection().credentials().getPasswords().operator();
+    assertThat(runSuccessfully("cluster", "status", "--json").stdout()).doesNotContain(password);
+    assertThat(runSuccessfully("cluster", "status", "--show-credentials").stdout())
+        .contains(password);
+  }
+
+  @Test
+  void namesTheCauseOfInvalidInput() throws Exception {
+    CommandOutput unknownNode = cluster.runCli("cluster", "kill", "gateway-0", "shard-9");
+    assertThat(unknownNode.exitCode()).isEqualTo(2);
+    assertThat(unknownNode.stderr()).contains("no node named shard-9");
+    assertThat(cluster.getNode("gateway-0").findProcess()).isPresent();
+    assertThat(cluster.runCli("cluster", "up", "--shards", "7").stderr())
+        .contains("the existing cluster has 2");
+  }
+
+  @Test
+  void refusesACertificateOfAnotherCluster(@TempDir Path otherDirectory) throws Exception {
+    ClusterInitializer.initializeCluster(otherDirectory, ClusterLayout.ofLocalNodes(1, 1, 1, 1, 1));
+    // The client trusts this cluster, so only the server can refuse the connection.
+    Files.copy(
+        cluster.getConnection().credentials().getCaCertificateFile(),
+        otherDirectory.resolve("credentials/ca.crt"),
+        StandardCopyOption.REPLACE_EXISTING);
+    var credentials =
+        new Credentials(ClusterConfig.resolveFile(otherDirectory), Credentials.CLIENT_IDENTITY);
+    assertThat(cluster.getConnection().probeNode("shard-0")).isPresent();
+    try (var client = new RpcClient(cluster.getConnection().config(), credentials)) {
+      assertThatThrownBy(
+              () -> client.call("shard-0", NodeHealth.METHOD, "shard-0", Duration.ofSeconds(30)))
+          .isInstanceOf(RpcException.class);
+    }
+  }
+
+  private static JsonNode readGatewayStatus() throws Exception {
+    return runSuccessfully("cluster", "status", "--json")
+        .parseJson()
+        .get("nodes")
+        .valueStream()
+        .filter(node -> node.get("name").asText().equals("gateway-1"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static CommandOutput runSuccessfully(String... arguments) throws Exception {
+    CommandOutput output = cluster.runCli(arguments);
+    assertThat(output.exitCode()).as("%s", output).isZero();
+    return output;
+  }
+}

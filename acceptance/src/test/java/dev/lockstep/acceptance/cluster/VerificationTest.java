@@ -1,0 +1,96 @@
+package dev.lockstep.acceptance.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.lockstep.bench.load.EventTable;
+import dev.lockstep.bench.load.LoadGenerator;
+import dev.lockstep.core.Namespaces;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.testkit.TestCluster;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Corrupts a shard directly, to show that {@code verify} and the write ledger can fail. */
+class VerificationTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.startMinimal(2);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          extra_column  | ALTER TABLE %1$s.%2$s ADD extra int           | unexpected column extra
+          extra_index   | CREATE INDEX ON %1$s.%2$s_20270101 (location) | unexpected index
+          dropped_range | DROP TABLE %1$s.%2$s_20270101                 | missing dropped_range_20270101
+          leftover      | CREATE SCHEMA %1$s_v9                         | unexpected namespace
+          """)
+  void verifyReportsDrift(String name, String corruption, String expectedProblem) throws Exception {
+    new EventTable(name, 4, 10).createAndLoad(cluster.getConnection().getOperatorEndpoints());
+    var intact = cluster.runCli("verify", name, "--json");
+    assertThat(intact.exitCode()).as("%s", intact).isZero();
+    assertThat(intact.parseJson().at("/tables/0/row_count").asInt()).isEqualTo(40);
+
+    corruptNewestShard(name, corruption);
+
+    var corrupted = cluster.runCli("verify", name);
+    assertThat(corrupted.exitCode()).isEqualTo(1);
+    assertThat(corrupted.stdout()).contains(expectedProblem);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          lost_insert | DELETE FROM %1$s.%2$s WHERE event_id > 10 | PartitionSummary
+          lost_update | UPDATE %1$s.%2$s SET revision = 1         | has revision 1
+          """)
+  void ledgerReportsLostWrites(String name, String corruption, String expectedViolation)
+      throws Exception {
+    var table = new EventTable(name, 1, 10);
+    var gateways = cluster.getConnection().getOperatorEndpoints();
+    table.createAndLoad(gateways);
+    try (var load = new LoadGenerator(table, new LoadGenerator.Settings(100, 4, 2), gateways);
+        var client = cluster.connectToGateway()) {
+      String query = "SELECT max(revision) > 2 AND max(event_id) > 10 FROM " + name;
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> Jdbc.queryOne(client, query, row -> row.getBoolean(1)));
+      assertThat(load.findViolations(cluster.getConnection())).isEmpty();
+
+      corruptNewestShard(name, corruption);
+
+      assertThat(load.findViolations(cluster.getConnection()))
+          .anyMatch(violation -> violation.contains(expectedViolation));
+    }
+  }
+
+  private static void corruptNewestShard(String name, String template) throws Exception {
+    Table table =
+        cluster
+            .getConnection()
+            .metadata()
+            .query(new Query.GetCatalog())
+            .findTable(name)
+            .orElseThrow();
+    try (var shard = cluster.connectToShard(table.partitions().getLast().shardId())) {
+      Jdbc.execute(shard, template.formatted(Namespaces.getLive(table.tableId()), name));
+    }
+  }
+}
