@@ -54,6 +54,8 @@ final class RaftReplica implements AutoCloseable {
             .setParameters(RaftSettings.createParameters(context.credentials(), gate))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
+    // Ratis keeps the first address of a peer, so those of the cluster file override the log's.
+    server.getServerRpc().addRaftPeers(group.getPeers());
     server.start();
     division = server.getDivision(group.getGroupId());
     readBarrier = new ReadBarrier(context, division, gate);
