@@ -13,6 +13,7 @@ import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.rpc.RpcMethod;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The control methods of a shard's primary. Any other replica declines them. */
 public final class ShardMethods {
@@ -86,7 +87,8 @@ public final class ShardMethods {
 
   public record SyncRequest(int shardId, long catalogVersion) {}
 
-  public record SyncResult(long catalogVersion) {}
+  /** {@code refusal} is PostgreSQL's error for a relation of the catalog that it cannot create. */
+  public record SyncResult(@Nullable Refusal refusal) {}
 
   public record ExportRequest(int shardId) {}
 

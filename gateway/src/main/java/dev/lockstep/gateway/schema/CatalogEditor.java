@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
@@ -254,19 +255,29 @@ record CatalogEditor(Session session) {
           .toList()
           .stream()
           .allMatch(CompletableFuture::join);
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof SqlException refusal ? refusal : failure;
     }
   }
 
   private boolean syncShard(int shardId, long catalogVersion, Duration timeout) {
     try {
-      session
-          .getServices()
-          .shardClient()
-          .call(
-              shardId,
-              ShardMethods.SYNC_CATALOG,
-              new ShardMethods.SyncRequest(shardId, catalogVersion),
-              timeout);
+      ShardMethods.Refusal refusal =
+          session
+              .getServices()
+              .shardClient()
+              .call(
+                  shardId,
+                  ShardMethods.SYNC_CATALOG,
+                  new ShardMethods.SyncRequest(shardId, catalogVersion),
+                  timeout)
+              .refusal();
+      if (refusal != null) {
+        throw new SqlException(
+            refusal.sqlState(),
+            "shard " + shardId + " cannot create a recorded relation: " + refusal.message(),
+            "Drop that table or partition. No schema change can start until then.");
+      }
       return true;
     } catch (RpcException failure) {
       LOG.warn(

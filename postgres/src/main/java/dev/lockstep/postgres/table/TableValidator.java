@@ -11,6 +11,7 @@ import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.ChangePlanner;
 import dev.lockstep.postgres.change.plan.SwapObstacles;
 import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.TokenRange;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -60,6 +61,7 @@ public final class TableValidator {
       ConnectionSource source, String sql, Map<String, String> clientSettings, int shardCount)
       throws SQLException {
     Statement.CreatePartitionedTable statement = TableDdl.parseStatement(sql);
+    checkNoTemplate(sql);
     String name = statement.table().name();
     String scratch = "lockstep_plan_" + UUID.randomUUID().toString().replace("-", "");
     TableDdl ddl = new TableDdl(scratch, name);
@@ -69,7 +71,17 @@ public final class TableValidator {
           SessionSettings.resolveSettings(connection, clientSettings, "public");
       connection.setAutoCommit(false);
       // The last shard has the start value that is most likely to exceed a sequence's limit.
-      ddl.createTable(connection, sql, new SequenceStride(shardCount - 1, shardCount));
+      SequenceStride stride = new SequenceStride(shardCount - 1, shardCount);
+      ddl.createTable(connection, sql, stride);
+      List<TableInspector.Relation> firstResult = TableInspector.readRelations(connection, ddl);
+      connection.rollback();
+      ddl.createTable(connection, sql, stride);
+      if (!firstResult.equals(TableInspector.readRelations(connection, ddl))) {
+        throw SqlStates.createRefusal(
+            "the definition of \""
+                + name
+                + "\" would differ between shards: use now() instead of the constant 'now'");
+      }
       SwapObstacles.checkTable(
           connection, new TableLayout(scratch, name, scratch, scratch, scratch));
       checkSelfContained(connection, ddl);
@@ -77,6 +89,16 @@ public final class TableValidator {
           new TableDefinition(
               name, sql, settings.values(), statement.keyColumn(), readKeyType(connection, ddl)),
           ChangePlanner.readSchema(connection, ddl.getTable()));
+    }
+  }
+
+  private static void checkNoTemplate(String sql) throws SQLException {
+    TokenRange tokens = TokenRange.tokenize(sql);
+    int listIndex = (int) tokens.asList().stream().takeWhile(token -> !token.isSymbol("(")).count();
+    if (tokens.getGroupContent(listIndex).splitAtCommas().stream()
+        .anyMatch(element -> element.matchesWords(0, "like"))) {
+      throw SqlStates.createRefusal(
+          "a partitioned table cannot be defined with LIKE: list its columns");
     }
   }
 

@@ -7,6 +7,7 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.ChangeExecution;
 import dev.lockstep.postgres.change.SessionSettings;
+import dev.lockstep.postgres.change.SqlStates;
 import dev.lockstep.postgres.state.CatalogRecords;
 import dev.lockstep.postgres.state.StateStore;
 import dev.lockstep.postgres.state.StoredState.StoredTable;
@@ -20,8 +21,9 @@ import java.util.Optional;
 /** Creates and drops local tables and partitions until they match the catalog. */
 record CatalogReconciler(LocalState state, StateStore store, PrimaryEnvironment environment) {
   /**
-   * Applies {@code catalog}. A drop that waits for a reader fails the call, but does not keep the
-   * shard from serving that version. The caller runs exclusively and has applied all decisions.
+   * Applies {@code catalog}. A drop that waits for a reader, or a relation that PostgreSQL refuses
+   * to create, fails the call, but does not keep the shard from serving the other relations of that
+   * version. The caller runs exclusively and has applied all decisions.
    */
   void applyCatalog(Catalog catalog) throws SQLException, InterruptedException {
     if (catalog.version() <= state.getStored().catalogVersion()) {
@@ -36,15 +38,16 @@ record CatalogReconciler(LocalState state, StateStore store, PrimaryEnvironment 
         break;
       }
     }
-    for (Table table : catalog.tables()) {
-      if (!state.getStored().tables().containsKey(table.tableId())) {
-        state.applyWrite(() -> createTable(table, catalog.version()));
-      }
-      Map<Long, String> existing = readPartitions(table.tableId());
-      for (Partition partition : table.partitions()) {
-        if (!existing.containsKey(partition.partitionId())) {
-          createPartition(table, partition);
+    SQLException creationFailure = null;
+    for (LocalState.Operation creation : planCreations(catalog)) {
+      try {
+        creation.run();
+      } catch (SQLException failure) {
+        // A partition that awaits its drop would accept the rows of its successor.
+        if (dropFailure != null || SqlStates.isTransient(failure)) {
+          throw failure;
         }
+        creationFailure = failure;
       }
     }
     if (catalog.tables().stream()
@@ -53,12 +56,30 @@ record CatalogReconciler(LocalState state, StateStore store, PrimaryEnvironment 
                 LostStateRebuilder.findMissingRevision(table, state.getStored()).isPresent())) {
       return;
     }
-    state.setServableCatalogVersion(catalog.version());
+    state.setServableCatalogVersion(catalog.version(), creationFailure);
     if (dropFailure != null) {
       throw dropFailure;
+    } else if (creationFailure != null) {
+      throw creationFailure;
     }
     state.applyWrite(
         () -> store.runTransaction(connection -> CatalogRecords.storeCatalog(connection, catalog)));
+  }
+
+  private List<LocalState.Operation> planCreations(Catalog catalog) throws SQLException {
+    List<LocalState.Operation> creations = new ArrayList<>();
+    for (Table table : catalog.tables()) {
+      if (!state.getStored().tables().containsKey(table.tableId())) {
+        creations.add(() -> state.applyWrite(() -> createTable(table, catalog.version())));
+      }
+      Map<Long, String> existing = readPartitions(table.tableId());
+      for (Partition partition : table.partitions()) {
+        if (!existing.containsKey(partition.partitionId())) {
+          creations.add(() -> createPartition(table, partition));
+        }
+      }
+    }
+    return creations;
   }
 
   private List<LocalState.Operation> planDrops(Catalog catalog) throws SQLException {

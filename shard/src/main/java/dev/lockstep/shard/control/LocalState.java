@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The in-memory image of a primary's durable state. Only a read of the database modifies it, so a
@@ -37,6 +38,7 @@ final class LocalState {
   private volatile StoredState stored;
   private volatile List<String> liveNamespaces = List.of();
   private volatile long servableCatalogVersion;
+  private volatile @Nullable SQLException creationFailure;
   private boolean inDoubt;
 
   LocalState(StateStore store, ChangeEngine engine) throws SQLException {
@@ -56,12 +58,18 @@ final class LocalState {
     return liveNamespaces;
   }
 
-  /** Returns the newest catalog version of which every table and partition exists locally. */
+  /** Returns the newest catalog version by which statements may be routed here. */
   long getServableCatalogVersion() {
     return Math.max(servableCatalogVersion, stored.catalogVersion());
   }
 
-  void setServableCatalogVersion(long version) {
+  /** Returns the permanent failure to create a relation of the servable catalog version. */
+  @Nullable SQLException getCreationFailure() {
+    return creationFailure;
+  }
+
+  void setServableCatalogVersion(long version, @Nullable SQLException failure) {
+    creationFailure = failure;
     servableCatalogVersion = version;
     signalProgress();
   }

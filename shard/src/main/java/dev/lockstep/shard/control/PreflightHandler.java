@@ -92,7 +92,7 @@ record PreflightHandler(
         .withLiveNamespace(table.getNamespace());
   }
 
-  private static Refusal convertToRefusal(SQLException failure) throws SQLException {
+  static Refusal convertToRefusal(SQLException failure) throws SQLException {
     if (SqlStates.isTransient(failure)) {
       throw failure;
     }

@@ -72,14 +72,21 @@ final class ShardPrimary implements AutoCloseable {
   }
 
   /** Waits until the shard has applied {@code catalogVersion}. */
-  ShardMethods.SyncResult syncCatalog(long catalogVersion) throws InterruptedException {
+  ShardMethods.SyncResult syncCatalog(long catalogVersion)
+      throws SQLException, InterruptedException {
     leaseRenewal.trigger();
     if (!state.awaitCondition(
-            () -> state.getStored().catalogVersion() >= catalogVersion, SYNC_TIMEOUT)
+            () ->
+                state.getStored().catalogVersion() >= catalogVersion
+                    || (state.getServableCatalogVersion() >= catalogVersion
+                        && state.getCreationFailure() != null),
+            SYNC_TIMEOUT)
         || !authority.confirmPrimary()) {
       throw new RequestDeclinedException("the shard does not serve catalog " + catalogVersion);
     }
-    return new ShardMethods.SyncResult(state.getStored().catalogVersion());
+    SQLException failure = state.getCreationFailure();
+    return new ShardMethods.SyncResult(
+        failure == null ? null : PreflightHandler.convertToRefusal(failure));
   }
 
   ShardMethods.ExportedState exportState() throws SQLException, InterruptedException {
