@@ -47,6 +47,7 @@ final class BuildScheduler {
   private final Map<Long, PartitionSize> sizes = new HashMap<>();
   private final Map<Long, Long> recentWriteCounts = new HashMap<>();
   private boolean partitionsChanged = true;
+  private boolean emptyPartitionsCaptured;
   private long lastSizeSampleNanos;
   private long lastReplayNanos = System.nanoTime();
 
@@ -156,6 +157,10 @@ final class BuildScheduler {
 
   private void runRound() throws SQLException, InterruptedException {
     context.throttle().checkFreeDisk(0);
+    if (!emptyPartitionsCaptured) {
+      EmptyPartitions.capturePartitions(context);
+      emptyPartitionsCaptured = true;
+    }
     threads.keySet().removeIf(PartitionBuild::isReady);
     startBuilds();
     if (System.nanoTime() - lastReplayNanos >= REPLAY_INTERVAL.toNanos()) {

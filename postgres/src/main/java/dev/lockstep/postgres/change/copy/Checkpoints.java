@@ -89,6 +89,9 @@ final class Checkpoints {
       CREATE TABLE %1$s.chunks (blocks int8range, EXCLUDE USING gist (blocks WITH &&))
       """;
 
+  private static final String IS_EMPTY_AND_PENDING =
+      "phase = 'PENDING' AND pg_relation_size(partition_oid::oid) = 0";
+
   private final TableLayout layout;
   private final String changeTable;
   private final String partitionTable;
@@ -209,6 +212,31 @@ final class Checkpoints {
         connection,
         "SELECT * FROM " + partitionTable + " ORDER BY partition_oid",
         this::mapPartition);
+  }
+
+  List<PartitionTables> readEmptyPartitions(Connection connection) throws SQLException {
+    return Jdbc.queryList(
+        connection,
+        "SELECT * FROM " + partitionTable + " WHERE " + IS_EMPTY_AND_PENDING,
+        row -> mapPartition(row).tables());
+  }
+
+  /** Makes locked {@code partitions} READY. Throws 40001 unless all are still empty and PENDING. */
+  void completeEmptyPartitions(Connection connection, List<PartitionTables> partitions)
+      throws SQLException {
+    long updatedCount =
+        Jdbc.update(
+            connection,
+            "UPDATE "
+                + partitionTable
+                + " SET phase = 'READY' WHERE partition_oid = ANY (?) AND "
+                + IS_EMPTY_AND_PENDING,
+            (Object) partitions.stream().mapToLong(PartitionTables::oid).toArray());
+    if (updatedCount != partitions.size()) {
+      throw new SQLException(
+          "%d of %d partitions are still empty".formatted(updatedCount, partitions.size()),
+          SqlStates.SERIALIZATION_FAILURE);
+    }
   }
 
   Optional<PartitionCheckpoint> findPartition(Connection connection, String name)

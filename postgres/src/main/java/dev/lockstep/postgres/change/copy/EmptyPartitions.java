@@ -1,0 +1,63 @@
+package dev.lockstep.postgres.change.copy;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.VerbatimSql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Starts the capture of partitions that have never held a row, all in one transaction. They need no
+ * copy.
+ */
+final class EmptyPartitions {
+  /** Bounds the time for which a first insert into one of the partitions can wait. */
+  private static final int BATCH_SIZE = 32;
+
+  private EmptyPartitions() {}
+
+  /** Makes the empty PENDING partitions READY, except those that a writer uses meanwhile. */
+  static void capturePartitions(BuildContext context) throws SQLException, InterruptedException {
+    List<PartitionTables> partitions =
+        context.connections().callWithConnection(context.checkpoints()::readEmptyPartitions);
+    for (int start = 0; start < partitions.size(); start += BATCH_SIZE) {
+      List<PartitionTables> batch =
+          partitions.subList(start, Math.min(partitions.size(), start + BATCH_SIZE));
+      try {
+        context
+            .connections()
+            .runInTransaction(
+                Durability.ASYNCHRONOUS, connection -> captureBatch(connection, context, batch));
+      } catch (SQLException failure) {
+        // After a transient failure the partitions are still PENDING and are built one by one.
+        if (!SqlStates.isTransient(failure) || Thread.currentThread().isInterrupted()) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private static void captureBatch(
+      Connection connection, BuildContext context, List<PartitionTables> batch)
+      throws SQLException {
+    context.checkpoints().lockStage(connection, Set.of(Checkpoints.Stage.BUILDING));
+    List<String> statements = new ArrayList<>();
+    for (PartitionTables partition : batch) {
+      ShadowIndexes.buildLocatorIndex(partition, context.mapping()).ifPresent(statements::add);
+      statements.addAll(CaptureTriggers.buildLogStatements(partition, context.mapping()));
+    }
+    statements.add(
+        batch.stream()
+            .map(PartitionTables::getLiveTable)
+            .collect(joining(", ", "LOCK TABLE ", " IN SHARE ROW EXCLUSIVE MODE NOWAIT")));
+    batch.forEach(
+        partition -> statements.addAll(CaptureTriggers.buildTriggerStatements(partition)));
+    VerbatimSql.executeAll(connection, statements);
+    context.checkpoints().completeEmptyPartitions(connection, batch);
+  }
+}
