@@ -60,7 +60,7 @@ record CatalogEditor(Session session) {
     }
     var request =
         new ShardMethods.ValidateRequest(
-            getValidationShardId(), create.sql(), session.getSessionSettings().getDdlValues());
+            Session.HOME_SHARD_ID, create.sql(), session.getSessionSettings().getDdlValues());
     switch (session
         .getServices()
         .shardClient()
@@ -76,11 +76,6 @@ record CatalogEditor(Session session) {
       }
     }
     syncShards(getAllShardIds(), SYNC_TIMEOUT);
-  }
-
-  /** Types and functions that clients define exist only on the home shard, so it is avoided. */
-  private int getValidationShardId() {
-    return session.getServices().shards().getShardCount() - 1;
   }
 
   void createPartitions(List<Statement.CreatePartition> statements) {
