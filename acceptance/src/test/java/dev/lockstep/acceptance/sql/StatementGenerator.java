@@ -180,6 +180,16 @@ final class StatementGenerator {
   }
 
   String generateQuery() {
+    String select = generateSelect();
+    return random.nextInt(4) > 0
+        ? select
+        : pickOne(
+            "SELECT * FROM (" + select + ") s",
+            "SELECT EXISTS (" + select + ")",
+            "WITH s AS (" + select + ") SELECT count(*) FROM s, kinds");
+  }
+
+  private String generateSelect() {
     List<String> keys = generateList(3, this::generateExpression);
     String keyList = String.join(", ", keys);
     String aggregates = String.join(", ", generateList(3, this::generateAggregate));

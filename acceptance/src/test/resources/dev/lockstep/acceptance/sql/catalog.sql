@@ -24,3 +24,4 @@ SELECT to_regclass('public.events')::text, to_regclass('events_2')::text, to_reg
 SELECT pg_relation_size('events_2')
 SELECT pg_get_serial_sequence('public.counters', 'id')::regclass::text
 SELECT * FROM pg_partition_tree('events') -- unsupported
+SELECT to_regclass('kinds'), to_regclass('events_2') -- unsupported

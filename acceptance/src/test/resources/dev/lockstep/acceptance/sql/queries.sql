@@ -19,6 +19,10 @@ SELECT tag, count(*) FROM events, unnest(tags) tag GROUP BY tag
 SELECT count(*) FROM (SELECT FROM events) s
 SELECT a, b FROM events e (a, b) WHERE b = '2024-03-02'
 TABLE events
+SELECT (SELECT count(*) FROM events), (SELECT max(id) FROM events_2), EXISTS (SELECT FROM events)
+SELECT c2, count FROM (SELECT -id AS c2, id AS c1, 1 AS count FROM events ORDER BY c1 LIMIT 5) s
+(SELECT max(day) FROM events) UNION ALL (SELECT '2020-01-01' FROM events LIMIT 1)
+SELECT weight, (SELECT max(id + weight) FROM events) FROM kinds
 
 -- Name resolution and expression forms
 SELECT public.events.id FROM public.events ORDER BY public.events.id DESC LIMIT 2

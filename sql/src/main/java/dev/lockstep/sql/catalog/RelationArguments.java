@@ -95,6 +95,7 @@ final class RelationArguments {
       return Optional.empty();
     }
     if (!name.isInPublicSchema()) {
+ if (!CatalogTables.isInPgCatalog(name)) { shardIds.add(0); }
       return Optional.empty();
     }
     Partition partition = names.findOwningPartition(name.name());
@@ -105,6 +106,9 @@ final class RelationArguments {
         names.findRelation(partition == null ? name.name() : partition.name());
     Optional<Table> table =
         relation == null ? catalog.findTableByIndex(name.name()) : Optional.of(relation.table());
+    if (table.isEmpty() && !CatalogTables.isInPgCatalog(name)) {
+      shardIds.add(0);
+    }
     return table.map(owner -> Sql.qualifyName(owner.getNamespace(), name.name()));
   }
 

@@ -1,6 +1,7 @@
 package dev.lockstep.sql.merge;
 
 import dev.lockstep.core.Sql;
+import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.merge.ReadPlan.Fragment;
@@ -9,18 +10,51 @@ import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.RelationReference;
 import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.query.ResolvedQuery.Source;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans a query of any form: the filtered rows of each managed relation are copied to one
  * PostgreSQL, which runs the client's query on the copies.
  */
 record GatherPlanner(ResolvedQuery query, PlanningSession session) {
-  ReadPlan.Merge planMerge() {
+  /**
+   * Returns the plan.
+   *
+   * @param subqueryPlanner returns a single-fragment plan for the whole block of a source, or null
+   */
+  ReadPlan.Merge planMerge(Function<Source, ReadPlan.@Nullable Merge> subqueryPlanner) {
+    List<Fragment> fragments = new ArrayList<>();
+    List<BiConsumer<SqlEditor, String>> replacers = new ArrayList<>();
+    for (Source source : query.sources()) {
+      RelationReference reference = source.reference();
+      ReadPlan.Merge subquery = subqueryPlanner.apply(source);
+      if (subquery == null) {
+        fragments.add(describeFragment(source));
+        replacers.add(reference::replaceSource);
+      } else {
+        fragments.add(subquery.fragments().getFirst());
+        replacers.add(
+            (editor, rows) ->
+                editor.replaceTokens(
+                    reference.block().tokens(), subquery.finalQuery().apply(List.of(rows))));
+      }
+    }
+    TokenRange tokens = query.syntax().tokens();
     return new ReadPlan.Merge(
-        query.sources().stream().map(this::describeFragment).toList(), query::replaceSources);
+        fragments,
+        sources -> {
+          SqlEditor editor = new SqlEditor(tokens);
+          for (int index = 0; index < sources.size(); index++) {
+            replacers.get(index).accept(editor, sources.get(index));
+          }
+          return editor.renderText();
+        });
   }
 
   private Fragment describeFragment(Source source) {

@@ -4,7 +4,9 @@ import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.merge.PlanningSession.Column;
 import dev.lockstep.sql.merge.ReadPlan.ShardQuery;
+import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.ResolvedQuery;
+import dev.lockstep.sql.query.ResolvedQuery.Source;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,12 +40,16 @@ public final class ReadPlanner {
    */
   public ReadPlan planRead() {
     if (query.sources().isEmpty()) {
-      return new GatherPlanner(query, session).planMerge();
+      return new GatherPlanner(query, session).planMerge(_ -> null);
     } else if (query.syntax().isExplain()) {
       return planExplain();
     }
+    Source source = query.sources().getFirst();
+    boolean isSingleBlock =
+        query.syntax().relations().size() == 1
+            && source.reference().block().tokens().size() == tokens.size();
     SimpleSelect select =
-        SimpleSelect.parseSelect(query, outputs.stream().map(Column::name).toList());
+        isSingleBlock ? SimpleSelect.parseSelect(source, getNames(outputs)) : null;
     boolean locksRows = query.syntax().locksRows();
     if (select != null && !select.isGrouped() && (!locksRows || isLockable(select))) {
       checkSystemColumns(select.getClause("order").isEmpty() ? tokens.slice(0, 0) : tokens);
@@ -59,8 +65,46 @@ public final class ReadPlanner {
           "Restrict the query to one partition key value.");
     }
     checkSystemColumns(tokens);
-    ReadPlan plan = select == null ? null : planPushdown(select);
+    ReadPlan plan =
+        select == null
+            ? tryCandidate(
+                () -> new GatherPlanner(query, session).planMerge(this::planSubquery), outputs)
+            : planPushdown(select, outputs);
     return plan == null ? planGather() : plan;
+  }
+
+  private static List<String> getNames(List<Column> columns) {
+    return columns.stream().map(Column::name).toList();
+  }
+
+  /** Plans an uncorrelated single-table subquery, if the shards can reduce its rows. */
+  private ReadPlan.@Nullable Merge planSubquery(Source source) {
+    TokenRange block = source.reference().block().tokens();
+    int start = tokens.sliceBefore(block).size();
+    if (!tokens.get(start - 1).isSymbol("(")
+        || !tokens.get(start + block.size()).isSymbol(")")
+        || Expressions.containsSubquery(block)
+        || block.containsKeywords("collate")) {
+      return null;
+    }
+    List<Column> columns;
+    try {
+      columns = session.describeQuery(ResolvedQuery.renderWithParents(block, List.of(source)));
+    } catch (SqlException correlated) {
+      return null;
+    }
+    SimpleSelect select = SimpleSelect.parseSelect(source, getNames(columns));
+    if (select == null) {
+      return null;
+    } else if (select.isGrouped()
+        || select.isDistinct()
+        || !select.rowLimit().equals(RowLimit.NONE)) {
+      return planPushdown(select, columns);
+    }
+    return tokens.get(start - 2).isWord("exists")
+        ? planPushdown(
+            new SimpleSelect(source, select.items(), select.names(), RowLimit.ONE_ROW), columns)
+        : null;
   }
 
   private ReadPlan planExplain() {
@@ -88,20 +132,22 @@ public final class ReadPlanner {
     }
   }
 
-  private @Nullable ReadPlan planPushdown(SimpleSelect select) {
+  private ReadPlan.@Nullable Merge planPushdown(SimpleSelect select, List<Column> columns) {
     if (!select.isGrouped()) {
-      return tryCandidate(() -> new SortPlanner(select, session).planMerge());
+      return tryCandidate(() -> new SortPlanner(select, session).planMerge(), columns);
     }
-    ReadPlan plan = tryCandidate(() -> new AggregatePlanner(select, session, true).planMerge());
+    ReadPlan.Merge plan =
+        tryCandidate(() -> new AggregatePlanner(select, session, true).planMerge(), columns);
     return plan == null && !select.getClause("group").isEmpty()
-        ? tryCandidate(() -> new AggregatePlanner(select, session, false).planMerge())
+        ? tryCandidate(() -> new AggregatePlanner(select, session, false).planMerge(), columns)
         : plan;
   }
 
-  private @Nullable ReadPlan tryCandidate(Supplier<ReadPlan.@Nullable Merge> planner) {
+  private ReadPlan.@Nullable Merge tryCandidate(
+      Supplier<ReadPlan.@Nullable Merge> planner, List<Column> columns) {
     try {
       ReadPlan.Merge plan = planner.get();
-      return plan == null ? null : validatePlan(plan);
+      return plan == null ? null : validatePlan(plan, columns);
     } catch (SqlException rejected) {
       return null;
     }
@@ -109,7 +155,7 @@ public final class ReadPlanner {
 
   private ReadPlan planGather() {
     try {
-      return validatePlan(new GatherPlanner(query, session).planMerge());
+      return validatePlan(new GatherPlanner(query, session).planMerge(_ -> null), outputs);
     } catch (SqlException rejected) {
       throw SqlException.createUnsupported(
           "this query cannot be evaluated across shards: " + rejected.getMessage(),
@@ -118,12 +164,12 @@ public final class ReadPlanner {
     }
   }
 
-  private ReadPlan validatePlan(ReadPlan.Merge plan) {
+  private ReadPlan.Merge validatePlan(ReadPlan.Merge plan, List<Column> columns) {
     List<String> emptySources =
         plan.fragments().stream().map(fragment -> "(" + fragment.emptyQuery() + ")").toList();
     List<Integer> typeOids =
         Fragments.describeTypes(plan.finalQuery().apply(emptySources), session);
-    if (!typeOids.equals(outputs.stream().map(Column::typeOid).toList())) {
+    if (!typeOids.equals(columns.stream().map(Column::typeOid).toList())) {
       throw SqlException.createUnsupported(
           "a result column has the row type of a table", "Select the columns individually.");
     }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The LIMIT or FETCH FIRST clause and the OFFSET clause of a query; null where absent. */
 public record RowLimit(@Nullable KeyExpression limit, @Nullable KeyExpression offset) {
   public static final RowLimit NONE = new RowLimit(null, null);
+  static final RowLimit ONE_ROW = new RowLimit(new KeyExpression(TokenRange.tokenize("1")), null);
 
   /** Rows {@code start} to {@code end}, exclusive; {@link Long#MAX_VALUE} means no end. */
   public record Window(long start, long end) {

@@ -4,9 +4,7 @@ import dev.lockstep.core.Sql;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
-import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.query.QueryBlock;
-import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.query.ResolvedQuery.Source;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,21 +28,20 @@ record SimpleSelect(Source source, List<TokenRange> items, List<String> names, R
     }
   }
 
-  /** Returns null if {@code query}, which PostgreSQL has accepted, has another form. */
-  static @Nullable SimpleSelect parseSelect(ResolvedQuery query, List<String> outputNames) {
-    ParsedQuery syntax = query.syntax();
-    Source source = query.sources().getFirst();
+  /**
+   * Returns null if the block of {@code source}, which PostgreSQL has accepted, has another form.
+   */
+  static @Nullable SimpleSelect parseSelect(Source source, List<String> outputNames) {
+
     QueryBlock block = source.reference().block();
     TokenRange from = block.getClause("from");
     RowLimit rowLimit = RowLimit.parseClauses(block);
     if (rowLimit == null
-        || syntax.relations().size() != 1
-        || !syntax.tokens().get(0).isWord("select")
-        || !syntax.isInMainBlock(source.reference())
+        || !block.hasClause("select")
         || source.reference().columnsRenamed()
         || from.splitAtCommas().size() > 1
         || from.containsIndex(index -> from.isKeyword(index, "join"))
-        || Functions.containsWindowCall(syntax.tokens())) {
+        || Functions.containsWindowCall(block.tokens())) {
       return null;
     }
     List<TokenRange> items = parseItems(source, outputNames);

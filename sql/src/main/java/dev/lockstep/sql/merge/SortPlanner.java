@@ -1,5 +1,6 @@
 package dev.lockstep.sql.merge;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.merge.ReadPlan.Fragment;
 import dev.lockstep.sql.merge.ReadPlan.ShardQuery;
@@ -82,14 +83,8 @@ final class SortPlanner {
 
   ReadPlan.Merge planMerge() {
     List<TokenRange> columns = new ArrayList<>(select.items());
-    List<String> distinctKeys =
-        select.getDistinctKeys().stream().map(key -> addKeyColumn(columns, key)).toList();
-    List<String> sortItems =
-        select.getSortItems().stream()
-            .map(item -> addKeyColumn(columns, item.expression()) + " " + item.options())
-            .toList();
-    String keyword = select.renderSelectKeyword(distinctKeys);
-    String order = SimpleSelect.renderClause("ORDER BY", sortItems);
+    String keyword = renderKeyword(columns, "c");
+    String order = renderOrder(columns, "c");
     String selectList = keyword + renderColumns(columns);
     Fragment fragment =
         Fragments.describeFragment(
@@ -98,15 +93,36 @@ final class SortPlanner {
             session);
     String outputs =
         IntStream.rangeClosed(1, select.items().size())
-            .mapToObj(number -> "c" + number)
+            .mapToObj(
+                number ->
+                    "c" + number + " AS " + Sql.quoteIdentifier(select.names().get(number - 1)))
             .collect(Collectors.joining(", "));
-    String suffix = " AS fragment" + order + select.rowLimit().renderClauses();
+    String prefix = renderKeyword(columns, "fragment.c") + outputs;
+    String suffix =
+        " AS fragment" + renderOrder(columns, "fragment.c") + select.rowLimit().renderClauses();
     return new ReadPlan.Merge(
-        List.of(fragment), sources -> keyword + outputs + " FROM " + sources.getFirst() + suffix);
+        List.of(fragment), sources -> prefix + " FROM " + sources.getFirst() + suffix);
   }
 
-  /** Returns the name of the column that holds {@code key}, appending one if necessary. */
-  private String addKeyColumn(List<TokenRange> columns, TokenRange key) {
+  private String renderKeyword(List<TokenRange> columns, String namePrefix) {
+    return select.renderSelectKeyword(
+        select.getDistinctKeys().stream()
+            .map(key -> namePrefix + addKeyColumn(columns, key))
+            .toList());
+  }
+
+  private String renderOrder(List<TokenRange> columns, String namePrefix) {
+    return SimpleSelect.renderClause(
+        "ORDER BY",
+        select.getSortItems().stream()
+            .map(
+                item ->
+                    namePrefix + addKeyColumn(columns, item.expression()) + " " + item.options())
+            .toList());
+  }
+
+  /** Returns the number of the column that holds {@code key}, appending one if necessary. */
+  private int addKeyColumn(List<TokenRange> columns, TokenRange key) {
     int index = select.findOutputIndex(key);
     if (index < 0) {
       index = select.items().size();
@@ -117,7 +133,7 @@ final class SortPlanner {
     if (index == columns.size()) {
       columns.add(key);
     }
-    return "c" + (index + 1);
+    return index + 1;
   }
 
   private static String renderColumns(List<TokenRange> columns) {

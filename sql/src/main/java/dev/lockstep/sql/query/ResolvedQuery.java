@@ -2,6 +2,7 @@ package dev.lockstep.sql.query;
 
 import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.SqlEditor;
+import dev.lockstep.sql.TokenRange;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,18 +26,14 @@ public record ResolvedQuery(ParsedQuery syntax, List<Source> sources) {
     return List.copyOf(tables.values());
   }
 
-  /** Returns the text with each source replaced by a table name or a parenthesized subquery. */
-  public String replaceSources(List<String> replacements) {
-    SqlEditor editor = new SqlEditor(syntax.tokens());
-    for (int index = 0; index < sources.size(); index++) {
-      sources.get(index).reference().replaceSource(editor, replacements.get(index));
-    }
-    return editor.renderText();
-  }
-
   /** Returns the text with each partition replaced by its parent, which every shard can parse. */
   public String renderWithParents() {
-    SqlEditor editor = new SqlEditor(syntax.tokens());
+    return renderWithParents(syntax.tokens(), sources);
+  }
+
+  /** Does the same for a part of a query and the sources in that part. */
+  public static String renderWithParents(TokenRange tokens, List<Source> sources) {
+    SqlEditor editor = new SqlEditor(tokens);
     for (Source source : sources) {
       if (source.relation().partition() != null) {
         source.reference().replaceSource(editor, source.relation().getParentName());
