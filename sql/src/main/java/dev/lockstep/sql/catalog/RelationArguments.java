@@ -95,7 +95,9 @@ final class RelationArguments {
       return Optional.empty();
     }
     if (!name.isInPublicSchema()) {
- if (!CatalogTables.isInPgCatalog(name)) { shardIds.add(0); }
+      if (!CatalogTables.isInPgCatalog(name)) {
+        shardIds.add(0);
+      }
       return Optional.empty();
     }
     Partition partition = names.findOwningPartition(name.name());

@@ -1,0 +1,26 @@
+# One catalog from many shards
+
+**Problem.** Shard 0's catalog has only its own partitions, keeps each table in an internal namespace,
+and during a change also holds the uncommitted shadow. Tools must see one committed schema in `public`.
+
+| Option | Against it |
+|---|---|
+| Keep an empty copy of every partition on shard 0 | Each change would run DDL on 2,000 partitions on one shard, instead of about 17 per shard. |
+| Always collect the catalogs of all shards | Every driver type lookup would cost 120 queries and fail while any shard is down. |
+| Replace each catalog relation by a subquery, and fetch only what the query can see | Needs rules for what a query can see. Chosen. |
+
+The first two were rejected on these counts and were not built.
+
+- Views that use names pass each row through JSON. One regular expression then renames and hides
+  namespaces in all of them, on PostgreSQL 15 and 18, without column lists.
+- OIDs collide between shards, and psql sends the OID from one query in the next. A remote partition
+  gets a virtual OID derived from its partition id, so a stateless gateway can route the second query.
+- A remote partition's rows are its parent's rows with another name, because partitions cannot be
+  altered individually.
+
+**Wrong guess.** Extending `pg_class`, `pg_attribute`, `pg_index` and `pg_inherits` was enough for psql
+but not for JDBC. `getColumns` lost the defaults of remote partitions and `getIndexInfo` their column
+names, because `pg_get_expr` and `pg_get_indexdef` return NULL for an unknown OID instead of failing.
+Comparing whole results with a plain PostgreSQL, while a postponed change holds shadow tables, found
+both (`CatalogDifferentialTest`). Functions that are not rewritten, such as `has_table_privilege`,
+still return NULL for a virtual OID.
