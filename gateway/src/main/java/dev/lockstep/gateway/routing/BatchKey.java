@@ -80,7 +80,9 @@ public record BatchKey(List<Token> operands) {
       while (equality.get(columnIndex + 1).isSymbol(".")) {
         columnIndex += 2;
       }
-      if (equality.get(columnIndex).isIdentifier() && equality.get(columnIndex + 1).isSymbol("=")) {
+      if (equality.get(columnIndex).isIdentifier()
+          && equality.get(columnIndex + 1).isSymbol("=")
+          && !equality.get(columnIndex + 2).isAnyWord(Set.of("any", "some"))) {
         values.put(equality.get(columnIndex).value(), equality.sliceFrom(columnIndex + 2));
       }
     }

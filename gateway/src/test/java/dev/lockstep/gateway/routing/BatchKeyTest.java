@@ -1,0 +1,68 @@
+package dev.lockstep.gateway.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.TableDefinition;
+import dev.lockstep.core.model.TableSchema;
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.wire.link.Access;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BatchKeyTest {
+  private static final Table TABLE =
+      new Table(
+          1,
+          new TableDefinition("t", "", Map.of(), "day", KeyType.DATE),
+          1,
+          new TableSchema(
+              List.of(),
+              List.of(
+                  new TableSchema.Index("t_note", "CREATE INDEX t_note ON t USING btree (note)"),
+                  new TableSchema.Index(
+                      "t_pkey", "CREATE UNIQUE INDEX t_pkey ON t USING btree (day, id)"))),
+          List.of(),
+          List.of());
+  private static final String UPDATE = "UPDATE t SET note = 'x' WHERE day = '2027-01-01' AND id = ";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET note = 'y' WHERE (t.id = $1) AND day = current_date RETURNING 5",
+        "DELETE FROM t WHERE day = current_date AND id = $2 AND note = 'z'",
+        "INSERT INTO t (note, id, day) VALUES ('x', ('-7'::int8), now()) ON CONFLICT DO NOTHING"
+      })
+  void hashesEveryFormOfOneKeyEqually(String sql) {
+    List<Parameter> parameters =
+        List.of(Parameter.ofText("-7"), new Parameter(21, true, new byte[] {-1, -7}));
+
+    assertThat(analyzeWrite(sql).computeHash(parameters))
+        .isEqualTo(analyzeWrite(UPDATE + "-7").computeHash(List.of()))
+        .isNotEqualTo(analyzeWrite(UPDATE + "8").computeHash(List.of()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        UPDATE + "1 OR id = 2",
+        UPDATE + "ANY ($1)",
+        UPDATE + "(SELECT max(id) FROM t)",
+        "UPDATE t SET id = 1 WHERE day = '2027-01-01' AND note = 'x'",
+        "DELETE FROM t",
+        "DELETE FROM t USING u WHERE day = u.day AND id = u.id",
+        "INSERT INTO t SELECT * FROM u ON CONFLICT DO NOTHING",
+        "INSERT INTO t (id) VALUES (1), (2) ON CONFLICT DO NOTHING"
+      })
+  void excludesAWriteThatCanAddressSeveralRows(String sql) {
+    assertThat(analyzeWrite(sql)).isNull();
+  }
+
+  private static BatchKey analyzeWrite(String sql) {
+    return BatchKey.analyzeWrite(TokenRange.tokenize(sql), Access.WRITE, List.of(TABLE));
+  }
+}
