@@ -18,6 +18,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       InitCommand.class,
       UpCommand.class,
+      ClusterWaitCommand.class,
       ClusterStatusCommand.class,
       ReplaceHostCommand.class
     })

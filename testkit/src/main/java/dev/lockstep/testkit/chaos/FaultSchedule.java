@@ -1,12 +1,7 @@
 package dev.lockstep.testkit.chaos;
 
-import dev.lockstep.client.MetadataMethods;
-import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.LocalNode;
-import dev.lockstep.core.failover.ReplicaState;
-import dev.lockstep.core.failover.ReplicaStatus;
-import dev.lockstep.core.metadata.Query;
-import dev.lockstep.rpc.NodeConfig;
+import dev.lockstep.cluster.NodeReadiness;
 import dev.lockstep.rpc.NodeHealth;
 import dev.lockstep.rpc.NodeRole;
 import dev.lockstep.testkit.history.Fault;
@@ -39,8 +34,6 @@ record FaultSchedule(
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
   private static final int MIN_FAULT_MILLIS = 300;
   private static final int MAX_FAULT_MILLIS = 8_000;
-  private static final long POLL_INTERVAL_MILLIS = 300;
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
   void injectFaults(Duration maxGap, CountDownLatch stopSignal)
       throws IOException, InterruptedException {
@@ -86,52 +79,16 @@ record FaultSchedule(
     return nodes.subList(0, 1 + random.nextInt(maxCount));
   }
 
-  private void waitForRecovery(List<LocalNode> group, String cause) throws InterruptedException {
-    long startNanos = System.nanoTime();
-    while (!group.stream().allMatch(this::isHealthy)) {
-      if (System.nanoTime() - startNanos > RECOVERY_TIMEOUT.toNanos()) {
-        List<String> names =
-            group.stream()
-                .filter(node -> !isHealthy(node))
-                .map(node -> node.config().name())
-                .toList();
-        recorder
-            .livenessFailures()
-            .add(names + " did not recover within " + RECOVERY_TIMEOUT + " after " + cause);
-        return;
-      }
-      Thread.sleep(POLL_INTERVAL_MILLIS);
+  private void waitForRecovery(List<LocalNode> group, String cause)
+      throws IOException, InterruptedException {
+    List<String> names =
+        new NodeReadiness(injector.cluster().connection())
+            .waitUntilReady(group.stream().map(LocalNode::config).toList(), RECOVERY_TIMEOUT);
+    if (!names.isEmpty()) {
+      recorder
+          .livenessFailures()
+          .add(names + " did not recover within " + RECOVERY_TIMEOUT + " after " + cause);
     }
-  }
-
-  private boolean isHealthy(LocalNode node) {
-    ClusterConnection connection = injector.cluster().connection();
-    NodeConfig config = node.config();
-    return switch (config.role()) {
-      case COORDINATOR, GATEWAY -> probeNode(node).isPresent();
-      case METADATA ->
-          !connection
-              .rpcClient()
-              .collectReplies(
-                  List.of(config),
-                  MetadataMethods.QUERY,
-                  new MetadataMethods.QueryRequest(new Query.GetSummary()),
-                  PROBE_TIMEOUT)
-              .isEmpty();
-      case SHARD ->
-          config.shardIds().stream()
-              .allMatch(
-                  shardId ->
-                      connection
-                          .probeReplica(config.name(), shardId)
-                          .filter(FaultSchedule::isCaughtUp)
-                          .isPresent());
-    };
-  }
-
-  private static boolean isCaughtUp(ReplicaStatus status) {
-    return status.state() == ReplicaState.PRIMARY
-        || (status.state() == ReplicaState.STREAMING && status.caughtUp());
   }
 
   private Optional<NodeHealth> probeNode(LocalNode node) {

@@ -1,0 +1,27 @@
+# Alert rules for a scrape job named lockstep. docs/operations.md has the procedures.
+groups:
+  - name: lockstep
+    rules:
+      - alert: LockstepNodeDown
+        expr: up{job="lockstep"} == 0
+        for: 1m
+      - alert: LockstepNoMetadataQuorum
+        expr: absent(lockstep_metadata_leader == 1)
+        for: 30s
+      - alert: LockstepNoCoordinator
+        expr: absent(lockstep_coordinator_leader == 1)
+        for: 30s
+      - alert: LockstepShardHasNoPrimary
+        expr: sum by (shard) (lockstep_shard_replica_state{state="PRIMARY"}) == 0
+        for: 15s
+      - alert: LockstepReplicaNotStreaming
+        expr: lockstep_shard_replica_state{state!~"PRIMARY|STREAMING"} == 1
+        for: 5m
+      - alert: LockstepDiskFillingUp
+        expr: predict_linear(lockstep_disk_free_bytes[15m], 3600) < 2 ^ 30
+        for: 5m
+      - alert: LockstepChangeStalled
+        expr: changes(lockstep_change_progress_ratio[30m]) == 0 and lockstep_change_progress_ratio < 1
+        for: 30m
+      - alert: LockstepWriteOutcomeUnknown
+        expr: increase(lockstep_gateway_errors_total{sqlstate="40003"}[5m]) > 0
