@@ -48,7 +48,10 @@ public final class ChangeConnections implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(ChangeConnections.class);
 
-  /** A lock request cancels a blocking autovacuum worker only after deadlock_timeout. */
+  /**
+   * A lock request cancels a blocking autovacuum worker only after deadlock_timeout. An index build
+   * logs whole pages in a burst, which compression flattens.
+   */
   private static final String SESSION_SETUP =
       """
       SELECT set_config(name, value, false) FROM (VALUES
@@ -57,8 +60,11 @@ public final class ChangeConnections implements AutoCloseable {
         ('statement_timeout', '0'), ('lock_timeout', '0'),
         ('idle_in_transaction_session_timeout', '0'), ('client_min_messages', 'warning'),
         ('check_function_bodies', 'off'), ('row_security', 'off'), ('jit', 'off'),
-        ('work_mem', '32MB'), ('deadlock_timeout', '20ms')) setting(name, value)
-      WHERE name <> 'deadlock_timeout' OR has_parameter_privilege(name, 'SET');
+        ('work_mem', '32MB'), ('deadlock_timeout', '20ms'),
+        ('wal_compression', (SELECT CASE WHEN 'zstd' = ANY (enumvals) THEN 'zstd' ELSE setting END
+                             FROM pg_settings WHERE name = 'wal_compression'))) setting(name, value)
+      WHERE name NOT IN ('deadlock_timeout', 'wal_compression')
+        OR has_parameter_privilege(name, 'SET');
       """;
 
   private final ConnectionSource source;

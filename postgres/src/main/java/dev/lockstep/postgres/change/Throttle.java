@@ -5,6 +5,7 @@ import dev.lockstep.postgres.Jdbc;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -49,11 +50,11 @@ public final class Throttle {
 
   // Guarded by stateLock.
   private int busyWorkerCount;
+  private long nextChunkNanos = System.nanoTime();
   private long idleUntilNanos = System.nanoTime();
 
-  // Guarded by admissionQueue.
-  private long lastSampleNanos = System.nanoTime();
-  private long standbyLagBytes;
+  private final AtomicLong lastSampleNanos = new AtomicLong(System.nanoTime());
+  private volatile long standbyLagBytes;
 
   // Guarded by rateQueue.
   private double rowCredit;
@@ -65,8 +66,7 @@ public final class Throttle {
     this.maxWorkerCount = environment.getMaxWorkerCount();
     this.allowance =
         new WorkerAllowance(
-            maxWorkerCount,
-            environment.getWriteLatencyMonitor().getP99Micros(Duration.ofSeconds(15)));
+            maxWorkerCount, environment.getWriteLatencyMonitor().getBaselineP99Micros());
   }
 
   public void setControls(ChangeControls controls) {
@@ -135,6 +135,36 @@ public final class Throttle {
       return task.call(workerCount);
     } finally {
       releaseWorkers(workerCount, System.nanoTime() - startNanos);
+    }
+  }
+
+  /**
+   * Waits until a copy chunk of {@code byteCount} bytes may start. Chunks are spaced evenly,
+   * because every client commit waits for the WAL that precedes it. They do not occupy the workers
+   * of {@link #runTask}.
+   */
+  public void awaitChunk(long byteCount) throws SQLException, InterruptedException {
+    OptionalLong delayNanos = OptionalLong.empty();
+    while (delayNanos.isEmpty()) {
+      sampleLoad();
+      delayNanos = scheduleChunk(byteCount);
+      Thread.sleep(Duration.ofNanos(delayNanos.orElse(POLL_INTERVAL.toNanos())));
+    }
+  }
+
+  private OptionalLong scheduleChunk(long byteCount) {
+    stateLock.lock();
+    try {
+      waitReason = findDelay();
+      if (waitReason != null) {
+        return OptionalLong.empty();
+      }
+      long now = System.nanoTime();
+      long delayNanos = Math.max(0, nextChunkNanos - now);
+      nextChunkNanos = now + delayNanos + (isAdaptive() ? allowance.getCopyNanos(byteCount) : 0);
+      return OptionalLong.of(delayNanos);
+    } finally {
+      stateLock.unlock();
     }
   }
 
@@ -209,11 +239,12 @@ public final class Throttle {
   }
 
   private void sampleLoad() throws SQLException, InterruptedException {
-    Duration elapsed = Duration.ofNanos(System.nanoTime() - lastSampleNanos);
-    if (elapsed.compareTo(SAMPLE_INTERVAL) < 0) {
+    long previousNanos = lastSampleNanos.get();
+    Duration elapsed = Duration.ofNanos(System.nanoTime() - previousNanos);
+    if (elapsed.compareTo(SAMPLE_INTERVAL) < 0
+        || !lastSampleNanos.compareAndSet(previousNanos, previousNanos + elapsed.toNanos())) {
       return;
     }
-    lastSampleNanos += elapsed.toNanos();
     standbyLagBytes =
         connections.callWithConnection(
             connection -> Jdbc.queryOne(connection, QUERY_STANDBY_LAG, row -> row.getLong(1)));

@@ -7,7 +7,10 @@ package dev.lockstep.postgres.change;
  */
 final class WorkerAllowance {
   /** Load that is unrelated to the change slows it down but never stops it. */
-  static final double MINIMUM = 0.25;
+  static final double MINIMUM = 0.5;
+
+  /** About the rate at which one worker indexes and verifies what was copied. */
+  private static final double COPY_BYTES_PER_SECOND_PER_WORKER = 20 << 20;
 
   private static final double TOLERATED_LATENCY_RATIO = 1.8;
   private static final long MIN_LATENCY_LIMIT_MICROS = 2_000;
@@ -25,19 +28,29 @@ final class WorkerAllowance {
             ? LATENCY_LIMIT_WITHOUT_BASELINE_MICROS
             : Math.max(
                 MIN_LATENCY_LIMIT_MICROS, (long) (baselineP99Micros * TOLERATED_LATENCY_RATIO));
-    this.value = Math.max(1, maxWorkerCount / 2.0);
+    this.value = baselineP99Micros == 0 ? maxWorkerCount : Math.max(1, maxWorkerCount / 3.0);
   }
 
   /** Adjusts the allowance to the write latency of the last interval; 0 means too few writes. */
   void recordLatency(long p99Micros) {
     value =
         p99Micros > latencyLimitMicros
-            ? Math.max(MINIMUM, value * 0.75)
-            : Math.min(maxWorkerCount, value + Math.min(1, value));
+            ? Math.max(MINIMUM, value * 0.85)
+            : Math.min(maxWorkerCount, value + (p99Micros == 0 ? value : 0.25));
   }
 
   int getWorkerCount() {
     return (int) Math.max(1, Math.round(value));
+  }
+
+  /**
+   * Returns the time that copying {@code byteCount} bytes may take at least; 0 at the full
+   * allowance.
+   */
+  long getCopyNanos(long byteCount) {
+    return value >= maxWorkerCount
+        ? 0
+        : (long) (byteCount * 1e9 / (value * COPY_BYTES_PER_SECOND_PER_WORKER));
   }
 
   /** Returns how long to stay idle after a task that took {@code busyNanos}. */

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,18 @@ public final class WriteLatencyMonitor {
     }
     double mantissa = 1 + (bucket % BUCKETS_PER_OCTAVE + 1.0) / BUCKETS_PER_OCTAVE;
     return (long) Math.scalb(mantissa, bucket / BUCKETS_PER_OCTAVE);
+  }
+
+  /**
+   * Returns the usual 99th percentile: that of the last 4 or 15 seconds, whichever is lower, or 0
+   * with too few samples.
+   */
+  public long getBaselineP99Micros() {
+    return LongStream.of(4, 15)
+        .map(seconds -> getP99Micros(Duration.ofSeconds(seconds)))
+        .filter(micros -> micros > 0)
+        .min()
+        .orElse(0);
   }
 
   private static long getCurrentSlotNumber() {

@@ -30,7 +30,7 @@ final class BootstrapScript {
       CREATE SCHEMA lockstep_replication
       CREATE TABLE lockstep_replication.heartbeat AS SELECT 0::bigint AS write_count
       GRANT USAGE, CREATE ON SCHEMA public TO lockstep_app
-      GRANT SET ON PARAMETER session_replication_role, deadlock_timeout TO lockstep_agent
+      GRANT SET ON PARAMETER session_replication_role, deadlock_timeout, wal_compression TO lockstep_agent
       GRANT EXECUTE ON FUNCTION pg_ls_dir(text, boolean, boolean) TO lockstep_replication
       GRANT EXECUTE ON FUNCTION pg_stat_file(text, boolean) TO lockstep_replication
       GRANT EXECUTE ON FUNCTION pg_read_binary_file(text) TO lockstep_replication

@@ -338,6 +338,28 @@ class CaptureHazardTest {
   }
 
   @Test
+  void replayIgnoresARowThatReusedALoggedLocation() throws Exception {
+    table.buildChange(DDL).close();
+    for (int id = -1; id > -20; id--) {
+      table.executeOnBoth(
+          "DELETE FROM t WHERE id < 0; INSERT INTO t VALUES (0, %d, '1')".formatted(id % 3 - 1));
+      Jdbc.execute(table.openSession(POSTGRES.getAgentLogin()), "VACUUM (INDEX_CLEANUP ON) p0");
+    }
+    table.commitAndCompare(table.reopenChange());
+  }
+
+  @Test
+  void vacuumFullThatMovesLoggedRowsFailsTheChange() throws Exception {
+    table.buildChange(DDL).close();
+    table.executeOnBoth("UPDATE t SET n = 1");
+    Jdbc.execute(table.openSession(POSTGRES.getAgentLogin()), "VACUUM FULL p0");
+    ChangeExecution change = table.reopenChange();
+    change.startBuild();
+    assertThat(waitForFailure(change).message()).contains("partition p0", "VACUUM FULL");
+    table.abortAndCompare(change);
+  }
+
+  @Test
   void verificationDetectsACorruptedCopy() throws Exception {
     ChangeExecution change = table.startThrottledChange(DDL, 500);
     change.setControls(new ChangeControls(true, 500, false));

@@ -50,6 +50,8 @@ public record PostgresTuning(Map<String, String> settings, int walSegmentMegabyt
     settings.put("random_page_cost", "1.1");
     settings.put("jit", "off");
 
+    // Zero-filling a new segment blocks every commit for 30 ms or more (journal/copy-throttle.md).
+    settings.put("wal_init_zero", "off");
     settings.put("min_wal_size", 2 * segmentMegabytes + "MB");
     settings.put("max_wal_size", formatSize(diskMegabytes / 6, 16, 16_384));
     settings.put("max_slot_wal_keep_size", formatSize(diskMegabytes / 4, 16, 262_144));

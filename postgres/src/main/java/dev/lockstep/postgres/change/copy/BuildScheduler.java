@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.copy;
 
+import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.change.BuildProgress.PartitionState;
 import dev.lockstep.postgres.change.ParallelTasks;
@@ -37,8 +38,9 @@ final class BuildScheduler {
 
   private final BuildContext context;
   private final BuildFailures failures;
+  private final Map<String, Long> lowerBounds;
   private final Map<String, PartitionBuild> builds = new ConcurrentHashMap<>();
-  private final Semaphore buildEnded = new Semaphore(0);
+  private final Semaphore phaseChanges = new Semaphore(0);
   private final ReentrantLock roundLock = new ReentrantLock(true);
   private volatile boolean loaded;
 
@@ -47,11 +49,17 @@ final class BuildScheduler {
   private final Map<Long, PartitionSize> sizes = new HashMap<>();
   private final Map<Long, Long> recentWriteCounts = new HashMap<>();
   private boolean partitionsChanged = true;
-  private boolean emptyPartitionsCaptured;
+  private boolean initialized;
   private long lastSizeSampleNanos;
   private long lastReplayNanos = System.nanoTime();
 
-  BuildScheduler(BuildContext context, BuildFailures failures) {
+  /**
+   * Until write rates are measured, {@code catalogPartitions} with higher bounds count as busier.
+   */
+  BuildScheduler(BuildContext context, BuildFailures failures, List<Partition> catalogPartitions) {
+    this.lowerBounds =
+        catalogPartitions.stream()
+            .collect(Collectors.toMap(Partition::name, Partition::lowerBound));
     this.context = context;
     this.failures = failures;
   }
@@ -81,7 +89,8 @@ final class BuildScheduler {
           while (failures.getPermanentFailure() == null) {
             runExclusively(this::runRound);
             long remainingNanos = lastReplayNanos + REPLAY_INTERVAL.toNanos() - System.nanoTime();
-            var _ = buildEnded.tryAcquire(remainingNanos, TimeUnit.NANOSECONDS);
+            var _ = phaseChanges.tryAcquire(remainingNanos, TimeUnit.NANOSECONDS);
+            phaseChanges.drainPermits();
           }
         });
     roundLock.lock();
@@ -157,9 +166,14 @@ final class BuildScheduler {
 
   private void runRound() throws SQLException, InterruptedException {
     context.throttle().checkFreeDisk(0);
-    if (!emptyPartitionsCaptured) {
+    if (!initialized) {
       EmptyPartitions.capturePartitions(context);
-      emptyPartitionsCaptured = true;
+      for (PartitionBuild build : builds.values()) {
+        if (!isSmall(build)) {
+          build.detachEarly();
+        }
+      }
+      initialized = true;
     }
     threads.keySet().removeIf(PartitionBuild::isReady);
     startBuilds();
@@ -222,11 +236,11 @@ final class BuildScheduler {
         Comparator.comparing(
                 (PartitionBuild build) -> build.getState().phase() == PartitionPhase.PENDING)
             .thenComparingLong(build -> recentWriteCounts.getOrDefault(build.getTables().oid(), 0L))
+            .thenComparingLong(
+                build -> lowerBounds.getOrDefault(build.getTables().name(), Long.MAX_VALUE))
             .thenComparingLong(build -> build.getTables().oid()));
     for (PartitionBuild build : waiting) {
-      // Small partitions run one at a time: a new backend costs more than one of them does.
-      if (hasFreeCapacity()
-          && !(isSmall(build) && threads.keySet().stream().anyMatch(this::isSmall))) {
+      if (hasFreeCapacity() && canStart(build)) {
         threads.put(
             build,
             Thread.ofVirtual()
@@ -238,6 +252,19 @@ final class BuildScheduler {
 
   private boolean hasFreeCapacity() {
     return threads.size() < context.throttle().getMaxWorkerCount();
+  }
+
+  /**
+   * Small partitions run one at a time, because a new backend costs more than one of them does. Of
+   * the others, one copies and one waits with its capture started.
+   */
+  private boolean canStart(PartitionBuild build) {
+    return isSmall(build)
+        ? threads.keySet().stream().noneMatch(this::isSmall)
+        : threads.keySet().stream()
+                .filter(running -> !isSmall(running) && !running.isCopied())
+                .count()
+            < 2;
   }
 
   private boolean isSmall(PartitionBuild build) {
@@ -252,12 +279,12 @@ final class BuildScheduler {
     failures.runWithRetries(
         () -> {
           try {
-            build.buildPartition();
+            build.buildPartition(phaseChanges::release);
           } catch (SQLException failure) {
             throw BuildFailures.addPartitionName(build.getTables().name(), failure);
           }
         });
-    buildEnded.release();
+    phaseChanges.release();
   }
 
   private void stopBuilds(List<PartitionBuild> stopped) {

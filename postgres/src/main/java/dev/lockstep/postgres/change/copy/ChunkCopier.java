@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * parallel, and each commits with its checkpoint. An instance is used for one attempt.
  */
 final class ChunkCopier {
-  private static final long MAX_CHUNK_BLOCKS = 256;
+  private static final long MAX_CHUNK_BLOCKS = 64;
+  private static final long BLOCK_BYTES = 8192;
   private static final Duration RATE_LIMITED_CHUNK_TIME = Duration.ofMillis(200);
 
   private final BuildContext context;
@@ -51,15 +52,21 @@ final class ChunkCopier {
         uncopiedRanges.stream().mapToLong(range -> range.end() - range.start()).sum();
     copiedRowCount.set(Math.round((checkpoint.blockCount() - uncopiedBlockCount) * rowsPerBlock));
     long maxBlockCount = Math.max(1, Math.round(MAX_CHUNK_BLOCKS * readHeapFraction()));
-    ParallelTasks.runTasks(
-        context.throttle().getMaxWorkerCount(),
-        _ -> {
-          for (BlockRange chunk = pollChunk(maxBlockCount);
-              chunk != null;
-              chunk = pollChunk(maxBlockCount)) {
-            copyChunk(chunk);
-          }
-        });
+    long bytesPerBlock = MAX_CHUNK_BLOCKS * BLOCK_BYTES / maxBlockCount;
+    context.copyPermit().acquire();
+    try {
+      ParallelTasks.runTasks(
+          context.throttle().getMaxWorkerCount(),
+          _ -> {
+            for (BlockRange chunk = pollChunk(maxBlockCount);
+                chunk != null;
+                chunk = pollChunk(maxBlockCount)) {
+              copyChunk(chunk, bytesPerBlock);
+            }
+          });
+    } finally {
+      context.copyPermit().release();
+    }
   }
 
   /** Returns the share of the partition's bytes that is not in TOAST, which a chunk also copies. */
@@ -93,32 +100,27 @@ final class ChunkCopier {
     return new BlockRange(range.start(), end);
   }
 
-  private void copyChunk(BlockRange chunk) throws SQLException, InterruptedException {
+  private void copyChunk(BlockRange chunk, long bytesPerBlock)
+      throws SQLException, InterruptedException {
     PartitionTables partition = checkpoint.tables();
     String rows =
         "SELECT * FROM %s WHERE ctid >= '(%s,0)' AND ctid < '(%s,0)'"
             .formatted(partition.getLiveTable(), chunk.start(), chunk.end());
     long estimatedRowCount = Math.round((chunk.end() - chunk.start()) * rowsPerBlock);
     context.throttle().awaitRowBudget(estimatedRowCount);
+    context.throttle().awaitChunk((chunk.end() - chunk.start()) * bytesPerBlock);
     try {
       long rowCount =
           context
-              .throttle()
-              .runTask(
-                  1,
-                  _ ->
-                      context
-                          .connections()
-                          .callInTransaction(
-                              Durability.REPLICATED,
-                              connection -> {
-                                context.checkpoints().recordChunk(connection, partition, chunk);
-                                return VerbatimSql.executeUpdate(
-                                    connection,
-                                    context
-                                        .mapping()
-                                        .buildInsert(partition.getShadowTable(), rows));
-                              }));
+              .connections()
+              .callInTransaction(
+                  Durability.REPLICATED,
+                  connection -> {
+                    context.checkpoints().recordChunk(connection, partition, chunk);
+                    return VerbatimSql.executeUpdate(
+                        connection,
+                        context.mapping().buildInsert(partition.getShadowTable(), rows));
+                  });
       context.throttle().correctRowBudget(rowCount - estimatedRowCount);
       copiedRowCount.addAndGet(rowCount);
     } catch (SQLException failure) {

@@ -1,7 +1,6 @@
 package dev.lockstep.postgres.change.copy;
 
 import dev.lockstep.core.model.ChangeControls;
-import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class CopyAndSwapChange implements ChangeExecution {
   private final ShardEnvironment environment;
   private final TableLayout layout;
-  private final ChangePlan plan;
+  private final Intent intent;
   private final SwapMethod swapMethod;
   private final ChangeConnections connections;
   private final Checkpoints checkpoints;
@@ -55,10 +55,10 @@ public final class CopyAndSwapChange implements ChangeExecution {
       ShardEnvironment environment, Intent intent, TableLayout layout, SwapMethod swapMethod) {
     this.environment = environment;
     this.layout = layout;
-    this.plan = intent.plan();
+    this.intent = intent;
     this.swapMethod = swapMethod;
     this.connections =
-        new ChangeConnections(environment, layout, new SessionSettings(plan.settings()));
+        new ChangeConnections(environment, layout, new SessionSettings(intent.plan().settings()));
     this.checkpoints = new Checkpoints(layout);
     this.hierarchy = new ShadowHierarchy(layout, checkpoints);
     this.locks = new WriterLocks(connections);
@@ -78,7 +78,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
           hook.run(connection);
           try {
             Jdbc.execute(connection, WriterLocks.SET_LONG_LOCK_TIMEOUT);
-            hierarchy.createShadow(connection, plan, environment);
+            hierarchy.createShadow(connection, intent.plan(), environment);
           } catch (SQLException failure) {
             throw failures.recordIfPermanent(failure);
           }
@@ -251,8 +251,16 @@ public final class CopyAndSwapChange implements ChangeExecution {
         RowMapping mapping = connections.callWithConnection(checkpoints::readDefinition).mapping();
         current =
             new BuildScheduler(
-                new BuildContext(layout, connections, checkpoints, locks, throttle, mapping),
-                failures);
+                new BuildContext(
+                    layout,
+                    connections,
+                    checkpoints,
+                    locks,
+                    throttle,
+                    mapping,
+                    new Semaphore(1, true)),
+                failures,
+                intent.partitions());
         scheduler = current;
       }
       return current;

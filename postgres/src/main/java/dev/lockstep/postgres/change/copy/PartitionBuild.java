@@ -60,29 +60,47 @@ final class PartitionBuild {
   }
 
   PartitionState getState() {
-    PartitionPhase current = phase;
+
     long total = totalRowCount;
-    boolean isCopied = current != PartitionPhase.PENDING && current != PartitionPhase.COPYING;
     return new PartitionState(
-        current, isCopied ? total : Math.min(total, copiedRowCount.get()), total);
+        phase, isCopied() ? total : Math.min(total, copiedRowCount.get()), total);
   }
 
-  /** Runs the remaining steps. After an exception it may be called again. */
-  void buildPartition() throws SQLException, InterruptedException {
+  boolean isCopied() {
+    return phase.compareTo(PartitionPhase.COPYING) > 0;
+  }
+
+  /**
+   * Detaches the shadow partition ahead of its copy. Later, DETACH would wait for other partitions'
+   * transactions.
+   */
+  void detachEarly() throws SQLException, InterruptedException {
+    PartitionCheckpoint checkpoint = readCheckpoint();
+    if (checkpoint.phase() == PartitionPhase.PENDING && checkpoint.attachStatements().isEmpty()) {
+      new ShadowIndexes(context, partition).detachPartition(PartitionPhase.PENDING);
+    }
+  }
+
+  private PartitionCheckpoint readCheckpoint() throws SQLException, InterruptedException {
+    return context
+        .connections()
+        .callWithConnection(
+            connection ->
+                context.checkpoints().findPartition(connection, partition.name()).orElseThrow());
+  }
+
+  /**
+   * Runs the remaining steps, and {@code phaseListener} before each. After an exception it may be
+   * called again.
+   */
+  void buildPartition(Runnable phaseListener) throws SQLException, InterruptedException {
     while (!isReady()) {
-      PartitionCheckpoint checkpoint =
-          context
-              .connections()
-              .callWithConnection(
-                  connection ->
-                      context
-                          .checkpoints()
-                          .findPartition(connection, partition.name())
-                          .orElseThrow());
+      PartitionCheckpoint checkpoint = readCheckpoint();
       if (checkpoint.phase() != PartitionPhase.PENDING) {
         totalRowCount = checkpoint.rowCount();
       }
       phase = checkpoint.phase();
+      phaseListener.run();
       switch (checkpoint.phase()) {
         case PENDING -> startCapture();
         case COPYING -> copyRows(checkpoint);
@@ -144,7 +162,7 @@ final class PartitionBuild {
         copySmallPartition(checkpoint);
         return;
       }
-      new ShadowIndexes(context, partition).detachPartition();
+      new ShadowIndexes(context, partition).detachPartition(PartitionPhase.COPYING);
     }
     new ChunkCopier(context, checkpoint, copiedRowCount).copyChunks();
     replayer.reconcileCopy();

@@ -59,7 +59,7 @@ final class ShadowIndexes {
   }
 
   /** Detaches the empty shadow partition, drops its indexes and records how to restore both. */
-  void detachPartition() throws SQLException, InterruptedException {
+  void detachPartition(PartitionPhase phase) throws SQLException, InterruptedException {
     String namespace = context.layout().shadowNamespace();
     String alterParent = "ALTER TABLE " + context.layout().getShadowTable();
     String table = partition.getShadowTable();
@@ -69,10 +69,7 @@ final class ShadowIndexes {
         .runInTransaction(
             Durability.ASYNCHRONOUS,
             connection -> {
-              context
-                  .checkpoints()
-                  .advancePhase(
-                      connection, partition, PartitionPhase.COPYING, PartitionPhase.COPYING);
+              context.checkpoints().advancePhase(connection, partition, phase, phase);
               Jdbc.execute(
                   connection,
                   WriterLocks.SET_LONG_LOCK_TIMEOUT
