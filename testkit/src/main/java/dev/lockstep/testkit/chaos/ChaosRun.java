@@ -41,17 +41,6 @@ public final class ChaosRun {
   private static final int REWRITE_SECONDS = 2;
   private static final Duration PARTITION_INTERVAL = Duration.ofSeconds(10);
 
-  /** Clients are specialized, so that reads continue while writers wait for a shard. */
-  private static final List<List<Kind>> CLIENT_PROFILES =
-      List.of(
-          List.of(Kind.READ),
-          List.of(Kind.READ, Kind.READ, Kind.READ, Kind.READ, Kind.READ, Kind.SCAN),
-          List.of(Kind.UPDATE, Kind.UPSERT, Kind.READ),
-          List.of(Kind.INSERT, Kind.INSERT, Kind.DELETE),
-          List.of(Kind.TRANSACTION, Kind.TRANSACTION, Kind.MULTI_ROW_INSERT));
-
-  private static final int CLIENTS_PER_PROFILE = 3;
-
   private final ChaosSettings settings;
   private final FaultInjector injector;
   private final ClusterConnection cluster;
@@ -113,12 +102,9 @@ public final class ChaosRun {
     long startNanos = System.nanoTime();
     loadTable();
     List<Task> tasks = new ArrayList<>(List.of(this::runChangesUnderFaults));
-    for (List<Kind> kinds : CLIENT_PROFILES) {
-      for (int index = 0; index < CLIENTS_PER_PROFILE; index++) {
-        var client =
-            new SqlClient(table, cluster.getApplicationEndpoints(), recorder, createRandom());
-        tasks.add(() -> client.runOperations(kinds, () -> clientsStopped));
-      }
+    for (SqlClient client :
+        SqlClient.createClients(table, cluster.getApplicationEndpoints(), recorder, seeds)) {
+      tasks.add(() -> client.runOperations(() -> clientsStopped));
     }
     List<ShardContents> shards = List.of();
     try {

@@ -26,6 +26,7 @@ final class ChaosTable {
 
   static final int INITIAL_ROWS_PER_PARTITION = 100;
 
+  private static final int PINNED_KEY_COUNT = 3;
   private static final int HOT_PARTITION_COUNT = 12;
   private static final int HOT_KEYS_PER_PARTITION = 2;
 
@@ -103,6 +104,11 @@ final class ChaosTable {
   /** Returns an upper bound of the number of rows. */
   long estimateRowCount() {
     return (long) initialPartitionCount * INITIAL_ROWS_PER_PARTITION + sequence.get();
+  }
+
+  /** Returns a few of the shared keys, on different shards. */
+  List<Long> listPinnedKeys() {
+    return LongStream.range(0, Math.min(PINNED_KEY_COUNT, initialPartitionCount)).boxed().toList();
   }
 
   /** Returns a key that all clients update and read, and that is never deleted. */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Applies a fault for a duration and then undoes it. Thread-safe for disjoint nodes. */
@@ -23,9 +24,14 @@ record FaultInjector(LocalCluster cluster, ProxyNetwork network) {
         Parallel.forEach(nodes, LocalNode::resume);
       }
       case ISOLATE -> network.applyPartition(new NetworkPartition(nodes, List.of()), duration);
-      case ISOLATE_WITH_GATEWAYS ->
+      case ISOLATE_EXCEPT_GATEWAYS ->
           network.applyPartition(
               new NetworkPartition(nodes, listNodes(NodeRole.GATEWAY)), duration);
+      case ISOLATE_WITH_ONE_GATEWAY -> {
+        List<LocalNode> side = new ArrayList<>(nodes);
+        side.add(listNodes(NodeRole.GATEWAY).getLast());
+        network.applyPartition(new NetworkPartition(side, List.of()), duration);
+      }
       case WIPE_DISK -> restartNodes(nodes, duration, FaultInjector::wipeDisk);
       case ROLL_BACK_DISK -> rollBackDisks(nodes, duration);
       case KILL_AGENT ->

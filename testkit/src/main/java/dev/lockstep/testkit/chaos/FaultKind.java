@@ -9,7 +9,9 @@ enum FaultKind {
   /** The nodes reach only each other and the clients. */
   ISOLATE,
   /** As ISOLATE, but gateways still reach the nodes, so a deposed leader receives requests. */
-  ISOLATE_WITH_GATEWAYS,
+  ISOLATE_EXCEPT_GATEWAYS,
+  /** As ISOLATE, with one gateway on each side, so the gateways disagree about the leaders. */
+  ISOLATE_WITH_ONE_GATEWAY,
   /** The nodes restart with empty data directories. */
   WIPE_DISK,
   /** The nodes restart with earlier copies of their data directories. */
@@ -26,7 +28,7 @@ enum FaultKind {
   boolean appliesTo(NodeRole role) {
     return switch (this) {
       case KILL, PAUSE, ISOLATE -> true;
-      case ISOLATE_WITH_GATEWAYS, WIPE_DISK, ROLL_BACK_DISK ->
+      case ISOLATE_EXCEPT_GATEWAYS, ISOLATE_WITH_ONE_GATEWAY, WIPE_DISK, ROLL_BACK_DISK ->
           role == NodeRole.METADATA || role == NodeRole.SHARD;
       case KILL_AGENT, KILL_POSTGRES -> role == NodeRole.SHARD;
     };

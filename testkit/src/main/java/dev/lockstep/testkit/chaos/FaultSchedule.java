@@ -34,6 +34,10 @@ record FaultSchedule(
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
   private static final int MIN_FAULT_MILLIS = 300;
   private static final int MAX_FAULT_MILLIS = 8_000;
+  private static final int FAULTS_PER_LONG_FAULT = 15;
+
+  /** Exceeds the vote timeout and the shard timeout. */
+  private static final Duration LONG_FAULT_DURATION = Duration.ofSeconds(55);
 
   void injectFaults(Duration maxGap, CountDownLatch stopSignal)
       throws IOException, InterruptedException {
@@ -46,7 +50,7 @@ record FaultSchedule(
       FaultKind kind = kinds.get(random.nextInt(kinds.size()));
       List<LocalNode> nodes = selectNodes(group, kind);
       List<String> names = nodes.stream().map(node -> node.config().name()).toList();
-      Duration duration = Duration.ofMillis(random.nextInt(MIN_FAULT_MILLIS, MAX_FAULT_MILLIS));
+      Duration duration = selectDuration();
       log.accept("%s %s for %d ms".formatted(kind, names, duration.toMillis()));
       long startNanos = System.nanoTime();
       injector.injectFault(kind, nodes, duration);
@@ -62,6 +66,12 @@ record FaultSchedule(
                   removesQuorum));
       waitForRecovery(group, kind + " of " + names);
     }
+  }
+
+  private Duration selectDuration() {
+    return random.nextInt(FAULTS_PER_LONG_FAULT) == 0
+        ? LONG_FAULT_DURATION
+        : Duration.ofMillis(random.nextInt(MIN_FAULT_MILLIS, MAX_FAULT_MILLIS));
   }
 
   /** Prefers the leader. A quarter of the faults that keep the data can include a majority. */

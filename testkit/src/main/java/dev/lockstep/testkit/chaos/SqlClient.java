@@ -8,35 +8,71 @@ import dev.lockstep.testkit.history.Row;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 
-/** One application client. It reconnects to a random gateway after a failure. Not thread-safe. */
+/** One application client. It reconnects after a failure. Not thread-safe. */
 final class SqlClient {
   private static final int MAX_THINK_MILLIS = 100;
   private static final long RECONNECT_DELAY_MILLIS = 200;
   static final Map<String, String> DRIVER_PROPERTIES = Map.of("socketTimeout", "120");
   private static final AtomicInteger CONNECTION_COUNT = new AtomicInteger();
 
+  private static final List<List<Kind>> OPERATION_MIXES =
+      List.of(
+          List.of(Kind.READ, Kind.READ, Kind.READ, Kind.SCAN),
+          List.of(Kind.UPDATE, Kind.UPSERT, Kind.READ),
+          List.of(Kind.INSERT, Kind.INSERT, Kind.DELETE),
+          List.of(Kind.TRANSACTION),
+          List.of(Kind.MULTI_ROW_INSERT));
+
+  private record Profile(
+      List<Kind> kinds, List<SqlEndpoint> gateways, ToLongFunction<Random> sharedKeys) {}
+
   private final ChaosTable table;
+  private final List<Kind> kinds;
+  private final ToLongFunction<Random> sharedKeys;
   private final List<SqlEndpoint> gateways;
   private final HistoryRecorder recorder;
   private final Random random;
   private final Deque<Long> deletableKeys = new ArrayDeque<>();
 
-  SqlClient(ChaosTable table, List<SqlEndpoint> gateways, HistoryRecorder recorder, Random random) {
+  private SqlClient(ChaosTable table, Profile profile, HistoryRecorder recorder, Random random) {
     this.table = table;
-    this.gateways = gateways;
+    this.kinds = profile.kinds();
+    this.gateways = profile.gateways();
+    this.sharedKeys = profile.sharedKeys();
     this.recorder = recorder;
     this.random = random;
   }
 
-  /** Runs operations of the given {@code kinds} until {@code stopped}. */
-  void runOperations(List<Kind> kinds, BooleanSupplier stopped) throws InterruptedException {
+  /**
+   * Creates all clients. One that uses many shards soon waits for a failed one, so others use one
+   * key through one gateway, and keep observing both sides of a network partition.
+   */
+  static List<SqlClient> createClients(
+      ChaosTable table, List<SqlEndpoint> gateways, HistoryRecorder recorder, Random seeds) {
+    List<Profile> profiles = new ArrayList<>();
+    for (SqlEndpoint gateway : gateways) {
+      OPERATION_MIXES.forEach(
+          mix -> profiles.add(new Profile(mix, gateways, table::selectSharedKey)));
+      for (long key : table.listPinnedKeys()) {
+        profiles.add(new Profile(List.of(Kind.READ), List.of(gateway), _ -> key));
+        profiles.add(new Profile(List.of(Kind.UPDATE), List.of(gateway), _ -> key));
+      }
+    }
+    return profiles.stream()
+        .map(profile -> new SqlClient(table, profile, recorder, new Random(seeds.nextLong())))
+        .toList();
+  }
+
+  void runOperations(BooleanSupplier stopped) throws InterruptedException {
     while (!stopped.getAsBoolean()) {
       SqlEndpoint gateway = gateways.get(random.nextInt(gateways.size()));
       try (Connection connection = gateway.openConnection(DRIVER_PROPERTIES)) {
@@ -73,10 +109,10 @@ final class SqlClient {
       case INSERT ->
           runner.insertRows(List.of(createRow(random.nextInt(10) == 0 ? random.nextInt(30) : 0)));
       case MULTI_ROW_INSERT -> runner.insertRows(List.of(createRow(0), createRow(1), createRow(2)));
-      case UPDATE -> runner.updateRow(table.createWrite(table.selectSharedKey(random)));
-      case UPSERT -> runner.upsertRow(table.createWrite(table.selectSharedKey(random)));
+      case UPDATE -> runner.updateRow(table.createWrite(sharedKeys.applyAsLong(random)));
+      case UPSERT -> runner.upsertRow(table.createWrite(sharedKeys.applyAsLong(random)));
       case DELETE -> runner.deleteRow(deletableKeys.remove());
-      case READ -> runner.readRow(table.selectSharedKey(random));
+      case READ -> runner.readRow(sharedKeys.applyAsLong(random));
       case SCAN -> runner.scanPartitions(random.nextBoolean());
       case TRANSACTION -> runTransaction(runner);
     }
@@ -85,13 +121,13 @@ final class SqlClient {
   /** Adjacent days are on different shards. The delays let a swap fall between the statements. */
   private void runTransaction(OperationRunner runner) throws SQLException, InterruptedException {
     runner.beginTransaction(random.nextBoolean() ? "READ COMMITTED" : "REPEATABLE READ");
-    runner.readRow(table.selectSharedKey(random));
+    runner.readRow(sharedKeys.applyAsLong(random));
     int firstAge = random.nextInt(3);
     for (int age = firstAge; age < firstAge + 2; age++) {
       Thread.sleep(random.nextInt(MAX_THINK_MILLIS));
       runner.insertRows(List.of(createRow(age)));
     }
-    runner.updateRow(table.createWrite(table.selectSharedKey(random)));
+    runner.updateRow(table.createWrite(sharedKeys.applyAsLong(random)));
     runner.commitTransaction();
   }
 
