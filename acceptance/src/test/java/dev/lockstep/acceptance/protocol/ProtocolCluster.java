@@ -61,20 +61,19 @@ final class ProtocolCluster implements AutoCloseable {
     }
     assertThat(
             getMetadata()
-                .execute(
-                    new CatalogCommand.CreatePartitions(
-                        "partitions",
-                        getTable().tableId(),
-                        IntStream.range(0, partitionCount)
-                            .mapToObj(
-                                day ->
-                                    new CatalogCommand.NewPartition(
-                                        "events_" + day, day, day + 1L, null))
-                            .toList()),
-                    TIMEOUT))
+                .execute(buildPartitionCommand(getTable().tableId(), partitionCount), TIMEOUT))
         .isInstanceOf(CommandResult.Accepted.class);
     writer = new RecordingWriter(cluster, partitionCount);
     waitForWritesToEveryShard();
+  }
+
+  static CatalogCommand buildPartitionCommand(long tableId, int partitionCount) {
+    return new CatalogCommand.CreatePartitions(
+        "partitions",
+        tableId,
+        IntStream.range(0, partitionCount)
+            .mapToObj(day -> new CatalogCommand.NewPartition("events_" + day, day, day + 1L, null))
+            .toList());
   }
 
   static ConditionFactory awaitCondition() {
