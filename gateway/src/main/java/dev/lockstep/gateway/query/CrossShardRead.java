@@ -16,7 +16,7 @@ import java.util.List;
 
 /** One execution of a {@link ReadPlan}. All shards of a source run concurrently. */
 final class CrossShardRead {
-  /** Above this many values, a temporary table is faster than a VALUES list. */
+  /** Bounds the parse time of the VALUES list; more values go to a temporary table. */
   private static final int MAX_INLINE_VALUE_COUNT = 5_000;
 
   private final Route.CrossShard route;
