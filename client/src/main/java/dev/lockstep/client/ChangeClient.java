@@ -124,7 +124,7 @@ public final class ChangeClient {
 
   /** Applies a control command and returns the resulting status. */
   public ChangeStatus applyControl(ChangeCommand command) {
-    return describeChange(executeCommand(command, MetadataClient.DEFAULT_TIMEOUT));
+    return describeChange(executeCommand(command, DEFAULT_QUORUM_TIMEOUT));
   }
 
   /**

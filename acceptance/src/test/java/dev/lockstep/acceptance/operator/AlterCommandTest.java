@@ -1,0 +1,163 @@
+package dev.lockstep.acceptance.operator;
+
+import static dev.lockstep.acceptance.operator.OperatorFixture.POLLING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.lockstep.testkit.CommandOutput;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AlterCommandTest {
+  @AutoClose private static OperatorFixture fixture;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    fixture = OperatorFixture.startCluster(1);
+    fixture.createTable("events", 3, 100);
+    fixture.createTable("other", 1, 1);
+  }
+
+  @Test
+  void commitPrintsTheIdFirstAndIsIdempotent() throws Exception {
+    String sql = "ALTER TABLE events ADD region text; CREATE INDEX by_region ON events (region)";
+
+    List<String> lines = fixture.runCli(0, "alter", "-c", sql).stdout().lines().toList();
+
+    String changeId = lines.getFirst();
+    assertThat(lines).containsExactly(changeId, "COMMITTED");
+    assertThat(fixture.runCli(0, "status", "--json").parseJson().get("id").asText())
+        .isEqualTo(changeId);
+    assertThat(fixture.runCli(0, "alter", "--id", changeId, "-c", sql).stdout().lines())
+        .isEqualTo(lines);
+    assertThat(fixture.runCli(2, "alter", "--id", changeId, "-c", "DROP INDEX by_region").stderr())
+        .contains("already used");
+    assertThat(listHistoryIds()).containsOnlyOnce(changeId);
+  }
+
+  @Test
+  void rowThatViolatesTheNewSchemaGivesExitCodeOne() throws Exception {
+    JsonNode status =
+        fixture
+            .runCli(1, "alter", "--json", "-c", "ALTER TABLE events ADD CHECK (event_id < 50)")
+            .parseJson();
+
+    assertThat(status.get("state").asText()).isEqualTo("ABORTED");
+    assertThat(status.get("reason").asText()).contains("shard ", "events_", "check constraint");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE missing ADD x int                             | 42P01
+          ALTER TABLE events ADD x missing_type                     | 42704
+          ALTER TABLE events ADD                                    | 42601
+          ALTER TABLE events DROP missing                           | 42703
+          ALTER TABLE events ADD x int; ALTER TABLE other ADD x int | 0A000
+          ALTER TABLE events ADD x int; DELETE FROM events          | 0A000
+          BEGIN; ALTER TABLE events ADD x int; ROLLBACK             | 0A000
+          /* no statement */                                        | 42601
+          """)
+  void invalidRequestIsRefusedAndNotRecorded(String sql, String sqlState) throws Exception {
+    CommandOutput output = fixture.runCli(2, "alter", "--id=invalid", "-c", sql);
+
+    assertThat(output.stderr()).contains("SQLSTATE " + sqlState);
+    assertThat(output.stdout()).isEmpty();
+  }
+
+  @Test
+  void secondChangeOfATableIsRefused() throws Exception {
+    fixture.submitCopy("first", "ALTER TABLE events ADD x int", "--postpone");
+
+    CommandOutput refusal = fixture.runCli(2, "alter", "-c", "ALTER TABLE events ADD y int");
+    fixture.runCli(0, "cancel", "first");
+
+    assertThat(refusal.stderr()).contains("55006", "first");
+  }
+
+  @Test
+  void statusOfAnUnknownIdPreventsItsSubmission() throws Exception {
+    assertThat(fixture.runCli(0, "status", "delayed").stdout())
+        .contains("ABORTED", "never submitted");
+
+    fixture.runCli(1, "alter", "--id=delayed", "-c", "ALTER TABLE events ADD delayed int");
+
+    assertThat(fixture.listColumns("events")).doesNotContain("delayed");
+  }
+
+  @Test
+  void dryRunDescribesTheChangeWithoutSubmittingIt() throws Exception {
+    String sql = "ALTER TABLE events ADD doubled bigint GENERATED ALWAYS AS (event_id * 2) STORED";
+
+    JsonNode report =
+        fixture.runCli(0, "alter", "--dry-run", "--json", "--id=dry", "-c", sql).parseJson();
+
+    assertThat(report.get("strategy").asText()).isEqualTo("COPY");
+    assertThat(report.at("/resulting_schema/columns").findValuesAsText("name")).contains("doubled");
+    assertThat(report.get("rows").asLong()).isBetween(150L, 600L);
+    assertThat(report.get("nodes"))
+        .hasSize(OperatorFixture.SHARD_COUNT)
+        .allSatisfy(node -> assertThat(node.get("extra_bytes").asLong()).isPositive());
+    assertThat(listHistoryIds()).doesNotContain("dry");
+    assertThat(fixture.listColumns("events")).doesNotContain("doubled");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE"})
+  void readsAFileWithByteOrderMarkAndCrlf(String charset, @TempDir Path directory)
+      throws Exception {
+    String column = "größe " + charset;
+    String script =
+        "\uFEFF-- a comment;\r\nbegin;\r\nalter table EVENTS\r\n add \"%s\" int;\r\ncommit;\r\n";
+    Path file = directory.resolve("change.sql");
+    Files.writeString(file, script.replace("%s", column), Charset.forName(charset));
+
+    fixture.runCli(0, "alter", "-f", file.toString());
+
+    assertThat(fixture.listColumns("events")).contains(column);
+  }
+
+  @Test
+  void lostQuorumGivesUnknownUntilItReturns() throws Exception {
+    Process alter =
+        fixture
+            .cluster()
+            .createCliProcess(
+                "alter",
+                "--id=unknown",
+                "--postpone",
+                "--quorum-timeout=5s",
+                "-c",
+                "ALTER TABLE other ADD note text")
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try {
+      POLLING.until(() -> listHistoryIds().contains("unknown"));
+      fixture.cluster().getNode("metadata-0").kill();
+
+      assertThat(alter.inputReader().lines().toList().getLast()).startsWith("UNKNOWN");
+      assertThat(alter.waitFor()).isEqualTo(3);
+    } finally {
+      alter.destroy();
+      fixture.cluster().startNodes("metadata-0");
+    }
+
+    POLLING.untilAsserted(() -> fixture.runCli(0, "cutover", "unknown"));
+    fixture.runCli(0, "wait", "unknown");
+  }
+
+  private static List<String> listHistoryIds() throws Exception {
+    return fixture.runCli(0, "history", "--json").parseJson().findValuesAsText("id");
+  }
+}

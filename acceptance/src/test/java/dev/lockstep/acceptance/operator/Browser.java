@@ -1,0 +1,88 @@
+package dev.lockstep.acceptance.operator;
+
+import static dev.lockstep.acceptance.operator.OperatorFixture.POLLING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.security.auth.module.UnixSystem;
+import java.io.File;
+import java.util.List;
+import java.util.logging.Level;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Assumptions;
+import org.openqa.selenium.By;
+import org.openqa.selenium.WebDriverException;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** A headless Chromium. Elements are addressed by CSS selector. */
+record Browser(ChromeDriver driver) implements AutoCloseable {
+  /** Skips the test unless {@code chromium} and {@code chromedriver} are on the PATH. */
+  static Browser startBrowser() {
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(findExecutable("chromium"))
+            .addArguments(
+                "--headless",
+                "--window-size=1400,1300",
+                "--disable-gpu",
+                "--disable-dev-shm-usage",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync");
+    if (new UnixSystem().getUid() == 0) {
+      options.addArguments("--no-sandbox");
+    }
+    var service =
+        new ChromeDriverService.Builder().usingDriverExecutable(findExecutable("chromedriver"));
+    return new Browser(new ChromeDriver(service.build(), options));
+  }
+
+  private static File findExecutable(String name) {
+    return Pattern.compile(File.pathSeparator)
+        .splitAsStream(System.getenv("PATH"))
+        .map(directory -> new File(directory, name))
+        .filter(File::canExecute)
+        .findFirst()
+        .orElseGet(() -> Assumptions.abort(name + " is not on the PATH"));
+  }
+
+  WebElement findElement(String selector) {
+    return driver.findElement(By.cssSelector(selector));
+  }
+
+  int countElements(String selector) {
+    return driver.findElements(By.cssSelector(selector)).size();
+  }
+
+  void waitForCount(String selector, int expectedCount) {
+    POLLING.untilAsserted(
+        () -> assertThat(countElements(selector)).as(selector).isEqualTo(expectedCount));
+  }
+
+  /** Waits until the visible text of the element contains {@code expectedText}. */
+  void waitForText(String selector, String expectedText) {
+    POLLING
+        .ignoreExceptionsInstanceOf(WebDriverException.class)
+        .untilAsserted(() -> assertThat(findElement(selector).getText()).contains(expectedText));
+  }
+
+  /** Returns the console errors since the previous call, except for HTTP error statuses. */
+  List<String> takeScriptErrors() {
+    return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+        .filter(entry -> entry.getLevel().equals(Level.SEVERE))
+        .map(LogEntry::getMessage)
+        .filter(message -> !message.contains("the server responded with a status"))
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    driver.quit();
+  }
+}
