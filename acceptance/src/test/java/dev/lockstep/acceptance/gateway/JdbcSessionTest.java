@@ -16,6 +16,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -152,6 +155,8 @@ class JdbcSessionTest {
               "CREATE INDEX ON guarded (note)",
               "DROP TABLE guarded_0",
               "SELECT * FROM lockstep_transaction.decision_v1",
+              "CREATE OR REPLACE FUNCTION constant() RETURNS int RETURN 1",
+              "DO $$ BEGIN END $$",
               "SET ROLE lockstep_agent")) {
         assertSqlState("42501", () -> Jdbc.execute(application, sql));
       }
@@ -167,6 +172,52 @@ class JdbcSessionTest {
       assertSqlState("54000", () -> Jdbc.execute(connection, "SELECT '" + text + "'"));
       int length = Jdbc.queryOne(connection, "SELECT length(?)", row -> row.getInt(1), text);
       assertThat(length).isEqualTo(text.length());
+    }
+  }
+
+  @Test
+  void limitsTheMemoryOfPreparedStatements() throws Exception {
+    try (ProtocolClient client =
+        new ProtocolClient(
+            GATEWAY.getEndpoint(1).openConnection(ProtocolClient.DRIVER_PROPERTIES))) {
+      String sql = "SELECT 1 --" + "x".repeat(3 << 20);
+      for (int index = 0; index < 4; index++) {
+        client.sendParse("s" + index, sql).runSync();
+      }
+      assertThat(client.getTranscript().reversed().get(1)).startsWith("E 53200");
+      client.runQueries("DEALLOCATE ALL").sendParse("again", sql).runSync();
+      assertThat(client.getTranscript().reversed().get(1)).isEqualTo("1 ");
+    }
+  }
+
+  @Test
+  void holdsAWriteAndAnswersStatusWhileAShardIsDown() throws Exception {
+    try (Connection writer = GATEWAY.createTable("held");
+        Connection observer = GATEWAY.openConnection(0);
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      GATEWAY.getCluster().getNode("shard-0").kill();
+      Future<Long> rowCount =
+          executor.submit(() -> Jdbc.update(writer, "INSERT INTO held VALUES (1), (1001), (2001)"));
+      try {
+        assertThat(queryText(observer, "SELECT count(*) FROM lockstep.changes")).isEqualTo("0");
+      } finally {
+        GATEWAY.getCluster().startNodes("shard-0");
+      }
+      assertThat(rowCount.get()).isEqualTo(3);
+      assertThat(queryText(observer, "SELECT count(*) FROM held")).isEqualTo("3");
+    }
+  }
+
+  @Test
+  void locksRowsOfSeveralShardsUntilCommit() throws Exception {
+    try (Connection holder = GATEWAY.createTable("claimed");
+        Connection other = GATEWAY.openConnection(1)) {
+      Jdbc.execute(holder, "INSERT INTO claimed VALUES (1), (2001)");
+      Jdbc.execute(holder, "BEGIN; SELECT * FROM claimed FOR UPDATE");
+      String claim = "SELECT id FROM claimed WHERE id = 2001 FOR UPDATE NOWAIT";
+      assertSqlState("55P03", () -> queryText(other, claim));
+      Jdbc.execute(holder, "COMMIT");
+      assertThat(queryText(other, claim)).isEqualTo("2001");
     }
   }
 

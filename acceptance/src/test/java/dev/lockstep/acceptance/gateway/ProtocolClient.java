@@ -18,6 +18,7 @@ import java.net.Socket;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -167,9 +168,13 @@ public final class ProtocolClient implements AutoCloseable {
   ProtocolClient readUntil(byte type) throws IOException {
     writer.flush();
     Message message;
+    int statusCount = 0;
     do {
       message = reader.readMessage();
       transcript.add((char) message.type() + " " + formatBody(message));
+      // The order of consecutive ParameterStatus messages is unspecified.
+      statusCount = message.type() == BackendType.PARAMETER_STATUS ? statusCount + 1 : 0;
+      Collections.sort(transcript.subList(transcript.size() - statusCount, transcript.size()));
     } while (message.type() != type);
     return this;
   }

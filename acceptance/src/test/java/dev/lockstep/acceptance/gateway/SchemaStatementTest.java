@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.testkit.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -48,6 +49,34 @@ class SchemaStatementTest {
           .isEqualTo("(1,,0,5)");
       statement.execute("DROP INDEX block_extra");
       assertSqlState("42704", () -> statement.execute("DROP INDEX block_extra"));
+    }
+  }
+
+  @Test
+  void refusesASecondChangeAndCreatesAPartitionDuringTheFirst() throws Exception {
+    try (Connection connection = GATEWAY.createTable("busy")) {
+      TestCluster cluster = GATEWAY.getCluster();
+      assertThat(
+              cluster
+                  .runCli(
+                      "alter",
+                      "--id",
+                      "first-change",
+                      "--detach",
+                      "--postpone",
+                      "-c",
+                      "ALTER TABLE busy ALTER amount TYPE bigint")
+                  .exitCode())
+          .isZero();
+      assertSqlState("55006", () -> Jdbc.execute(connection, "ALTER TABLE busy ADD extra int"));
+      Jdbc.execute(
+          connection,
+          "CREATE TABLE busy_3 PARTITION OF busy FOR VALUES FROM (3000) TO (4000); INSERT INTO busy"
+              + " VALUES (3000)");
+      cluster.runCli("cutover", "first-change");
+      assertThat(cluster.runCli("wait", "first-change").exitCode()).isZero();
+      assertThat(queryText(connection, "SELECT pg_typeof(amount) FROM busy WHERE id = 3000"))
+          .isEqualTo("bigint");
     }
   }
 

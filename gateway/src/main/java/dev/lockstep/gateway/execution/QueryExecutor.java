@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class QueryExecutor {
   private static final int MAX_BATCHED_WRITE_BYTES = 32 << 10;
 
+  /** Shards execute the start of a pipeline while the gateway routes its remainder. */
+  private static final int PIPELINE_FLUSH_BYTES = 8 << 10;
+
   private final Session session;
   private int deferredBytes;
   private int lastDeferredShardId;
@@ -124,7 +127,13 @@ final class QueryExecutor {
     return result;
   }
 
-  private static void checkSessionFunctions(StatementTraits traits, PlannedQuery query) {
+  private void checkSessionFunctions(StatementTraits traits, PlannedQuery query) {
+    if (traits.readsSequenceState()
+        && (session.getTransaction().hasUsedAnyTable() || !query.versions().tables().isEmpty())) {
+      throw SqlException.createUnsupported(
+          "lastval and currval are not supported together with sharded tables",
+          "Use INSERT ... RETURNING.");
+    }
     if ((traits.takesSessionLock() || !traits.setConfigCalls().isEmpty())
         && !query.versions().tables().isEmpty()) {
       throw SqlException.createUnsupported(
@@ -217,6 +226,9 @@ final class QueryExecutor {
     session
         .getChannel()
         .deferCompletion(participants.getWriteSession(shardId).executeStatement(statement));
+    if (deferredBytes % PIPELINE_FLUSH_BYTES < getSize(statement)) {
+      participants.flushSessions();
+    }
   }
 
   private Result openCursor(Execution execution, Route.CrossShard route, StatementContext context) {
@@ -225,6 +237,11 @@ final class QueryExecutor {
             .getServices()
             .crossShard()
             .openCursor(route, context, execution.resultFormats(), execution.rowLimit());
+    if (execution.getTraits().locksExistingRows()
+        && !session.getTransaction().isSingleStatement()) {
+      // The transaction must not commit if a shard has lost its row locks.
+      route.getShardIds().forEach(session.getTransaction().getParticipants()::markWritten);
+    }
     return new CursorResult(cursor);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.Session;
+import dev.lockstep.gateway.session.SessionSettings;
 import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SqlException;
@@ -65,7 +66,10 @@ record SettingExecutor(Session session) {
           new Description(
               List.of(), List.of(new Field(SEARCH_PATH, 0, 0, TEXT_OID, -1, -1, false)));
       byte[] value =
-          session.getSettings().getOrDefault(SEARCH_PATH, "\"$user\", public").getBytes(UTF_8);
+          session
+              .getSettings()
+              .getOrDefault(SEARCH_PATH, SessionSettings.DEFAULT_SEARCH_PATH)
+              .getBytes(UTF_8);
       Message row =
           Message.encode(BackendType.DATA_ROW, payload -> payload.writeShort(1).writeValue(value));
       return new BufferedResult(

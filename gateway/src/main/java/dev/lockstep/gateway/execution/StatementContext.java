@@ -69,6 +69,11 @@ record StatementContext(Session session, Versions versions) implements QueryCont
   }
 
   @Override
+  public int getAnyShardId() {
+    return session.getRetryCount() % getShardCount();
+  }
+
+  @Override
   public int getShardCount() {
     return session.getServices().shards().getShardCount();
   }

@@ -7,6 +7,7 @@ import dev.lockstep.gateway.schema.SchemaExecutor;
 import dev.lockstep.gateway.session.ClientErrors;
 import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.Session;
+import dev.lockstep.rpc.Passwords;
 import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
@@ -34,8 +35,14 @@ record UtilityExecutor(Session session) {
   private static final Set<String> AUTOCOMMIT_COMMANDS =
       Set.of("vacuum", "reindex", "cluster", "call", "do");
 
+  private static final Set<String> CODE_OBJECT_TYPES =
+      Set.of("function", "procedure", "routine", "operator", "cast", "domain", "extension");
+
   Result executeUtility(Execution execution) {
     Statement statement = execution.statement().getStatement();
+    if (statement instanceof Statement.Utility utility) {
+      checkPrivilege(utility.tokens());
+    }
     new SchemaExecutor(session).prepareForDataAccess(statement);
     return session.runWithRetry(
         router -> {
@@ -57,6 +64,23 @@ record UtilityExecutor(Session session) {
                   BoundStatement.encodeBindings(execution.parameters(), execution.resultFormats())),
               execution.rowLimit());
         });
+  }
+
+  /** Code in schema public could overload a name that the agent resolves, and run as its role. */
+  private void checkPrivilege(TokenRange tokens) {
+    boolean definesCode =
+        (tokens.get(0).isWord("create") || tokens.get(0).isWord("alter"))
+            && tokens.get(tokens.get(1).isWord("or") ? 3 : 1).isAnyWord(CODE_OBJECT_TYPES);
+    if ((definesCode || tokens.get(0).isWord("do"))
+        && !session.getLogin().equals(Passwords.OPERATOR_LOGIN)) {
+      throw new SqlException(
+          "42501",
+          "permission denied: DO and the definition of routines, operators, casts, domains and"
+              + " extensions require the login \""
+              + Passwords.OPERATOR_LOGIN
+              + "\"",
+          null);
+    }
   }
 
   private Result executeOnHomeShard(BoundStatement statement, int rowLimit) {

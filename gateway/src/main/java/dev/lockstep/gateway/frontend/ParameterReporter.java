@@ -43,8 +43,11 @@ final class ParameterReporter {
     this.session = session;
     defaults.put("in_hot_standby", "off");
     defaults.put("session_authorization", session.getLogin());
-    defaults.put(
-        "server_version", session.getServices().settingValidator().getServerVersion(session));
+    String serverVersion = session.getServices().settingValidator().getServerVersion(session);
+    defaults.put("server_version", serverVersion);
+    if (Integer.parseInt(serverVersion.split("\\D", 2)[0]) >= 18) {
+      defaults.put("search_path", SessionSettings.DEFAULT_SEARCH_PATH);
+    }
   }
 
   void reportChanges() {

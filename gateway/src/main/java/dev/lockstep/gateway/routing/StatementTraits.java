@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
  * @param callsUnknownFunction whether it calls a function that may write or change session state
  * @param locksExistingRows whether it has FOR UPDATE, FOR SHARE, ON CONFLICT, UPDATE or DELETE
  * @param takesSessionLock whether it takes an advisory lock that outlives the transaction
+ * @param readsSequenceState whether it calls lastval or currval
  * @param setConfigCalls the argument lists of its calls to set_config
  */
 public record StatementTraits(
@@ -21,8 +22,10 @@ public record StatementTraits(
     boolean locksExistingRows,
     boolean returnsRows,
     boolean takesSessionLock,
+    boolean readsSequenceState,
     List<TokenRange> setConfigCalls) {
-  static final StatementTraits NONE = new StatementTraits(false, false, false, false, List.of());
+  static final StatementTraits NONE =
+      new StatementTraits(false, false, false, false, false, List.of());
 
   /** Keywords, type names and side-effect-free functions that can precede a parenthesis. */
   private static final Set<String> INERT_WORDS =
@@ -48,12 +51,14 @@ public record StatementTraits(
   static StatementTraits scanTokens(TokenRange tokens) {
     boolean callsUnknownFunction = false;
     boolean takesSessionLock = false;
+    boolean readsSequenceState = false;
     List<TokenRange> setConfigCalls = new ArrayList<>();
     for (int index = 0; index < tokens.size(); index++) {
       if (isUnknownCall(tokens, index)) {
         String name = tokens.get(index).value();
         callsUnknownFunction = true;
         takesSessionLock |= SESSION_LOCK_FUNCTION.matcher(name).matches();
+        readsSequenceState |= name.equals("lastval") || name.equals("currval");
         if (name.equals("set_config")) {
           setConfigCalls.add(tokens.getGroupContent(index + 1));
         }
@@ -64,6 +69,7 @@ public record StatementTraits(
         tokens.containsIndex(index -> tokens.get(index).isAnyWord(LOCKING_WORDS)),
         !tokens.get(0).isAnyWord(WRITE_COMMANDS) || tokens.containsKeywords("returning"),
         takesSessionLock,
+        readsSequenceState,
         List.copyOf(setConfigCalls));
   }
 

@@ -124,10 +124,14 @@ public final class Participants {
     if (session.getChannel().getDeferredCount() > 0) {
       // Their failure is not the failure of the current attempt.
       attemptUndoable = false;
-      participants.values().forEach(participant -> participant.session.flush());
+      flushSessions();
       session.getChannel().sendDeferredOutput();
       attemptUndoable = true;
     }
+  }
+
+  public void flushSessions() {
+    participants.values().forEach(participant -> participant.session.flush());
   }
 
   /** Runs a control statement on every shard that has joined or joins later. */

@@ -40,6 +40,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
   private SessionSettings settings = new SessionSettings(Map.of());
   private @Nullable Transaction transaction;
   private @Nullable ShardSession pinnedSession;
+  private int retryCount;
 
   public Session(GatewayServices services, ClientChannel channel, String login) {
     this.services = services;
@@ -198,7 +199,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
   public <T> T runWithRetry(Function<Router, T> attempt) {
     Transaction current = getTransaction();
     Backoff backoff = null;
-    while (true) {
+    for (retryCount = 0; ; retryCount++) {
       Router router = services.statements().getRouter();
       current.checkPinnedVersions(router.getCatalog());
       current.getParticipants().beginAttempt();
@@ -212,6 +213,11 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
         awaitRetry(backoff, failure);
       }
     }
+  }
+
+  /** Returns the number of failed attempts of the current statement. */
+  public int getRetryCount() {
+    return retryCount;
   }
 
   private void awaitRetry(Backoff backoff, LinkException failure) {

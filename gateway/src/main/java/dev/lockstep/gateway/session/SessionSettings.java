@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The settings of a client session at one point of a transaction. Immutable. */
 public final class SessionSettings {
+  public static final String DEFAULT_SEARCH_PATH = "\"$user\", public";
+
   /** The settings under which a write can share a transaction with writes of other sessions. */
   private static final Set<String> BATCH_SETTINGS =
       Set.of(

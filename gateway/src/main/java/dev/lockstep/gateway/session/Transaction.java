@@ -127,6 +127,10 @@ public final class Transaction {
     versions.tables().forEach(table -> pinnedVersions.put(table.tableId(), table.schemaVersion()));
   }
 
+  public boolean hasUsedAnyTable() {
+    return !pinnedVersions.isEmpty();
+  }
+
   public boolean hasUsedTable(long tableId) {
     return pinnedVersions.containsKey(tableId);
   }

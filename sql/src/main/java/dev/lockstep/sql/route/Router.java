@@ -80,8 +80,15 @@ public final class Router {
       return new QueryPlan(
           query,
           query.getTables(),
-          (parameters, context) -> expandChanges(query, context).resolveRoute(parameters, context),
-          context -> expandChanges(query, context).getDescribeStatement(context));
+          (parameters, context) -> {
+            Route route = expandChanges(query, context).resolveRoute(parameters, context);
+            return route instanceof Route.SingleShard(ShardStatement statement)
+                ? new Route.SingleShard(selectStatusShard(query, statement, context))
+                : route;
+          },
+          context ->
+              selectStatusShard(
+                  query, expandChanges(query, context).getDescribeStatement(context), context));
     } else if (CatalogRewriter.isCatalogQuery(query)) {
       String describeSql =
           CatalogRewriter.renderForDescribe(TokenRange.tokenize(query.renderWithParents()));
@@ -108,6 +115,14 @@ public final class Router {
             new ShardStatement(result.shardId(), result.sql(), result.parameters()))
         : createResolver(names.resolveQuery(TokenRange.tokenize(result.sql())))
             .resolveRoute(result.parameters(), context);
+  }
+
+  /** A query on {@code lockstep.changes} alone must not depend on the availability of shard 0. */
+  private static ShardStatement selectStatusShard(
+      ResolvedQuery query, ShardStatement statement, RoutingContext context) {
+    return query.syntax().relations().stream().allMatch(Router::isChangesView)
+        ? new ShardStatement(context.getAnyShardId(), statement.sql(), statement.parameters())
+        : statement;
   }
 
   private static boolean isChangesView(RelationReference reference) {

@@ -21,4 +21,9 @@ public interface RoutingContext extends CatalogContext {
   boolean confirmCatalog();
 
   int getShardCount();
+
+  /** Returns a shard for a query that reads no table. A retry gets another one. */
+  default int getAnyShardId() {
+    return 0;
+  }
 }

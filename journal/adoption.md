@@ -1,0 +1,45 @@
+# Adopting servers that someone else runs
+
+## One record, and no state before it
+
+The first plan was to start agents against the servers, let them install their state, and then ask
+them to inspect the table. A refused adoption would then leave schemas behind on every server, and
+`--dry-run` would need a running cluster. Instead the command reads the servers itself, and adoption
+is one metadata record. An agent attaches only while the catalog has a table. That made release the
+same mechanism in reverse, and crash recovery needed no code.
+
+A cluster is all external or all supervised. A mixed one would need a shard set per table in the
+router and in the commit protocol, where every shard now takes part in every change.
+
+## The swap
+
+| Option | Readers | Outcome |
+|---|---|---|
+| Rename two schemas, as for Lockstep's own tables | Not blocked | Impossible: the schema holds other tables |
+| Rename each table, index, constraint and sequence | Blocked | The shadow would need temporary names, and PostgreSQL would derive new names from those |
+| `SET SCHEMA` of each table | Blocked | Chosen: indexes, constraints and sequences follow, and the shadow is built under its final names |
+
+Direct clients bypass the agent's gate. ACCESS EXCLUSIVE replaces it: a statement that waits for the
+lock resolves the name again. A shared schema adds one failure that Lockstep's own tables cannot have:
+a new index may collide with another table's name, which would fail the swap after COMMIT. It is
+checked when planning, at Begin and at the vote.
+
+One gap is open. A direct REPEATABLE READ transaction whose snapshot predates the vote holds no lock
+until it first uses the table, and then misses rows of the copy. PostgreSQL shows neither another
+session's isolation level nor the tables that it will use, so closing the gap means terminating every
+old snapshot in the database, reports and dumps included. The swap waits 1 s for them instead.
+PostgreSQL's own table rewrite has the same anomaly.
+
+## Lost state
+
+An asynchronous standby can lack a yes vote, or whole committed changes. The catalog keeps every
+committed change, so the agent runs Begin and Prepare again under the recorded COMMIT, through the
+normal code. Two things had to change around it:
+
+- A shard used to trust its stored schema version unless it was PREPARED. After a lost vote that would
+  serve the old schema, so an adopted table is served only after a metadata read.
+- The engine reconnects by itself. Behind a floating address it could reach the promoted standby with
+  the old primary's progress in memory. Each new connection now checks the postmaster's start time.
+
+The test restores a copy of the data directory from before two commits, one by copy and one in place,
+and then reads every row through a gateway.
