@@ -145,7 +145,7 @@ public final class WriterLocks {
   private boolean tryTransaction(LockedTransaction transaction, Duration timeout)
       throws SQLException, InterruptedException {
     try {
-      runTransaction(transaction, connection -> lockTable(connection, transaction, timeout));
+      runTransaction(transaction, connection -> runLockedSection(connection, transaction, timeout));
       return true;
     } catch (SQLException failure) {
       if (!SqlStates.isLockFailure(failure)) {
@@ -156,7 +156,7 @@ public final class WriterLocks {
     }
   }
 
-  private void runTransaction(LockedTransaction transaction, Action lock)
+  private void runTransaction(LockedTransaction transaction, Action lockedSection)
       throws SQLException, InterruptedException {
     connections.runInTransaction(
         transaction.durability(),
@@ -169,32 +169,39 @@ public final class WriterLocks {
                   + transaction.table()
                   + " IN SHARE UPDATE EXCLUSIVE MODE");
           transaction.beforeLock().run(connection);
-          lock.run(connection);
-          transaction.underLock().run(connection);
+          lockedSection.run(connection);
         });
   }
 
-  private static void lockTable(
-      Connection connection, LockedTransaction transaction, Duration timeout) throws SQLException {
+  private static void runLockedSection(
+      Connection connection, LockedTransaction transaction, Duration timeout)
+      throws SQLException, InterruptedException {
+    long startNanos = System.nanoTime();
     Jdbc.execute(
         connection,
         "SET LOCAL lock_timeout = %d; LOCK TABLE %s IN %s MODE"
             .formatted(timeout.toMillis(), transaction.table(), transaction.mode()));
+    transaction.underLock().run(connection);
+    LOG.info(
+        "blocked the writers of {} for {} ms in {} mode",
+        transaction.table(),
+        (System.nanoTime() - startNanos) / 1_000_000,
+        transaction.mode());
   }
 
   /** Stays in the lock queue while it terminates blockers, so that no new blocker is admitted. */
   private void lockAndTerminateBlockers(
       Connection connection, LockedTransaction transaction, Duration statementGrace)
-      throws SQLException {
+      throws SQLException, InterruptedException {
     long graceEndNanos = System.nanoTime() + statementGrace.toNanos();
     int pid = connection.unwrap(PGConnection.class).getBackendPID();
-    CountDownLatch lockRequestEnded = new CountDownLatch(1);
+    CountDownLatch lockedSectionEnded = new CountDownLatch(1);
     Thread.ofVirtual()
         .name("lock-blocker-terminator")
         .start(
             () -> {
               try {
-                while (!lockRequestEnded.await(SHORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+                while (!lockedSectionEnded.await(SHORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
                   connections
                       .callWithConnection(
                           other ->
@@ -219,9 +226,9 @@ public final class WriterLocks {
               }
             });
     try {
-      lockTable(connection, transaction, MAX_TIMEOUT);
+      runLockedSection(connection, transaction, MAX_TIMEOUT);
     } finally {
-      lockRequestEnded.countDown();
+      lockedSectionEnded.countDown();
     }
   }
 

@@ -197,13 +197,15 @@ class CutoverHazardTest {
       change.prepare(NO_HOOK);
       numbered.executeOnBoth(
           "INSERT INTO t SELECT 0 FROM generate_series(1, 50); DELETE FROM t WHERE id > 5");
+      // This open transaction locks only the sequence.
+      numbered.openTransaction("SELECT nextval('t_id_seq')");
       numbered.swapAndCompare(change);
       assertThat(
               Jdbc.queryList(
                   numbered.openClient(),
                   "INSERT INTO t VALUES (0) RETURNING id",
                   row -> row.getLong(1)))
-          .containsExactly(51L);
+          .containsExactly(52L);
     }
   }
 

@@ -22,18 +22,16 @@ final class LogReplayer {
   /** Prepare replays a backlog of this size in a few milliseconds. */
   static final long CAUGHT_UP_ENTRY_COUNT = 500;
 
-  private static final long ENTRIES_PER_BUCKET = 20_000;
+  private static final long ENTRIES_PER_BUCKET = 400;
   private static final int MAX_BUCKET_COUNT = 4;
   private static final long ENTRIES_PER_SEGMENT = 20_000;
   private static final Duration CAUGHT_UP_ROUND_TIME = Duration.ofMillis(250);
-  private static final Duration DIVERGED_ROUND_TIME = Duration.ofSeconds(5);
-  private static final int MAX_GROWING_ROUND_COUNT = 8;
 
   private final BuildContext context;
   private final PartitionTables partition;
   private final ReplayStatements statements;
   private long previousEntryCount;
-  private int growingRoundCount;
+  private final BacklogTrend trend = new BacklogTrend();
   private long entriesSinceRotation;
   private boolean alternateSegmentActive;
   private boolean truncationPending;
@@ -115,14 +113,7 @@ final class LogReplayer {
     long startNanos = System.nanoTime();
     long entryCount =
         replayInParallel(Math.clamp(previousEntryCount / ENTRIES_PER_BUCKET, 1, MAX_BUCKET_COUNT));
-    boolean isSlow = System.nanoTime() - startNanos > DIVERGED_ROUND_TIME.toNanos();
-    growingRoundCount = isSlow ? growingRoundCount + (entryCount > previousEntryCount ? 1 : 0) : 0;
-    if (growingRoundCount > MAX_GROWING_ROUND_COUNT) {
-      throw new SQLException(
-          "client writes arrive faster than they can be replayed: the backlog grew to %d entries"
-              .formatted(entryCount),
-          SqlStates.PROGRAM_LIMIT_EXCEEDED);
-    }
+    trend.recordRound(entryCount, Duration.ofNanos(System.nanoTime() - startNanos));
     previousEntryCount = entryCount;
     entriesSinceRotation += entryCount;
     reclaimLogSpace();

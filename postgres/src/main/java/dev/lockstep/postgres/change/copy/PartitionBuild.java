@@ -205,33 +205,36 @@ final class PartitionBuild {
 
   private void catchUpAndVerify(PartitionCheckpoint checkpoint)
       throws SQLException, InterruptedException {
+    context
+        .throttle()
+        .runTask(
+            context.throttle().getMaxWorkerCount(),
+            workerCount -> {
+              replayer.catchUp();
+              phase = PartitionPhase.VERIFYING;
+              return replayAndVerify(checkpoint, workerCount);
+            });
     replayer.catchUp();
-    phase = PartitionPhase.VERIFYING;
+  }
+
+  private long replayAndVerify(PartitionCheckpoint checkpoint, int workerCount)
+      throws SQLException, InterruptedException {
     try {
-      context
-          .throttle()
-          .runTask(
-              context.throttle().getMaxWorkerCount(),
-              workerCount ->
-                  context
-                      .connections()
-                      .callInSnapshot(
-                          Durability.REPLICATED,
-                          connection -> {
-                            context
-                                .checkpoints()
-                                .advancePhase(
-                                    connection,
-                                    partition,
-                                    PartitionPhase.CATCHING_UP,
-                                    PartitionPhase.READY);
-                            replayer.replayAll(connection);
-                            return verifyAndRecord(connection, checkpoint, workerCount);
-                          }));
+      return context
+          .connections()
+          .callInSnapshot(
+              Durability.REPLICATED,
+              connection -> {
+                context
+                    .checkpoints()
+                    .advancePhase(
+                        connection, partition, PartitionPhase.CATCHING_UP, PartitionPhase.READY);
+                replayer.replayAll(connection);
+                return verifyAndRecord(connection, checkpoint, workerCount);
+              });
     } catch (SQLException failure) {
       throw replayer.addRowKey(failure);
     }
-    replayer.catchUp();
   }
 
   private long verifyAndRecord(

@@ -50,9 +50,17 @@ final class SequenceTransfer {
       if (!counterpartOids.contains(sequence.oid())) {
         environment.restrictSequence(connection, shadow);
       } else if (sequence.isIdentity()) {
-        statements.add(
-            "SELECT setval(%s, last_value, is_called) FROM %s"
-                .formatted(quoteLiteral(shadow), live));
+        // ALTER SEQUENCE blocks nextval and makes setval transactional. The old sequence is left
+        // exhausted, so a nextval call that waited for the swap fails instead of repeating a value.
+        statements.addAll(
+            List.of(
+                "ALTER SEQUENCE " + live + " NO CYCLE",
+                "SELECT setval(%s, last_value, is_called) FROM %s"
+                    .formatted(quoteLiteral(shadow), live),
+                "SELECT setval(seqrelid, CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END)"
+                    + " FROM pg_sequence WHERE seqrelid = "
+                    + quoteLiteral(live)
+                    + "::regclass"));
       } else {
         statements.addAll(
             List.of(
