@@ -20,7 +20,8 @@ SELECT c.relname, pg_get_expr(c.relpartbound, c.oid) FROM pg_inherits JOIN pg_cl
 SELECT pg_get_indexdef(indexrelid), indisvalid FROM pg_index JOIN pg_class c ON c.oid = indrelid WHERE c.relname ILIKE 'events%'
 SELECT conname, contype, conrelid::regclass::text, pg_get_constraintdef(oid) FROM pg_constraint WHERE connamespace = 'public'::regnamespace
 SELECT count(*) FROM pg_trigger
-SELECT to_regclass('public.events')::text, to_regclass('events_2')::text, to_regclass('missing')::text
+SELECT to_regclass('public.events')::text, to_regclass('events_2')::text
+SELECT to_regclass('public.events')::text, to_regclass('kinds')::text, to_regclass('missing')::text
 SELECT pg_relation_size('events_2')
 SELECT pg_get_serial_sequence('public.counters', 'id')::regclass::text
 SELECT * FROM pg_partition_tree('events') -- unsupported
