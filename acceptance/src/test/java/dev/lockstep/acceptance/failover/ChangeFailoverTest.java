@@ -1,5 +1,7 @@
 package dev.lockstep.acceptance.failover;
 
+import dev.lockstep.core.model.PartitionProgress;
+import dev.lockstep.core.model.ShardReport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -36,11 +38,12 @@ class ChangeFailoverTest extends LoadedClusterTestBase {
   @Test
   void resumesTheCopyFromItsCheckpoint() throws Exception {
     submitChange("--max-rows-per-second", "400");
-    await().atMost(LoadedCluster.TIMEOUT).until(() -> readStatus().get("percent").asDouble() > 10);
+    await().atMost(LoadedCluster.TIMEOUT).until(() -> countCopiedRows() > 0);
     runCli("pause", changeId);
     loaded.awaitNewRows();
-    assertThat(readStatus().get("phase").asText()).isEqualTo("COPYING");
-    primary.kill();
+    long copiedRowCount = countCopiedRows(); loaded.awaitNewRows(); assertThat(readReport().phase()).isEqualTo(ShardPhase.COPYING); primary.kill();
+loaded.awaitFailover(shardId, term);
+await().atMost(LoadedCluster.TIMEOUT).until(() -> countCopiedRows() >= copiedRowCount);
     runCli("resume", changeId);
     assertCommitted();
   }
@@ -123,22 +126,7 @@ class ChangeFailoverTest extends LoadedClusterTestBase {
 
   private void submitAndAwaitReady() throws Exception {
     submitChange("--postpone");
-    var request = new ShardMethods.ReportRequest(shardId, changeId);
-    await()
-        .atMost(LoadedCluster.TIMEOUT)
-        .until(
-            () ->
-                cluster
-                        .getConnection()
-                        .rpcClient()
-                        .call(
-                            primary.config().name(),
-                            ShardMethods.GET_REPORT,
-                            request,
-                            LoadedCluster.TIMEOUT)
-                        .phase()
-                    == ShardPhase.READY);
-    awaitPhase(getOtherShardId(), "COPYING");
+await().atMost(LoadedCluster.TIMEOUT).until(() -> readReport().phase() == ShardPhase.READY);    awaitPhase(getOtherShardId(), "COPYING");
   }
 
   /** Waits for the durable phase, in which a READY shard is still COPYING. */
@@ -153,7 +141,11 @@ class ChangeFailoverTest extends LoadedClusterTestBase {
     }
   }
 
-  private JsonNode readStatus() throws Exception {
+  private ShardReport readReport() { return cluster.getConnection().rpcClient().call(loaded.awaitPrimary(shardId).config().name(), ShardMethods.GET_REPORT, new ShardMethods.ReportRequest(shardId, changeId), LoadedCluster.TIMEOUT); }
+
+private long countCopiedRows() { return readReport().partitions().stream().mapToLong(PartitionProgress::copiedRows).sum(); }
+
+private JsonNode readStatus() throws Exception {
     return runCli("status", changeId, "--json").parseJson();
   }
 
