@@ -13,6 +13,7 @@ import dev.lockstep.rpc.ClusterConfig;
 import dev.lockstep.rpc.Credentials;
 import dev.lockstep.rpc.NodeConfig;
 import dev.lockstep.rpc.NodeHealth;
+import dev.lockstep.rpc.NodeRelocation;
 import dev.lockstep.rpc.NodeRole;
 import dev.lockstep.rpc.Passwords;
 import dev.lockstep.rpc.RpcClient;
@@ -31,6 +32,8 @@ import java.util.Optional;
 public record ClusterConnection(
     Path directory, Credentials credentials, RpcClient rpcClient, MetadataClient metadata)
     implements AutoCloseable {
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(15);
+  private static final long RETRY_MILLIS = 200;
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
   /** Reads the cluster file at or in {@code clusterPath}. No node is contacted. */
@@ -125,6 +128,38 @@ public record ClusterConnection(
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  /** Runs a read on the primary of {@code shardId}, and repeats it if a failover interrupts it. */
+  public <T> T readFromPrimary(int shardId, PrimaryRead<T> read)
+      throws SQLException, InterruptedException {
+    Long deadline = null;
+    while (true) {
+      try (Connection connection = connectToPrimary(shardId)) {
+        return read.readFrom(connection);
+      } catch (SQLException | IllegalStateException failure) {
+        deadline =
+            Objects.requireNonNullElse(deadline, System.nanoTime() + FAILOVER_TIMEOUT.toNanos());
+        boolean isQueryError =
+            failure instanceof SQLException error
+                && !String.valueOf(error.getSQLState()).matches("08...|57P0.");
+        if (isQueryError || System.nanoTime() - deadline > 0) {
+          throw failure;
+        }
+        Thread.sleep(RETRY_MILLIS);
+      }
+    }
+  }
+
+  /** A read without side effects. */
+  @FunctionalInterface
+  public interface PrimaryRead<T> {
+    T readFrom(Connection primary) throws SQLException, InterruptedException;
+  }
+
+  /** Rereads the addresses in the cluster file, which change when a host is replaced. */
+  public void reloadAddresses() throws IOException {
+    rpcClient.relocateNodes(new NodeRelocation(ClusterConfig.readFile(directory).nodes()));
   }
 
   /** Returns the agent's login at the PostgreSQL that the metadata names as the primary. */

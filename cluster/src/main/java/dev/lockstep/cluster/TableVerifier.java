@@ -90,28 +90,33 @@ public final class TableVerifier {
   }
 
   private ShardResult verifyShard(int shardId) throws InterruptedException {
-    String subject = "shard " + shardId;
-    try (Connection primary = cluster.connectToPrimary(shardId)) {
-      waitUntil(primary, connection -> findLeftovers(connection).isEmpty());
-      compareLists(subject, List.of(), findLeftovers(primary));
-      List<Relation> relations = TableInspector.readRelations(primary, location);
-      compareLists(
-          subject + ", partitions",
-          table.getPartitionsOnShard(shardId).stream().map(Partition::name).toList(),
-          relations.stream().skip(1).map(Relation::name).toList());
-      compareLists(
-          subject + ", committed schema",
-          describeSchema(table.schema()),
-          describeSchema(ChangePlanner.readSchema(primary, location.getTable())));
-      Contents contents = TableInspector.readContents(primary, location);
-      if (!table.isAdopted()) {
-        compareStandbys(shardId, primary, contents);
-      }
-      return new ShardResult(relations, contents);
+    try {
+      return cluster.readFromPrimary(shardId, primary -> verifyPrimary(shardId, primary));
     } catch (SQLException | IllegalStateException failure) {
-      problems.add(subject + " cannot be read: " + failure.getMessage());
+      problems.add("shard " + shardId + " cannot be read: " + failure.getMessage());
       return new ShardResult(List.of(), new Contents(0, 0));
     }
+  }
+
+  private ShardResult verifyPrimary(int shardId, Connection primary)
+      throws SQLException, InterruptedException {
+    String subject = "shard " + shardId;
+    waitUntil(primary, connection -> findLeftovers(connection).isEmpty());
+    compareLists(subject, List.of(), findLeftovers(primary));
+    List<Relation> relations = TableInspector.readRelations(primary, location);
+    compareLists(
+        subject + ", partitions",
+        table.getPartitionsOnShard(shardId).stream().map(Partition::name).toList(),
+        relations.stream().skip(1).map(Relation::name).toList());
+    compareLists(
+        subject + ", committed schema",
+        describeSchema(table.schema()),
+        describeSchema(ChangePlanner.readSchema(primary, location.getTable())));
+    Contents contents = TableInspector.readContents(primary, location);
+    if (!table.isAdopted()) {
+      compareStandbys(shardId, primary, contents);
+    }
+    return new ShardResult(relations, contents);
   }
 
   private List<String> findLeftovers(Connection connection) throws SQLException {

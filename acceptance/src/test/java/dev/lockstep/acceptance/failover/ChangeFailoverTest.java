@@ -1,7 +1,5 @@
 package dev.lockstep.acceptance.failover;
 
-import dev.lockstep.core.model.PartitionProgress;
-import dev.lockstep.core.model.ShardReport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -10,7 +8,9 @@ import dev.lockstep.bench.StandardChange;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.Sql;
+import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.core.model.ShardPhase;
+import dev.lockstep.core.model.ShardReport;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.testkit.CommandOutput;
@@ -37,13 +37,17 @@ class ChangeFailoverTest extends LoadedClusterTestBase {
 
   @Test
   void resumesTheCopyFromItsCheckpoint() throws Exception {
-    submitChange("--max-rows-per-second", "400");
-    await().atMost(LoadedCluster.TIMEOUT).until(() -> countCopiedRows() > 0);
+    submitChange("--max-rows-per-second", "200");
+    await().atMost(LoadedCluster.TIMEOUT).until(() -> countReadyPartitions() > 0);
     runCli("pause", changeId);
     loaded.awaitNewRows();
-    long copiedRowCount = countCopiedRows(); loaded.awaitNewRows(); assertThat(readReport().phase()).isEqualTo(ShardPhase.COPYING); primary.kill();
-loaded.awaitFailover(shardId, term);
-await().atMost(LoadedCluster.TIMEOUT).until(() -> countCopiedRows() >= copiedRowCount);
+    long readyCount = countReadyPartitions();
+    loaded.awaitNewRows();
+    assertThat(readReport().phase()).isEqualTo(ShardPhase.COPYING);
+    primary.kill();
+    loaded.awaitFailover(shardId, term);
+    await().atMost(LoadedCluster.TIMEOUT).until(() -> countReadyPartitions() >= readyCount);
+    runCli("throttle", changeId, "100000");
     runCli("resume", changeId);
     assertCommitted();
   }
@@ -126,7 +130,8 @@ await().atMost(LoadedCluster.TIMEOUT).until(() -> countCopiedRows() >= copiedRow
 
   private void submitAndAwaitReady() throws Exception {
     submitChange("--postpone");
-await().atMost(LoadedCluster.TIMEOUT).until(() -> readReport().phase() == ShardPhase.READY);    awaitPhase(getOtherShardId(), "COPYING");
+    await().atMost(LoadedCluster.TIMEOUT).until(() -> readReport().phase() == ShardPhase.READY);
+    awaitPhase(getOtherShardId(), "COPYING");
   }
 
   /** Waits for the durable phase, in which a READY shard is still COPYING. */
@@ -141,11 +146,24 @@ await().atMost(LoadedCluster.TIMEOUT).until(() -> readReport().phase() == ShardP
     }
   }
 
-  private ShardReport readReport() { return cluster.getConnection().rpcClient().call(loaded.awaitPrimary(shardId).config().name(), ShardMethods.GET_REPORT, new ShardMethods.ReportRequest(shardId, changeId), LoadedCluster.TIMEOUT); }
+  private ShardReport readReport() {
+    return cluster
+        .getConnection()
+        .rpcClient()
+        .call(
+            loaded.awaitPrimary(shardId).config().name(),
+            ShardMethods.GET_REPORT,
+            new ShardMethods.ReportRequest(shardId, changeId),
+            LoadedCluster.TIMEOUT);
+  }
 
-private long countCopiedRows() { return readReport().partitions().stream().mapToLong(PartitionProgress::copiedRows).sum(); }
+  private long countReadyPartitions() {
+    return readReport().partitions().stream()
+        .filter(partition -> partition.phase() == PartitionPhase.READY)
+        .count();
+  }
 
-private JsonNode readStatus() throws Exception {
+  private JsonNode readStatus() throws Exception {
     return runCli("status", changeId, "--json").parseJson();
   }
 

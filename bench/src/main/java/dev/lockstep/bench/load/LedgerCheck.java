@@ -1,7 +1,7 @@
 package dev.lockstep.bench.load;
 
 import dev.lockstep.bench.load.WriteLedger.PartitionSummary;
-import dev.lockstep.postgres.ConnectionSource;
+import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.rpc.Parallel;
 import java.io.IOException;
@@ -12,9 +12,14 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 
 /** Compares a {@link WriteLedger} with the rows in each shard's PostgreSQL. Used once. */
 final class LedgerCheck {
+
+  private record ShardRows(
+      List<Map.Entry<Integer, PartitionSummary>> summaries,
+      List<Map.Entry<Event, Long>> revisions) {}
 
   private final WriteLedger ledger;
   private final Map<Integer, PartitionSummary> summaries = new ConcurrentHashMap<>();
@@ -26,10 +31,15 @@ final class LedgerCheck {
   }
 
   /** Describes each difference. {@code relation} is the table's qualified name on the shards. */
-  List<String> findViolations(
-      List<? extends ConnectionSource> shards, String relation, int partitionCount)
+  List<String> findViolations(ClusterConnection cluster, String relation, int partitionCount)
       throws IOException, InterruptedException {
-    Parallel.forEach(shards, shard -> readShard(shard, relation));
+    for (ShardRows rows :
+        Parallel.map(
+            IntStream.range(0, cluster.config().shardCount()).boxed().toList(),
+            shardId -> cluster.readFromPrimary(shardId, primary -> readShard(primary, relation)))) {
+      addEntries(summaries, rows.summaries());
+      addEntries(revisions, rows.revisions());
+    }
     for (int age = 0; age < partitionCount; age++) {
       PartitionSummary actual = summaries.getOrDefault(age, new PartitionSummary(0, 0));
       if (!actual.equals(ledger.getSummary(age))) {
@@ -52,28 +62,23 @@ final class LedgerCheck {
     return List.copyOf(violations);
   }
 
-  private void readShard(ConnectionSource shard, String relation) throws SQLException {
-    try (Connection connection = shard.openConnection()) {
-      addEntries(
-          summaries,
-          Jdbc.queryList(
-              connection,
-              "SELECT ?::date - event_date, count(*), sum(event_id # shipment_id) FROM "
-                  + relation
-                  + " WHERE event_id > 0 AND event_id <> ALL (?) GROUP BY event_date",
-              row -> Map.entry(row.getInt(1), new PartitionSummary(row.getLong(2), row.getLong(3))),
-              Event.TODAY,
-              ledger.getUnknownEventIds()));
-      addEntries(
-          revisions,
-          Jdbc.queryList(
-              connection,
-              "SELECT ?::date - event_date, event_id, revision FROM "
-                  + relation
-                  + " WHERE revision <> 1 OR event_id < 0",
-              row -> Map.entry(new Event(row.getInt(1), row.getLong(2)), row.getLong(3)),
-              Event.TODAY));
-    }
+  private ShardRows readShard(Connection connection, String relation) throws SQLException {
+    return new ShardRows(
+        Jdbc.queryList(
+            connection,
+            "SELECT ?::date - event_date, count(*), sum(event_id # shipment_id) FROM "
+                + relation
+                + " WHERE event_id > 0 AND event_id <> ALL (?) GROUP BY event_date",
+            row -> Map.entry(row.getInt(1), new PartitionSummary(row.getLong(2), row.getLong(3))),
+            Event.TODAY,
+            ledger.getUnknownEventIds()),
+        Jdbc.queryList(
+            connection,
+            "SELECT ?::date - event_date, event_id, revision FROM "
+                + relation
+                + " WHERE revision <> 1 OR event_id < 0",
+            row -> Map.entry(new Event(row.getInt(1), row.getLong(2)), row.getLong(3)),
+            Event.TODAY));
   }
 
   private <K, V> void addEntries(Map<K, V> target, List<Map.Entry<K, V>> entries) {

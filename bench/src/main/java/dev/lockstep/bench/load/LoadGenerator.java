@@ -96,6 +96,7 @@ public final class LoadGenerator implements AutoCloseable {
   public List<String> findViolations(ClusterConnection cluster)
       throws IOException, InterruptedException {
     close();
+    cluster.reloadAddresses();
     long tableId =
         cluster
             .metadata()
@@ -107,9 +108,7 @@ public final class LoadGenerator implements AutoCloseable {
     found.addAll(
         new LedgerCheck(ledger)
             .findViolations(
-                IntStream.range(0, cluster.config().shardCount())
-                    .mapToObj(cluster::getPrimaryEndpoint)
-                    .toList(),
+                cluster,
                 Sql.qualifyName(Namespaces.getLive(tableId), table.name()),
                 table.partitionCount()));
     return found;

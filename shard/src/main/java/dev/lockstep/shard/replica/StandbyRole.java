@@ -113,7 +113,10 @@ final class StandbyRole extends ReplicaRole {
       rebuilder.cloneData(plan.source());
     }
     failedStartCount = 0;
-    position = new WalPosition(placement.term(), plan.flushedLsn());
+    position =
+        server.hasData()
+            ? server.getWalDirectory().scanEndPosition()
+            : new WalPosition(placement.term(), plan.flushedLsn());
   }
 
   /** Returns only by an exception: when the server needs a restart or a rebuild. */
