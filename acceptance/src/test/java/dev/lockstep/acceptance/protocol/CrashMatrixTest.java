@@ -42,7 +42,7 @@ class CrashMatrixTest {
       List.of(CoordinatorCommand.DecideAbort.class, Step.Abort.class);
   private static final int SHARD_ID = 0;
 
-  @AutoClose private static ProtocolCluster protocol;
+  @AutoClose static ProtocolCluster protocol;
 
   @BeforeAll
   static void startCluster() throws Exception {
@@ -106,7 +106,13 @@ class CrashMatrixTest {
                     Objects::nonNull));
   }
 
-  private static void runWithCrash(
+  /** Submits a change that adds a column. Unless {@code commits} is set, one shard votes no. */
+  void submitChange(String changeId, boolean commits) throws InterruptedException {
+    protocol.submitChange(
+        changeId, commits ? "int DEFAULT 1" : "int CHECK (day <> 1)", RecoveryPolicy.RESUME);
+  }
+
+  private void runWithCrash(
       String victimRole,
       Breakpoint.Mode mode,
       Class<?> transition,
@@ -120,8 +126,7 @@ class CrashMatrixTest {
         protocol.setBreakpoint(
             protocol.getCoordinators(),
             new Breakpoint(changeId, transition.getSimpleName(), mode, SHARD_ID));
-    protocol.submitChange(
-        changeId, commits ? "int DEFAULT 1" : "int CHECK (day <> 1)", RecoveryPolicy.RESUME);
+submitChange(changeId, commits);
     String leaseHolder = hit.get();
     protocol.waitForFullReplication();
     String victim = selectVictim.apply(leaseHolder);

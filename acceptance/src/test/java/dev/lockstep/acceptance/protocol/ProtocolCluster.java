@@ -23,6 +23,7 @@ import dev.lockstep.rpc.NodeConfig;
 import dev.lockstep.rpc.NodeRole;
 import dev.lockstep.rpc.Parallel;
 import dev.lockstep.rpc.RpcClient;
+import dev.lockstep.sql.StatementSplitter;
 import dev.lockstep.testkit.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
@@ -129,18 +130,20 @@ final class ProtocolCluster implements AutoCloseable {
   /** Submits a copy-and-swap; {@code columnDefinition} follows the name of the new column. */
   Change submitChange(String changeId, String columnDefinition, RecoveryPolicy recovery)
       throws InterruptedException {
+    return submitDdl(
+        changeId,
+        "ALTER TABLE events ADD COLUMN " + changeId + " " + columnDefinition,
+        Strategy.COPY,
+        recovery);
+  }
+
+  Change submitDdl(String changeId, String ddl, Strategy strategy, RecoveryPolicy recovery)
+      throws InterruptedException {
     ChangeOptions options =
         new ChangeOptions(
-            Strategy.COPY,
-            recovery,
-            ChangeOptions.DEFAULT.shardTimeoutMillis(),
-            ChangeControls.DEFAULT);
+            strategy, recovery, ChangeOptions.DEFAULT.shardTimeoutMillis(), ChangeControls.DEFAULT);
     return changes.submitChange(
-        new ChangeRequest(
-            changeId,
-            List.of("ALTER TABLE events ADD COLUMN " + changeId + " " + columnDefinition),
-            Map.of(),
-            options),
+        new ChangeRequest(changeId, StatementSplitter.splitStatements(ddl), Map.of(), options),
         () -> {});
   }
 
@@ -166,6 +169,7 @@ final class ProtocolCluster implements AutoCloseable {
                               """
                               SELECT change_id FROM lockstep.change_state WHERE marked
                               UNION ALL SELECT nspname FROM pg_namespace WHERE nspname ~ '^lockstep_t[0-9]+_'
+                              UNION ALL SELECT relname FROM pg_class WHERE relname ~ '^lockstep_t[0-9]+_'
                               UNION ALL SELECT tgname FROM pg_trigger
                               WHERE tgrelid IN (SELECT oid FROM pg_class WHERE relname LIKE 'events%')
                               """))
