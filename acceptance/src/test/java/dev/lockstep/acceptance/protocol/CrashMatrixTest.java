@@ -126,7 +126,7 @@ class CrashMatrixTest {
         protocol.setBreakpoint(
             protocol.getCoordinators(),
             new Breakpoint(changeId, transition.getSimpleName(), mode, SHARD_ID));
-submitChange(changeId, commits);
+    submitChange(changeId, commits);
     String leaseHolder = hit.get();
     protocol.waitForFullReplication();
     String victim = selectVictim.apply(leaseHolder);

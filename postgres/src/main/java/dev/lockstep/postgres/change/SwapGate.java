@@ -17,6 +17,12 @@ public interface SwapGate {
   /** Stops admitting statements, and returns once the admitted write transactions have ended. */
   void closeGate() throws SQLException, InterruptedException;
 
+  /**
+   * Aborts the transactions that read the table and have returned no row, which the gateway repeats
+   * without an error to its client. The gate must be closed.
+   */
+  default void abortRestartableReads() throws InterruptedException {}
+
   /** Called once for each {@link #closeGate} that returned, whether or not the swap committed. */
   void reopenGate();
 }

@@ -104,6 +104,11 @@ record TransitionRunner(
       }
 
       @Override
+      public void abortRestartableReads() throws InterruptedException {
+        gate.abortRestartableReads();
+      }
+
+      @Override
       public void reopenGate() {
         // Statements of either version now wait until the outcome of the swap is published.
         change.revokeSourceVersionLease();

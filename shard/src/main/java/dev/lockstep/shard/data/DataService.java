@@ -96,6 +96,11 @@ public final class DataService implements AutoCloseable {
       }
 
       @Override
+      public void abortRestartableReads() throws InterruptedException {
+        gate.abortRestartableReads(tableId);
+      }
+
+      @Override
       public void reopenGate() {
         gate.reopenTable(tableId);
       }

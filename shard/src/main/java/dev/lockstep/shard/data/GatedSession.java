@@ -25,6 +25,8 @@ final class GatedSession implements AutoCloseable {
   private final DataService service;
   private final Set<Long> writtenTableIds = new HashSet<>();
   private final Set<Long> bindingTableIds = new HashSet<>();
+  private final Set<Long> restartableTableIds = new HashSet<>();
+  private boolean rowsReturned;
   private volatile @Nullable ConnectionLease lease;
   private long swapCountAtSnapshot = NO_SNAPSHOT;
   private boolean pinned;
@@ -64,6 +66,9 @@ final class GatedSession implements AutoCloseable {
       checkSnapshot(holder.getConnection(), tableIds);
       if (template.access() != Access.READ) {
         writtenTableIds.addAll(tableIds);
+      } else if (!rowsReturned) {
+        service.getGate().addRestartableReader(holder, tableIds);
+        restartableTableIds.addAll(tableIds);
       }
     }
     holder.getConnection().applySettings(settings, admission.getLiveNamespaces());
@@ -112,7 +117,23 @@ final class GatedSession implements AutoCloseable {
     exitAfterBind();
   }
 
+  /** Records that the transaction has returned a row, after which it cannot be repeated unseen. */
+  void recordReturnedRow() {
+    rowsReturned = true;
+    removeRestartableReader();
+  }
+
+  private void removeRestartableReader() {
+    ConnectionLease holder = lease;
+    if (holder != null && !restartableTableIds.isEmpty()) {
+      service.getGate().removeRestartableReader(holder, restartableTableIds);
+      restartableTableIds.clear();
+    }
+  }
+
   private void endTransactionScope() {
+    removeRestartableReader();
+    rowsReturned = false;
     bindingTableIds.addAll(writtenTableIds);
     writtenTableIds.clear();
     swapCountAtSnapshot = NO_SNAPSHOT;

@@ -202,14 +202,16 @@ final class SessionLinkHandler {
           }
           relayMessage(message);
         }
-        case BackendType.DATA_ROW,
-            BackendType.ROW_DESCRIPTION,
+        case BackendType.DATA_ROW, BackendType.COPY_DATA -> {
+          session.recordReturnedRow();
+          relayMessage(message);
+        }
+        case BackendType.ROW_DESCRIPTION,
             BackendType.PARAMETER_DESCRIPTION,
             BackendType.PORTAL_SUSPENDED,
             BackendType.ERROR_RESPONSE,
             BackendType.NOTICE_RESPONSE,
-            BackendType.COPY_OUT_RESPONSE,
-            BackendType.COPY_DATA ->
+            BackendType.COPY_OUT_RESPONSE ->
             relayMessage(message);
         default -> {}
       }
@@ -219,6 +221,7 @@ final class SessionLinkHandler {
   /** Streams the rows that are too large to buffer, and returns the next other message. */
   private Message readAfterLargeRows(BackendConnection connection) throws IOException {
     while (connection.isLargeRowNext()) {
+      session.recordReturnedRow();
       try {
         connection.transferMessage(writer);
       } catch (IOException failure) {

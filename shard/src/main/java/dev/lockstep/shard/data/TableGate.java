@@ -13,7 +13,11 @@ import java.util.concurrent.TimeUnit;
  * bound its portal, a writer until its transaction has ended. Thread-safe.
  */
 final class TableGate {
+  /** A read that ends within this time is cheaper to wait for than to repeat. */
+  private static final Duration RESTART_GRACE = Duration.ofMillis(10);
+
   private static final class TableState {
+    final Set<ConnectionLease> restartableReaders = new HashSet<>();
     final Set<ConnectionLease> holders = new HashSet<>();
     int closeCount;
     long lastSwapNumber;
@@ -69,16 +73,40 @@ final class TableGate {
   synchronized void closeTable(long tableId, Duration grace) throws InterruptedException {
     TableState state = getState(tableId);
     state.closeCount++;
-    long deadline = System.nanoTime() + grace.toNanos();
     try {
-      while (!state.holders.isEmpty() && deadline - System.nanoTime() > 0) {
-        TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
-      }
+      abortAfterGrace(state.holders, grace);
     } catch (InterruptedException interruption) {
       reopenTable(tableId);
       throw interruption;
     }
-    state.holders.forEach(ConnectionLease::abortTransaction);
+  }
+
+  /** Records that the transaction of {@code reader} uses these tables and has returned no row. */
+  synchronized void addRestartableReader(ConnectionLease reader, Collection<Long> tableIds) {
+    tableIds.forEach(tableId -> getState(tableId).restartableReaders.add(reader));
+  }
+
+  synchronized void removeRestartableReader(ConnectionLease reader, Collection<Long> tableIds) {
+    for (long tableId : tableIds) {
+      TableState state = getState(tableId);
+      if (state.restartableReaders.remove(reader) && state.closeCount > 0) {
+        notifyAll();
+      }
+    }
+  }
+
+  /** Aborts the restartable readers of a closed table, after a short grace period. */
+  synchronized void abortRestartableReads(long tableId) throws InterruptedException {
+    abortAfterGrace(getState(tableId).restartableReaders, RESTART_GRACE);
+  }
+
+  private synchronized void abortAfterGrace(Set<ConnectionLease> leases, Duration grace)
+      throws InterruptedException {
+    long deadline = System.nanoTime() + grace.toNanos();
+    while (!leases.isEmpty() && deadline - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+    }
+    leases.forEach(ConnectionLease::abortTransaction);
   }
 
   synchronized void reopenTable(long tableId) {

@@ -109,9 +109,13 @@ final class DataPathFixture
     link = new ShardLink(0, node.node(), node.credentials().getSslContext());
   }
 
+  SwapGate getSwapGate() {
+    return service.getSwapGate(TABLE_ID);
+  }
+
   /** Replaces the table by a copy with one more column, under the gate and the lock of a swap. */
   void swapTable() throws SQLException, InterruptedException {
-    SwapGate gate = service.getSwapGate(TABLE_ID);
+    SwapGate gate = getSwapGate();
     gate.closeGate();
     try {
       executeDirectly(

@@ -8,6 +8,7 @@ import static dev.lockstep.wire.link.Access.READ;
 import static dev.lockstep.wire.link.Access.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.link.BoundStatement;
@@ -61,6 +62,32 @@ class SwapGateTest {
       blocker.endTransaction(TransactionAction.ROLLBACK, "").awaitCompletion();
 
       assertThat(count.get()).isEqualTo("10");
+    }
+  }
+
+  @Test
+  void abortsOnlyTheReadsThatHaveReturnedNoRow() throws Exception {
+    try (ShardSession streaming = SHARD.openSession("BEGIN");
+        ShardSession aggregating = SHARD.openSession()) {
+      streaming
+          .openPortal(SHARD.bindStatement(READ, "SELECT * FROM items"), "cursor", 1)
+          .awaitCompletion();
+      Future<?> aggregate =
+          startTask(
+              () -> {
+                assertFailure(
+                    Kind.ABORTED,
+                    aggregating.executeStatement(
+                        SHARD.bindStatement(READ, "SELECT count(pg_sleep(600)) FROM items")));
+                return null;
+              });
+      SHARD.awaitValue("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'", 1);
+      SwapGate gate = SHARD.getSwapGate();
+      gate.closeGate();
+      gate.abortRestartableReads();
+      gate.reopenGate();
+      aggregate.get();
+      assertThat(streaming.fetchRows("cursor", 0).awaitCompletion()).isEqualTo("SELECT 9");
     }
   }
 

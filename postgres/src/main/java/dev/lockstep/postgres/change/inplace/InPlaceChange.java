@@ -108,6 +108,9 @@ public final class InPlaceChange implements ChangeExecution {
           vote.dropRecord(connection);
           gate.closeGate();
           gateClosed.set(true);
+          if (planner.excludesReaders()) {
+            gate.abortRestartableReads();
+          }
         };
     try {
       new WriterLocks(connections)
