@@ -24,6 +24,9 @@ lock resolves the name again. A shared schema adds one failure that Lockstep's o
 a new index may collide with another table's name, which would fail the swap after COMMIT. It is
 checked when planning, at Begin and at the vote.
 
+A partition that a cron job attached between the vote and the swap had no shadow, so it would have
+been retired and dropped with its rows. The swap now copies such a partition under its own lock.
+
 One gap is open. A direct REPEATABLE READ transaction whose snapshot predates the vote holds no lock
 until it first uses the table, and then misses rows of the copy. PostgreSQL shows neither another
 session's isolation level nor the tables that it will use, so closing the gap means terminating every

@@ -238,6 +238,35 @@ class AdoptionTest {
     runCli(0, "adopt", shardFile, "events");
   }
 
+  @Test
+  void keepsAPartitionThatIsAttachedDirectlyAfterTheVote() throws Exception {
+    startFleet("public");
+    runCli(0, "adopt", shardFile, "events");
+    try (Connection superuser = servers.getLast().connectAsAdmin()) {
+      // The agent cannot terminate this reader, so the shard stays PREPARED.
+      Jdbc.execute(superuser, "BEGIN; SELECT count(*) FROM events");
+      runCli(0, "alter", "-c", "ALTER TABLE events ALTER amount TYPE bigint");
+      servers
+          .getLast()
+          .executeAsAdmin(
+              """
+              CREATE TABLE events_6 (LIKE events INCLUDING DEFAULTS INCLUDING CONSTRAINTS);
+              ALTER TABLE events_6 OWNER TO events_owner;
+              ALTER TABLE events ATTACH PARTITION events_6 FOR VALUES FROM (6) TO (7);
+              INSERT INTO events (bucket, amount) VALUES (6, 42);
+              """);
+      Jdbc.execute(superuser, "COMMIT");
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () ->
+                  queryLong(superuser, "SELECT pg_column_size(amount) FROM events LIMIT 1")
+                      == Long.BYTES);
+      assertThat(queryLong(superuser, "SELECT sum(amount) FROM events WHERE bucket = 6"))
+          .isEqualTo(42);
+    }
+  }
+
   private void runChangeWithTakeover(String changeId, String ddl, int expectedExitCode)
       throws Exception {
     runCli(

@@ -101,8 +101,12 @@ final class PlainServer implements AutoCloseable {
     return postgres.getApplicationLogin().openConnection();
   }
 
+  Connection connectAsAdmin() throws SQLException {
+    return postgres.getAdminLogin().openConnection();
+  }
+
   void executeAsAdmin(String sql) throws SQLException {
-    try (Connection connection = postgres.getAdminLogin().openConnection()) {
+    try (Connection connection = connectAsAdmin()) {
       Jdbc.execute(connection, sql);
     }
   }

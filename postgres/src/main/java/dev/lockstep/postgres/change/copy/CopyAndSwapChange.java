@@ -139,6 +139,9 @@ public final class CopyAndSwapChange implements ChangeExecution {
     AtomicBoolean gateClosed = new AtomicBoolean();
     Action beforeLock =
         connection -> {
+          if (layout.sharesNamespace()) {
+            hierarchy.followLivePartitions(connection);
+          }
           checkpoints.advanceStage(connection, Set.of(Stage.PREPARED), Stage.SWAPPED);
           CaptureTriggers.retireFunctions(connection, layout);
           if (!gateClosed.get()) {

@@ -116,6 +116,25 @@ final class ShadowHierarchy {
         connection, List.of(relation), live.computeFingerprints(), PartitionPhase.READY);
   }
 
+  /**
+   * Follows the partitions that direct clients have created or dropped since the vote, which can no
+   * longer abort the change. The caller's lock must exclude further ones.
+   */
+  void followLivePartitions(Connection connection) throws SQLException {
+    Map<Long, String> newPartitions = new HashMap<>();
+    RelationDefinition.readRelations(connection, layout, layout.tableName()).stream()
+        .skip(1)
+        .forEach(partition -> newPartitions.put(partition.oid(), partition.name()));
+    for (PartitionCheckpoint checkpoint : checkpoints.readPartitions(connection)) {
+      if (newPartitions.remove(checkpoint.tables().oid()) == null) {
+        dropPartition(connection, checkpoint.tables().name());
+      }
+    }
+    for (String name : newPartitions.values()) {
+      addPartition(connection, name);
+    }
+  }
+
   /** Drops the objects of a partition that the same transaction dropped or detached. */
   void dropPartition(Connection connection, String name) throws SQLException {
     checkpoints.lockStage(connection, OPEN_STAGES);
