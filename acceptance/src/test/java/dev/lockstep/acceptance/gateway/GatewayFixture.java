@@ -3,6 +3,7 @@ package dev.lockstep.acceptance.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.testkit.TestCluster;
@@ -15,7 +16,16 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 
 /** A cluster of three shards and two gateways for the tests of one class. */
 final class GatewayFixture implements BeforeAllCallback, AfterAllCallback {
+  private final int replicaCount;
   private TestCluster cluster;
+
+  GatewayFixture() {
+    this(1);
+  }
+
+  GatewayFixture(int replicaCount) {
+    this.replicaCount = replicaCount;
+  }
 
   /** Returns DDL for a table whose ids 0-999, 1000-1999 and 2000-2999 are on different shards. */
   static String getTableDdl(String name) {
@@ -61,7 +71,7 @@ final class GatewayFixture implements BeforeAllCallback, AfterAllCallback {
 
   @Override
   public void beforeAll(ExtensionContext context) throws Exception {
-    cluster = TestCluster.startMinimal(3);
+    cluster = new TestCluster(ClusterLayout.ofLocalNodes(3, replicaCount, 1, 1, 2));
   }
 
   @Override

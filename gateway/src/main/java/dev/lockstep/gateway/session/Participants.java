@@ -20,16 +20,12 @@ import java.util.TreeMap;
  * the transaction's control statements. Not thread-safe.
  */
 public final class Participants {
-  /** No shard can see a deadlock that spans shards, so a lock wait has to end by a timeout. */
-  private static final String LIMIT_LOCK_WAITS = "SET LOCAL lock_timeout = '10s'";
-
   private static final class Participant {
     final ShardSession session;
     final int joinAttempt;
     int lastAttempt;
     boolean inTransaction;
     boolean written;
-    boolean lockWaitsLimited;
 
     Participant(ShardSession session, int joinAttempt) {
       this.session = session;
@@ -67,14 +63,7 @@ public final class Participants {
   /** Returns the session for a statement that can modify or lock rows. */
   public ShardSession getWriteSession(int shardId) {
     ShardSession shardSession = getSession(shardId, true);
-    Participant participant = requireNonNull(participants.get(shardId));
     attemptWriteCount++;
-    if (participants.size() > 1
-        && !participant.lockWaitsLimited
-        && session.getSettings().getOrDefault("lock_timeout", "0").equals("0")) {
-      participant.lockWaitsLimited = true;
-      shardSession.executeSql(LIMIT_LOCK_WAITS);
-    }
     return shardSession;
   }
 
@@ -148,7 +137,6 @@ public final class Participants {
     List<Response> responses = new ArrayList<>();
     for (Participant participant : participants.values()) {
       participant.session.discardResponses();
-      participant.lockWaitsLimited = false;
       responses.add(participant.session.executeSql(sql));
       participant.session.flush();
     }

@@ -20,6 +20,7 @@ import dev.lockstep.wire.link.Versions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
   public static final int HOME_SHARD_ID = 0;
 
   private final GatewayServices services;
+  private final long clientId = UUID.randomUUID().getLeastSignificantBits();
   private final ClientChannel channel;
   private final String login;
   private final RequestMetrics.Timer requestTimer;
@@ -99,6 +101,11 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
   @Override
   public void reserveMemory(long byteCount) {
     channel.getMemory().reserveBytes(byteCount);
+  }
+
+  @Override
+  public long getClientId() {
+    return clientId;
   }
 
   @Override

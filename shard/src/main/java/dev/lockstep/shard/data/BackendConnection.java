@@ -8,6 +8,7 @@ import dev.lockstep.wire.FrontendType;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.MessageReader;
 import dev.lockstep.wire.MessageWriter;
+import dev.lockstep.wire.PayloadReader;
 import dev.lockstep.wire.PayloadWriter;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.Sockets;
@@ -76,6 +77,10 @@ final class BackendConnection implements AutoCloseable {
     Sockets.configureSocket(socket);
     socket.setSoTimeout(LOGIN_TIMEOUT_MILLIS);
     return socket;
+  }
+
+  int getBackendPid() {
+    return new PayloadReader(cancelKey).readInt();
   }
 
   boolean isInTransaction() {

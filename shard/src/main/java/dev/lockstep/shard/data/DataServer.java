@@ -29,6 +29,7 @@ public final class DataServer implements AutoCloseable {
   private final NodeContext node;
   private final Map<Integer, DataService> services = new ConcurrentHashMap<>();
   private final RequestMemory requestMemory = new RequestMemory();
+  private final DeadlockDetector deadlockDetector;
   private final SocketListener listener;
   private volatile IntFunction<Optional<String>> problems = _ -> Optional.empty();
 
@@ -39,6 +40,7 @@ public final class DataServer implements AutoCloseable {
     listener =
         new SocketListener(
             node.node().getBindAddress(node.node().getDataPort()), this::serveConnection);
+    deadlockDetector = new DeadlockDetector(node, services.values());
   }
 
   /** Sets the source of the reason that a refusal gives for a shard that is not served. */
@@ -106,6 +108,7 @@ public final class DataServer implements AutoCloseable {
   @Override
   public void close() {
     listener.close();
+    deadlockDetector.close();
     services.values().forEach(DataService::close);
   }
 }

@@ -3,6 +3,7 @@ package dev.lockstep.shard.data;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
+import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.PeriodicTask;
 import dev.lockstep.shard.PrimaryContext;
@@ -18,6 +19,7 @@ import java.net.Socket;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -36,6 +38,7 @@ public final class DataService implements AutoCloseable {
   private static final int RESERVED_CONNECTIONS = 50;
 
   private final int shardId;
+  private final PostgresLogin agentLogin;
   private final WriteLatencyMonitor latencyMonitor;
   private final Admission admission;
   private final TableGate gate = new TableGate();
@@ -64,6 +67,7 @@ public final class DataService implements AutoCloseable {
       maxConnections = Jdbc.queryOne(connection, "SHOW max_connections", row -> row.getInt(1));
     }
     this.shardId = primary.shardId();
+    this.agentLogin = primary.agentLogin();
     this.latencyMonitor = latencyMonitor;
     this.requestMemory = requestMemory;
     admission = new Admission(primary, authority);
@@ -156,6 +160,14 @@ public final class DataService implements AutoCloseable {
 
   RequestMemory getRequestMemory() {
     return requestMemory;
+  }
+
+  PostgresLogin getAgentLogin() {
+    return agentLogin;
+  }
+
+  Collection<GatedSession> getSessions() {
+    return sessionsByLinkId.values();
   }
 
   boolean isClosed() {

@@ -9,18 +9,29 @@ import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The PostgreSQL side of one session link: its connection lease and the tables that its transaction
- * holds in the gate. Only {@link #cancelStatement} is thread-safe.
+ * holds in the gate. Only {@link #findActivity} and the cancel methods are thread-safe.
  */
 final class GatedSession implements AutoCloseable {
   private static final long NO_SNAPSHOT = Long.MAX_VALUE;
+  private static final long NO_REQUEST = Long.MIN_VALUE;
+
+  /** The state of a session that holds a PostgreSQL connection. */
+  record Activity(GatedSession session, int backendPid, long clientId, long requestStartNanos) {
+    boolean hasRunFor(Duration duration) {
+      return requestStartNanos != NO_REQUEST
+          && System.nanoTime() - requestStartNanos > duration.toNanos();
+    }
+  }
 
   private final DataService service;
   private final Set<Long> writtenTableIds = new HashSet<>();
@@ -30,9 +41,40 @@ final class GatedSession implements AutoCloseable {
   private volatile @Nullable ConnectionLease lease;
   private long swapCountAtSnapshot = NO_SNAPSHOT;
   private boolean pinned;
+  private volatile long clientId;
+  private volatile long requestStartNanos = NO_REQUEST;
+  private volatile long deadlockedRequestStartNanos = NO_REQUEST;
 
   GatedSession(DataService service) {
     this.service = service;
+  }
+
+  void setClientId(long clientId) {
+    this.clientId = clientId;
+  }
+
+  /** Records the start of a request that can be cancelled; {@link #exitAfterResponse} ends it. */
+  void beginRequest() {
+    requestStartNanos = System.nanoTime();
+  }
+
+  Optional<Activity> findActivity() {
+    return Optional.ofNullable(lease)
+        .map(
+            holder ->
+                new Activity(
+                    this, holder.getConnection().getBackendPid(), clientId, requestStartNanos));
+  }
+
+  void cancelDeadlockedRequest(long startNanos) {
+    deadlockedRequestStartNanos = startNanos;
+    if (isDeadlocked()) {
+      cancelStatement();
+    }
+  }
+
+  boolean isDeadlocked() {
+    return requestStartNanos == deadlockedRequestStartNanos;
   }
 
   void pinConnection() {
@@ -111,6 +153,7 @@ final class GatedSession implements AutoCloseable {
 
   /** Releases the tables that the session no longer needs after a complete response. */
   void exitAfterResponse() {
+    requestStartNanos = NO_REQUEST;
     if (!isInTransaction()) {
       endTransactionScope();
     }

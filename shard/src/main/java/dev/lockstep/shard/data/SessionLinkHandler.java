@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class SessionLinkHandler {
   private static final Pattern DDL_TAG = Pattern.compile("(ALTER|CREATE|DROP|DO|CALL)\\b.*");
   private static final int MAX_COPY_NOTICE_BYTES = 32 << 10;
+  private static final Message DEADLOCK_ERROR =
+      new PostgresException("40P01", "deadlock detected across shards")
+          .toMessage(BackendType.ERROR_RESPONSE);
 
   private final DataService service;
   private final GatedSession session;
@@ -93,6 +96,7 @@ final class SessionLinkHandler {
   private void dispatchRequest(Message request) throws InterruptedException {
     switch (request.type()) {
       case LinkProtocol.SETTINGS -> settings = LinkProtocol.decodeSettings(request.openPayload());
+      case LinkProtocol.CLIENT_ID -> session.setClientId(request.openPayload().readLong());
       case LinkProtocol.PIN -> session.pinConnection();
       case LinkProtocol.DELETE_DECISION ->
           GlobalTransactionId.parse(request.openPayload().readString())
@@ -147,6 +151,7 @@ final class SessionLinkHandler {
       return;
     }
     BackendConnection connection = session.acquireLease().getConnection();
+    session.beginRequest();
     switch (request.type()) {
       case LinkProtocol.EXECUTE -> sendExecute(connection, admitTemplate(payload), payload);
       case LinkProtocol.FETCH -> connection.sendExecute(payload.readString(), payload.readInt());
@@ -192,6 +197,8 @@ final class SessionLinkHandler {
         message.type() != BackendType.READY_FOR_QUERY;
         message = readAfterLargeRows(connection)) {
       switch (message.type()) {
+        case BackendType.ERROR_RESPONSE ->
+            relayMessage(session.isDeadlocked() ? DEADLOCK_ERROR : message);
         case BackendType.BIND_COMPLETE -> session.exitAfterBind();
         case BackendType.COPY_IN_RESPONSE -> relayCopyInput(connection, message);
         case BackendType.COMMAND_COMPLETE -> {
@@ -209,7 +216,6 @@ final class SessionLinkHandler {
         case BackendType.ROW_DESCRIPTION,
             BackendType.PARAMETER_DESCRIPTION,
             BackendType.PORTAL_SUSPENDED,
-            BackendType.ERROR_RESPONSE,
             BackendType.NOTICE_RESPONSE,
             BackendType.COPY_OUT_RESPONSE ->
             relayMessage(message);

@@ -38,6 +38,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -161,8 +162,17 @@ final class DataPathFixture
   }
 
   ShardSession openSession(Map<String, String> settings) {
+    return openSession(UUID.randomUUID().getLeastSignificantBits(), settings);
+  }
+
+  ShardSession openSession(long clientId, Map<String, String> settings) {
     return link.openSession(
         new SessionOwner() {
+          @Override
+          public long getClientId() {
+            return clientId;
+          }
+
           @Override
           public Map<String, String> getSettings() {
             return settings;

@@ -1,6 +1,7 @@
 package dev.lockstep.shard.data;
 
 import static dev.lockstep.shard.data.DataPathFixture.assertFailure;
+import static dev.lockstep.shard.data.DataPathFixture.runConcurrently;
 import static dev.lockstep.wire.link.Access.APPEND;
 import static dev.lockstep.wire.link.Access.READ;
 import static dev.lockstep.wire.link.Access.WRITE;
@@ -14,6 +15,7 @@ import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.TransactionAction;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -46,6 +48,37 @@ class SessionLinkTest {
     try (ShardSession session = SHARD.openSession()) {
       assertThat(SHARD.queryValue(session, READ, state)).isEqualTo(initialState);
     }
+  }
+
+  /** Each client has two PostgreSQL sessions, as on two shards, so PostgreSQL sees no cycle. */
+  @Test
+  void cancelsOneClientOfADeadlockBetweenSessions() throws Exception {
+    List<ShardSession> holders =
+        List.of(SHARD.openSession(1, Map.of()), SHARD.openSession(2, Map.of()));
+    for (int index = 0; index < 2; index++) {
+      holders.get(index).executeSql("BEGIN");
+      SHARD.queryValue(
+          holders.get(index), WRITE, "UPDATE items SET value = 1 WHERE id % 2 = " + index);
+    }
+
+    // Client 3 has the highest id, but only waits for the cycle.
+    List<String> results =
+        runConcurrently(
+            3,
+            index -> {
+              try (ShardSession waiter = SHARD.openSession(1 + index, Map.of())) {
+                return SHARD.queryValue(
+                    waiter, WRITE, "UPDATE items SET value = 2 WHERE id = " + (1 + index));
+              } catch (PostgresException error) {
+                return error.getSqlState();
+              } finally {
+                if (index < 2) {
+                  holders.get(index).close();
+                }
+              }
+            });
+
+    assertThat(results).containsExactly("UPDATE 1", "40P01", "UPDATE 1");
   }
 
   @Test

@@ -30,6 +30,9 @@ public final class LinkProtocol {
   /** Session link: the settings of the following requests. No response. */
   public static final byte SETTINGS = 'S';
 
+  /** Session link: the client of the following requests. No response. */
+  public static final byte CLIENT_ID = 'i';
+
   /** Session link: keeps one PostgreSQL connection until the link closes. No response. */
   public static final byte PIN = 'p';
 

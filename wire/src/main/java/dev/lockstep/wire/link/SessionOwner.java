@@ -8,6 +8,9 @@ public interface SessionOwner {
   /** Returns the settings for the next request, as an immutable map with lower-case names. */
   Map<String, String> getSettings();
 
+  /** Returns a random number that identifies the client's sessions in deadlock detection. */
+  long getClientId();
+
   void handleNotice(Message notice);
 
   /**

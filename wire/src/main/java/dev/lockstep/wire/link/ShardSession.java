@@ -51,6 +51,7 @@ public final class ShardSession implements AutoCloseable {
     this.connection = connection;
     this.owner = owner;
     this.writer = new MessageWriter(connection.output());
+    writer.beginMessage(LinkProtocol.CLIENT_ID).writeLong(owner.getClientId()).endMessage();
   }
 
   public int getShardId() {

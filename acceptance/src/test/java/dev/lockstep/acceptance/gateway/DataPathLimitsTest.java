@@ -1,0 +1,62 @@
+package dev.lockstep.acceptance.gateway;
+
+import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
+import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.rpc.Parallel;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CyclicBarrier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Statements that would wait forever or exhaust a heap end with an error instead. */
+@Timeout(300)
+class DataPathLimitsTest {
+  @RegisterExtension static final GatewayFixture GATEWAY = new GatewayFixture();
+
+  @Test
+  void abortsOneTransactionOfADeadlockAcrossThreeShards() throws Exception {
+    CyclicBarrier allLocked = new CyclicBarrier(3);
+    Queue<String> errors = new ConcurrentLinkedQueue<>();
+    try (Connection connection = GATEWAY.createTable("account")) {
+      Jdbc.execute(connection, "INSERT INTO account VALUES (0), (1000), (2000)");
+      Parallel.forEach(
+          List.of(0, 1, 2),
+          index -> {
+            String update = "UPDATE account SET amount = amount + 1 WHERE id = ?";
+            try (Connection client = GATEWAY.openConnection(index % 2)) {
+              client.setAutoCommit(false);
+              Jdbc.update(client, update, index * 1000);
+              allLocked.await();
+              Jdbc.update(client, update, (index + 1) % 3 * 1000);
+              client.commit();
+            } catch (SQLException error) {
+              errors.add(error.getSQLState());
+            }
+          });
+
+      assertThat(errors).containsExactly("40P01");
+      assertThat(queryText(connection, "SELECT sum(amount) FROM account")).isEqualTo("4");
+    }
+  }
+
+  @Test
+  void storesALargeValueAndRefusesARowLargerThanTheHeap() throws Exception {
+    String note = "x".repeat(30 << 20);
+    try (Connection connection = GATEWAY.createTable("document")) {
+      Jdbc.update(connection, "INSERT INTO document VALUES (1, ?)", note);
+
+      assertSqlState(
+          "53200",
+          () -> queryText(connection, "SELECT repeat(note, 14) FROM document WHERE id = 1"));
+      assertThat(queryText(connection, "SELECT note FROM document").equals(note)).isTrue();
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package dev.lockstep.shard.data;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Which clients wait for the locks of which others. */
+record WaitGraph(List<Edge> edges) {
+  /** {@code requestStartNanos} distinguishes the requests of one waiter on one node. */
+  record Edge(long waiterId, long requestStartNanos, long blockerId) {}
+
+  /** Returns the edges that are also in {@code other}. */
+  WaitGraph intersectWith(WaitGraph other) {
+    return new WaitGraph(edges.stream().filter(Set.copyOf(other.edges)::contains).toList());
+  }
+
+  /** Returns whether {@code edge} is on a cycle in which its waiter has the highest id. */
+  boolean isVictim(Edge edge) {
+    Map<Long, List<Edge>> edgesByWaiter =
+        edges.stream().collect(Collectors.groupingBy(Edge::waiterId));
+    Set<Long> reachedIds = new HashSet<>();
+    Deque<Edge> pending = new ArrayDeque<>(edges.contains(edge) ? List.of(edge) : List.of());
+    while (!pending.isEmpty()) {
+      long blockerId = pending.remove().blockerId();
+      if (blockerId == edge.waiterId()) {
+        return true;
+      } else if (blockerId < edge.waiterId() && reachedIds.add(blockerId)) {
+        pending.addAll(edgesByWaiter.getOrDefault(blockerId, List.of()));
+      }
+    }
+    return false;
+  }
+}
