@@ -79,7 +79,9 @@ final class SourceFilters {
     List<BitSet> shardIdsBySource = new ArrayList<>(filters.size());
     for (Function<KeyEvaluator, Selection> filter : filters) {
       Selection selection = filter.apply(evaluator);
-      if (selection.includesGap() && !context.confirmCatalog()) {
+      if (selection.includesGap()
+          && selection.shardIds().cardinality() < context.getShardCount()
+          && !context.confirmCatalog()) {
         selection.shardIds().set(0, context.getShardCount());
       }
       shardIdsBySource.add(selection.shardIds());
