@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
  */
 record InPlacePlanner(TableLayout layout, ChangePlan plan) {
   /** Writers wait while the swap alters every partition; see journal/in-place-strategy.md. */
-  static final int MAX_PARTITION_COUNT = 500;
+  static final int MAX_PARTITION_COUNT = 200;
 
   /** Throws {@link CopyRequiredException} unless the DDL is eligible on a new partition. */
   void checkEligibility(Connection connection) throws SQLException {
