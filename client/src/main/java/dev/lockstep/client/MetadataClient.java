@@ -51,7 +51,9 @@ public final class MetadataClient {
 
   /** Creates the client of a shard node, whose views pass through its {@link MetadataWitness}. */
   public static MetadataClient createWithWitness(NodeContext context) throws IOException {
-    return new MetadataClient(context.cluster(), context.rpcClient(), new MetadataWitness(context));
+    MetadataClient client = new MetadataClient(context.cluster(), context.rpcClient(), new MetadataWitness(context));
+// Shards send most of the queries, so they start at different replicas.
+client.preferredIndex.set(context.cluster().nodes().indexOf(context.node()) % client.replicas.size()); return client;
   }
 
   public CommandResult execute(Command command) {
