@@ -51,9 +51,12 @@ public final class MetadataClient {
 
   /** Creates the client of a shard node, whose views pass through its {@link MetadataWitness}. */
   public static MetadataClient createWithWitness(NodeContext context) throws IOException {
-    MetadataClient client = new MetadataClient(context.cluster(), context.rpcClient(), new MetadataWitness(context));
-// Shards send most of the queries, so they start at different replicas.
-client.preferredIndex.set(context.cluster().nodes().indexOf(context.node()) % client.replicas.size()); return client;
+    MetadataClient client =
+        new MetadataClient(context.cluster(), context.rpcClient(), new MetadataWitness(context));
+    // Shards send most of the queries, so they start at different replicas.
+    client.preferredIndex.set(
+        context.cluster().nodes().indexOf(context.node()) % client.replicas.size());
+    return client;
   }
 
   public CommandResult execute(Command command) {

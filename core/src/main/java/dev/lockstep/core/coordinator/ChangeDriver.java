@@ -80,6 +80,10 @@ final class ChangeDriver {
                 intentWriter.getFailure(),
                 decisionReadAtMillis == null ? 0 : nowMillis - decisionReadAtMillis));
     executeTransition(active);
+    if (transition instanceof Transition.Abort) {
+      // A further Begin or Prepare would lock out writers for a change that cannot commit.
+      return;
+    }
     for (ShardReport report : reports) {
       Step step = ChangePlanner.planStep(epoch, active, report);
       if (step != null
