@@ -37,7 +37,11 @@ import java.util.function.Consumer;
  * @param warmup the traffic before each method; its last third gives the reference latency
  */
 public record RewriteComparison(
-    EventTable table, LoadGenerator.Settings load, Duration warmup, Set<Method> methods) {
+    EventTable table,
+    LoadGenerator.Settings load,
+    Duration warmup,
+    Set<Method> methods,
+    long maxRowsPerSecond) {
   /** A way to rewrite the table. */
   public enum Method {
     ROOFLINE,

@@ -52,6 +52,9 @@ final class BenchRewriteCommand implements Callable<Integer> {
       description = "The methods to measure: ${COMPLETION-CANDIDATES}.")
   Set<Method> methods = EnumSet.range(Method.ROOFLINE, Method.PG_REPACK);
 
+  @Option(names = "--max-rows-per-second", paramLabel = "N", description = "As for alter.")
+  long maxRowsPerSecond;
+
   @Override
   public Integer call() throws Exception {
     var comparison =
@@ -59,7 +62,8 @@ final class BenchRewriteCommand implements Callable<Integer> {
             new EventTable("bench_events", partitionCount, rowsPerPartition),
             new LoadGenerator.Settings(writesPerSecond, connectionCount, rowsPerInsert),
             Duration.ofSeconds(warmupSeconds),
-            methods);
+            methods,
+            maxRowsPerSecond);
     try (TemporaryCluster temporary =
         new TemporaryCluster(ClusterLayout.ofLocalNodes(1, 3, 5, 3, 2))) {
       temporary.getCluster().start();

@@ -124,8 +124,8 @@ public final class Throttle {
   }
 
   /**
-   * Waits for a free worker and runs {@code task}. The task receives further workers, up to {@code
-   * usableWorkerCount}, if no other task is waiting for them.
+   * Waits for a free worker and runs {@code task}. The task receives its share of the free workers,
+   * up to {@code usableWorkerCount}.
    */
   public <T> T runTask(int usableWorkerCount, BulkTask<T> task)
       throws SQLException, InterruptedException {
@@ -180,8 +180,7 @@ public final class Throttle {
       int workerCount = 0;
       while (workerCount == 0) {
         sampleLoad();
-        workerCount =
-            pollWorkers(admissionQueue.hasQueuedThreads() ? 1 : Math.max(1, usableWorkerCount));
+        workerCount = pollWorkers(Math.max(1, usableWorkerCount));
       }
       return workerCount;
     } finally {
@@ -202,7 +201,8 @@ public final class Throttle {
         taskEnded.awaitNanos(POLL_INTERVAL.toNanos());
         return 0;
       }
-      int workerCount = Math.min(freeCount, requestedCount);
+      int workerCount =
+          Math.clamp(freeCount / (1 + admissionQueue.getQueueLength()), 1, requestedCount);
       busyWorkerCount += workerCount;
       return workerCount;
     } finally {

@@ -12,7 +12,7 @@ final class WorkerAllowance {
   /** About the rate at which one worker indexes and verifies what was copied. */
   private static final double COPY_BYTES_PER_SECOND_PER_WORKER = 20 << 20;
 
-  private static final double TOLERATED_LATENCY_RATIO = 1.8;
+  private static final double TOLERATED_LATENCY_RATIO = 1.5;
   private static final long MIN_LATENCY_LIMIT_MICROS = 2_000;
   private static final long LATENCY_LIMIT_WITHOUT_BASELINE_MICROS = 20_000;
 

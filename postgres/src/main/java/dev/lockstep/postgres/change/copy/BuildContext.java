@@ -10,8 +10,7 @@ import java.util.concurrent.Semaphore;
 /**
  * The collaborators that the background work of one change shares.
  *
- * @param copyPermit admits one partition at a time to the chunked copy, so that its index builds
- *     overlap the copy of the next
+ * @param chunkPermits bounds the number of copy chunks that run at once, over all partitions
  */
 record BuildContext(
     TableLayout layout,
@@ -20,4 +19,4 @@ record BuildContext(
     WriterLocks locks,
     Throttle throttle,
     RowMapping mapping,
-    Semaphore copyPermit) {}
+    Semaphore chunkPermits) {}

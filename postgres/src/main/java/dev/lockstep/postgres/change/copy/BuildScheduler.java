@@ -36,6 +36,8 @@ final class BuildScheduler {
   private static final Duration REPLAY_INTERVAL = Duration.ofMillis(200);
   private static final Duration WRITE_RATE_WINDOW = Duration.ofSeconds(1);
 
+  private static final int MAX_COPYING_PARTITIONS = 3;
+
   private final BuildContext context;
   private final BuildFailures failures;
   private final Map<String, Long> lowerBounds;
@@ -255,8 +257,9 @@ final class BuildScheduler {
   }
 
   /**
-   * Small partitions run one at a time, because a new backend costs more than one of them does. Of
-   * the others, one copies and one waits with its capture started.
+   * Small partitions run one at a time, because a new backend costs more than one of them does. A
+   * few others copy at once: inserts into one heap contend, and copying all at once would keep
+   * index builds from overlapping the copy.
    */
   private boolean canStart(PartitionBuild build) {
     return isSmall(build)
@@ -264,7 +267,7 @@ final class BuildScheduler {
         : threads.keySet().stream()
                 .filter(running -> !isSmall(running) && !running.isCopied())
                 .count()
-            < 2;
+            < MAX_COPYING_PARTITIONS;
   }
 
   private boolean isSmall(PartitionBuild build) {

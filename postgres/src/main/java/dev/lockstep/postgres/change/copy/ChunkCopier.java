@@ -53,20 +53,16 @@ final class ChunkCopier {
     copiedRowCount.set(Math.round((checkpoint.blockCount() - uncopiedBlockCount) * rowsPerBlock));
     long maxBlockCount = Math.max(1, Math.round(MAX_CHUNK_BLOCKS * readHeapFraction()));
     long bytesPerBlock = MAX_CHUNK_BLOCKS * BLOCK_BYTES / maxBlockCount;
-    context.copyPermit().acquire();
-    try {
-      ParallelTasks.runTasks(
-          context.throttle().getMaxWorkerCount(),
-          _ -> {
-            for (BlockRange chunk = pollChunk(maxBlockCount);
-                chunk != null;
-                chunk = pollChunk(maxBlockCount)) {
-              copyChunk(chunk, bytesPerBlock);
-            }
-          });
-    } finally {
-      context.copyPermit().release();
-    }
+
+    ParallelTasks.runTasks(
+        context.throttle().getMaxWorkerCount(),
+        _ -> {
+          for (BlockRange chunk = pollChunk(maxBlockCount);
+              chunk != null;
+              chunk = pollChunk(maxBlockCount)) {
+            copyChunk(chunk, bytesPerBlock);
+          }
+        });
   }
 
   /** Returns the share of the partition's bytes that is not in TOAST, which a chunk also copies. */
@@ -108,8 +104,9 @@ final class ChunkCopier {
             .formatted(partition.getLiveTable(), chunk.start(), chunk.end());
     long estimatedRowCount = Math.round((chunk.end() - chunk.start()) * rowsPerBlock);
     context.throttle().awaitRowBudget(estimatedRowCount);
-    context.throttle().awaitChunk((chunk.end() - chunk.start()) * bytesPerBlock);
+    context.chunkPermits().acquire();
     try {
+      context.throttle().awaitChunk((chunk.end() - chunk.start()) * bytesPerBlock);
       long rowCount =
           context
               .connections()
@@ -125,6 +122,8 @@ final class ChunkCopier {
       copiedRowCount.addAndGet(rowCount);
     } catch (SQLException failure) {
       throw new RejectedRowLocator(context, partition).addRowKey(failure, List.of(), rows);
+    } finally {
+      context.chunkPermits().release();
     }
   }
 }

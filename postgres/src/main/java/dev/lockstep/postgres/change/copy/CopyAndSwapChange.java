@@ -261,7 +261,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
                     locks,
                     throttle,
                     mapping,
-                    new Semaphore(1, true)),
+                    new Semaphore(throttle.getMaxWorkerCount(), true)),
                 failures,
                 intent.partitions());
         scheduler = current;
