@@ -42,6 +42,11 @@ public final class Credentials {
     this.identity = identity;
     passwords =
         Json.fromBytes(Files.readAllBytes(directory.resolve("passwords.json")), Passwords.class);
+    if (passwords.formatVersion() != Passwords.FORMAT_VERSION) {
+      throw new IOException(
+          "passwords.json in %s has format version %d; expected %d"
+              .formatted(directory, passwords.formatVersion(), Passwords.FORMAT_VERSION));
+    }
     try {
       keys = KeyManagerFactory.getInstance("SunX509");
       KeyStore keyStore = createKeyStore();

@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.PGCopyOutputStream;
@@ -53,6 +54,12 @@ public record EventTable(String name, int partitionCount, int rowsPerPartition) 
       throws SQLException, IOException, InterruptedException {
     try (Connection connection = servers.getFirst().openConnection()) {
       Jdbc.execute(connection, "CREATE TABLE " + name + DEFINITION);
+      // One script is one metadata command, which places the newest partition on shard 0.
+      Jdbc.execute(
+          connection,
+          IntStream.range(0, partitionCount)
+              .mapToObj(this::buildCreatePartition)
+              .collect(Collectors.joining(";")));
     }
     AtomicInteger nextAge = new AtomicInteger();
     Parallel.forEach(
@@ -68,12 +75,12 @@ public record EventTable(String name, int partitionCount, int rowsPerPartition) 
         });
   }
 
+  private String buildCreatePartition(int age) {
+    return "CREATE TABLE %1$s_%2$tY%2$tm%2$td PARTITION OF %1$s FOR VALUES FROM ('%2$s') TO ('%3$s')"
+        .formatted(name, Event.getDate(age), Event.getDate(age - 1));
+  }
+
   private void loadPartition(Connection connection, int age) throws SQLException, IOException {
-    var date = Event.getDate(age);
-    Jdbc.execute(
-        connection,
-        "CREATE TABLE %1$s_%2$tY%2$tm%2$td PARTITION OF %1$s FOR VALUES FROM ('%2$s') TO ('%3$s')"
-            .formatted(name, date, date.plusDays(1)));
     String copy = "COPY " + name + " (" + Event.COLUMNS + ") FROM STDIN";
     try (Writer writer =
         new BufferedWriter(
