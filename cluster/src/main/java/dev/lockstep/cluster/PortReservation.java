@@ -45,7 +45,8 @@ public final class PortReservation implements AutoCloseable {
     return basePort;
   }
 
-  static void checkPortsFree(int firstPort, int portCount) throws IOException {
+  /** Throws a {@link BindException} that names the first port of the range that is in use. */
+  public static void checkPortsFree(int firstPort, int portCount) throws IOException {
     for (int port = firstPort; port < firstPort + portCount; port++) {
       try {
         bindPort(port).close();

@@ -60,7 +60,10 @@ final class UpCommand implements Callable<Integer> {
         ClusterLayout.ofLocalNodes(
             shape.shardCount, shape.replicaCount, metadataCount, coordinatorCount, gatewayCount);
     if (basePort != null) {
-      return layout.withBasePort(basePort);
+      ClusterLayout requested = layout.withBasePort(basePort);
+      // The cluster file fixes the ports, so a conflict must be found before it is written.
+      PortReservation.checkPortsFree(basePort, layout.getPortCount());
+      return requested;
     }
     try (PortReservation ports = new PortReservation(layout.getPortCount())) {
       return layout.withBasePort(ports.getBasePort());
