@@ -169,7 +169,7 @@ public record RewriteComparison(
             ChangeRequest.generateId(),
             change.buildStatements(table.name()),
             Map.of(),
-            ChangeOptions.ofStrategy(strategy, 0));
+            ChangeOptions.ofStrategy(strategy, maxRowsPerSecond));
     client.submitChange(request, () -> {});
     ChangeStatus status =
         client.awaitOutcome(request.changeId(), ChangeClient.DEFAULT_QUORUM_TIMEOUT, _ -> {});

@@ -163,6 +163,32 @@ class CaptureHazardTest {
   }
 
   @Test
+  void h18LargeBacklogWithdrawsReadinessUntilItShrinks() throws Exception {
+    table.executeIn(
+        "public",
+        """
+        CREATE FUNCTION wait_for_lock(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE
+        AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(18, n); RETURN n; END'
+        """);
+    ChangeExecution change =
+        table.buildChange("ALTER TABLE t ALTER n TYPE int USING wait_for_lock(n)");
+    Connection largeRoundBlocker = table.openTransaction("SELECT pg_advisory_xact_lock(18, 1)");
+    Connection smallRoundBlocker = table.openTransaction("SELECT pg_advisory_xact_lock(18, 2)");
+    table.executeOnBoth("INSERT INTO t SELECT 0, -i, i, 1 FROM generate_series(1, 51000) i");
+    waitUntil(
+        () ->
+            table.queryNumber(
+                    "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted")
+                > 0);
+    table.executeOnBoth("UPDATE t SET n = 2 WHERE id = 3");
+    largeRoundBlocker.close();
+    waitUntil(() -> !change.getProgress().ready());
+    assertThat(change.getProgress().waitingFor()).contains("backlog of 51000");
+    smallRoundBlocker.close();
+    table.commitAndCompare(change);
+  }
+
+  @Test
   void h18ShrinkingDiskFailsTheChangeAndNotTheWriters() throws Exception {
     ChangeExecution change = table.startThrottledChange(DDL, 500);
     table.getEnvironment().setFreeDiskBytes(Throttle.DISK_RESERVE_BYTES - 1);

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,6 +39,9 @@ final class BuildScheduler {
 
   private static final int MAX_COPYING_PARTITIONS = 3;
 
+  /** Prepare would block writers for about a second to replay a backlog of this size. */
+  private static final long MAX_READY_BACKLOG = 50_000;
+
   private final BuildContext context;
   private final BuildFailures failures;
   private final Map<String, Long> lowerBounds;
@@ -45,6 +49,7 @@ final class BuildScheduler {
   private final Semaphore phaseChanges = new Semaphore(0);
   private final ReentrantLock roundLock = new ReentrantLock(true);
   private volatile boolean loaded;
+  private volatile long lastBacklog;
 
   // Guarded by roundLock.
   private final Map<PartitionBuild, Thread> threads = new HashMap<>();
@@ -72,6 +77,14 @@ final class BuildScheduler {
 
   boolean isReady() {
     return loaded && builds.values().stream().allMatch(PartitionBuild::isReady);
+  }
+
+  /** Describes the replay backlog if it is too large for Prepare. */
+  Optional<String> findBacklogWait() {
+    long backlog = lastBacklog;
+    return backlog > MAX_READY_BACKLOG
+        ? Optional.of("a replay backlog of " + backlog + " writes to shrink")
+        : Optional.empty();
   }
 
   Map<String, PartitionState> getPartitionStates() {
@@ -154,6 +167,7 @@ final class BuildScheduler {
             }
           }
         });
+    lastBacklog = entryCount.get();
     return entryCount.get();
   }
 

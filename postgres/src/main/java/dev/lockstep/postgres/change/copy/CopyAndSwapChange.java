@@ -101,10 +101,16 @@ public final class CopyAndSwapChange implements ChangeExecution {
   public BuildProgress getProgress() {
     BuildScheduler current = scheduler;
     Failure failure = failures.getPermanentFailure();
+    Optional<String> backlogWait =
+        Optional.ofNullable(current).flatMap(BuildScheduler::findBacklogWait);
     return new BuildProgress(
-        failure == null && current != null && current.isReady(),
+        failure == null && current != null && current.isReady() && backlogWait.isEmpty(),
         failure,
-        locks.findWait().or(throttle::findWait).or(failures::findRetryReason).orElse(null),
+        backlogWait
+            .or(locks::findWait)
+            .or(throttle::findWait)
+            .or(failures::findRetryReason)
+            .orElse(null),
         current == null ? Map.of() : current.getPartitionStates());
   }
 
@@ -116,7 +122,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
   @Override
   public synchronized void prepare(TransactionHook hook) throws SQLException, InterruptedException {
     BuildScheduler current = scheduler;
-    if (current == null || !getProgress().ready()) {
+    if (current == null || !current.isReady() || failures.getPermanentFailure() != null) {
       throw new SQLException(
           "the copy of table \"%s\" is not ready".formatted(layout.tableName()),
           SqlStates.NOT_IN_PREREQUISITE_STATE);
