@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * A node's report on one of its replicas.
  *
  * @param term the replica serves no client in any earlier term
- * @param position the end of the WAL when DETACHED; the last replicated position when PRIMARY
+ * @param position the end of the WAL when DETACHED; otherwise a replicated position on its disk,
+ *     when STREAMING or PRIMARY
  * @param caughtUp whether the replica caught up with a primary after it last started, which proves
  *     that it does not run on an old disk
  * @param queryDelayMillis how long a primary's PostgreSQL has left a trivial query unanswered

@@ -254,7 +254,7 @@ final class PrimaryRole extends ReplicaRole {
     try {
       resource.close();
     } catch (Exception failure) {
-      setProblem("cannot stop serving cleanly: " + failure);
+      logEvent("cannot stop serving cleanly: " + failure);
     }
   }
 

@@ -66,7 +66,7 @@ abstract sealed class ReplicaRole permits VoterRole, StandbyRole, PrimaryRole {
   }
 
   final void setProblem(@Nullable String description) {
-    if (description != null && !description.equals(problem)) {
+    if (description != null && !stopping && !description.equals(problem)) {
       LOG.warn("shard={} term={} {}", placement.shardId(), placement.term(), description);
     }
     problem = description;
@@ -85,9 +85,7 @@ abstract sealed class ReplicaRole permits VoterRole, StandbyRole, PrimaryRole {
         runAttempt();
         return;
       } catch (Exception failure) {
-        if (!stopping) {
-          setProblem(Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
-        }
+        setProblem(Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
         long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
         delayMillis = Math.clamp(elapsedMillis / 10, MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
       }
