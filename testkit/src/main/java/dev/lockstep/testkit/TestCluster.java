@@ -6,6 +6,7 @@ import dev.lockstep.cluster.JvmOptions;
 import dev.lockstep.cluster.LocalCluster;
 import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.cluster.TemporaryCluster;
+import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.postgres.external.Fleet;
 import dev.lockstep.rpc.NodeConfig;
 import dev.lockstep.rpc.NodeHealth;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -74,6 +76,26 @@ public final class TestCluster implements AutoCloseable {
   /** Starts the named nodes, and returns when each answers. */
   public void startNodes(String... names) throws IOException, InterruptedException {
     getCluster().startNodes(Stream.of(names).map(this::getNode).toList());
+  }
+
+  /** Waits until every replica of every shard has caught up with its primary. */
+  public void awaitReplicasCaughtUp(Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    for (NodeConfig node : getConnection().config().getNodes(NodeRole.SHARD)) {
+      for (int shardId : node.shardIds()) {
+        while (getConnection()
+            .probeReplica(node.name(), shardId)
+            .filter(ReplicaStatus::caughtUp)
+            .isEmpty()) {
+          if (System.nanoTime() - deadlineNanos > 0) {
+            throw new AssertionError(
+                "shard %d on %s has not caught up within %s"
+                    .formatted(shardId, node.name(), timeout));
+          }
+          Thread.sleep(100);
+        }
+      }
+    }
   }
 
   /** Returns the metadata replica or coordinator that reports itself as the leader. */

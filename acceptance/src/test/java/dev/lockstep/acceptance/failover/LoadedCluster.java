@@ -8,13 +8,10 @@ import dev.lockstep.bench.load.LoadGenerator;
 import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.cluster.TableVerifier;
-import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.rpc.NodeConfig;
-import dev.lockstep.rpc.NodeRole;
 import dev.lockstep.testkit.CommandOutput;
 import dev.lockstep.testkit.TestCluster;
 import java.io.IOException;
@@ -78,7 +75,7 @@ final class LoadedCluster implements AutoCloseable {
   }
 
   /** Waits until every shard is on its preferred primary and every replica has caught up. */
-  private void awaitBalanced() {
+  private void awaitBalanced() throws InterruptedException {
     for (int shardId : IntStream.range(0, SHARD_COUNT).toArray()) {
       await()
           .atMost(TIMEOUT)
@@ -86,15 +83,7 @@ final class LoadedCluster implements AutoCloseable {
               () -> readPlacement(shardId),
               placement -> placement.replicas().getFirst().equals(placement.primary()));
     }
-    for (NodeConfig node : cluster.getConnection().config().getNodes(NodeRole.SHARD)) {
-      for (int shardId : node.shardIds()) {
-        await(node.name())
-            .atMost(TIMEOUT)
-            .until(
-                () -> cluster.getConnection().probeReplica(node.name(), shardId),
-                status -> status.filter(ReplicaStatus::caughtUp).isPresent());
-      }
-    }
+    cluster.awaitReplicasCaughtUp(TIMEOUT);
   }
 
   /**

@@ -4,6 +4,7 @@ import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.lockstep.core.metadata.Query;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.testkit.CommandOutput;
 import java.sql.Connection;
@@ -15,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -22,10 +24,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Statements that write to three shards are atomic while their gateway fails or a swap is due. */
+/** Statements that write to three shards are atomic while a node fails or a swap is due. */
 @Timeout(300)
 class CrossShardCommitTest {
-  @RegisterExtension static final GatewayFixture GATEWAY = new GatewayFixture();
+  @RegisterExtension static final GatewayFixture GATEWAY = new GatewayFixture(3);
   private static final int WRITER_COUNT = 8;
 
   private final AtomicLong lastWriteId = new AtomicLong();
@@ -59,6 +61,30 @@ class CrossShardCommitTest {
         });
   }
 
+  /** Shard 0 stores the decisions, and shards 1 and 2 prepare. */
+  @Test
+  void survivesAFailoverOfEachShard() throws Exception {
+    AtomicInteger nextShardId = new AtomicInteger();
+    runWithWriters(
+        "failover",
+        () -> {
+          String primary =
+              GATEWAY
+                  .getCluster()
+                  .getConnection()
+                  .metadata()
+                  .query(new Query.GetTopology())
+                  .shards()
+                  .get(nextShardId.getAndIncrement())
+                  .primary();
+          GATEWAY.getCluster().getNode(primary).kill();
+          awaitMoreWrites();
+          GATEWAY.getCluster().startNodes(primary);
+          GATEWAY.getCluster().awaitReplicasCaughtUp(Duration.ofMinutes(2));
+          return null;
+        });
+  }
+
   @Test
   void survivesSwaps() throws Exception {
     runWithWriters(
@@ -84,10 +110,7 @@ class CrossShardCommitTest {
         IntStream.range(0, WRITER_COUNT).forEach(_ -> executor.execute(() -> writeRows(table)));
         try {
           for (int iteration = 0; iteration < 3; iteration++) {
-            int targetCount = acknowledgedIds.size() + 100;
-            await()
-                .atMost(Duration.ofMinutes(1))
-                .until(() -> acknowledgedIds.size() >= targetCount);
+            awaitMoreWrites();
             fault.call();
           }
         } finally {
@@ -107,6 +130,11 @@ class CrossShardCommitTest {
       assertThat(acknowledgedIds).allMatch(storedIds::contains);
       assertThat(rolledBackIds).noneMatch(storedIds::contains);
     }
+  }
+
+  private void awaitMoreWrites() {
+    int targetCount = acknowledgedIds.size() + 100;
+    await().atMost(Duration.ofMinutes(1)).until(() -> acknowledgedIds.size() >= targetCount);
   }
 
   private void writeRows(String table) {
