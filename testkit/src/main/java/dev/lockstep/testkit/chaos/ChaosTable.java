@@ -91,10 +91,14 @@ final class ChaosTable {
     return (int) (key % DAY_LIMIT);
   }
 
-  /** Returns an unused key in the partition that is {@code age} days older than the newest. */
-  long allocateKey(int age) {
+  /** Returns the day that is {@code age} days older than the newest partition. */
+  int getRecentDay(int age) {
     int count = partitionCount.get();
-    return sequence.getAndIncrement() * DAY_LIMIT + Math.floorMod(count - 1 - age, count);
+    return Math.floorMod(count - 1 - age, count);
+  }
+
+  long allocateKey(int day) {
+    return sequence.getAndIncrement() * DAY_LIMIT + day;
   }
 
   Row createWrite(long key) {

@@ -64,7 +64,9 @@ final class SqlClient {
           mix -> profiles.add(new Profile(mix, gateways, table::selectSharedKey)));
       for (long key : table.listPinnedKeys()) {
         profiles.add(new Profile(List.of(Kind.READ), List.of(gateway), _ -> key));
-        profiles.add(new Profile(List.of(Kind.UPDATE), List.of(gateway), _ -> key));
+        // The next update hides a lost update, but nothing hides a lost insert.
+        profiles.add(
+            new Profile(List.of(Kind.UPDATE, Kind.LATE_INSERT), List.of(gateway), _ -> key));
       }
     }
     return profiles.stream()
@@ -109,6 +111,10 @@ final class SqlClient {
       case INSERT ->
           runner.insertRows(List.of(createRow(random.nextInt(10) == 0 ? random.nextInt(30) : 0)));
       case MULTI_ROW_INSERT -> runner.insertRows(List.of(createRow(0), createRow(1), createRow(2)));
+      case LATE_INSERT -> {
+        int day = ChaosTable.getDay(sharedKeys.applyAsLong(random));
+        runner.insertRows(List.of(table.createWrite(table.allocateKey(day))));
+      }
       case UPDATE -> runner.updateRow(table.createWrite(sharedKeys.applyAsLong(random)));
       case UPSERT -> runner.upsertRow(table.createWrite(sharedKeys.applyAsLong(random)));
       case DELETE -> runner.deleteRow(deletableKeys.remove());
@@ -132,6 +138,6 @@ final class SqlClient {
   }
 
   private Row createRow(int age) {
-    return table.createWrite(table.allocateKey(age));
+    return table.createWrite(table.allocateKey(table.getRecentDay(age)));
   }
 }

@@ -24,6 +24,7 @@ public record Operation(
   /** The shape of the SQL. */
   public enum Kind {
     INSERT,
+    LATE_INSERT,
     UPDATE,
     UPSERT,
     DELETE,
