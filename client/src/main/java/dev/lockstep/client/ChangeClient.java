@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.Query;
@@ -104,7 +105,7 @@ public final class ChangeClient {
     ChangePreview preview = previewChange(request);
     for (ChangePreview.NodeDisk node : preview.nodes()) {
       if (!node.isSufficient()) {
-        throw new SqlException("53100", node.describeShortage(), null);
+        throw new SqlException(SqlState.DISK_FULL, node.describeShortage(), null);
       }
     }
     Table table = preview.table();

@@ -1,6 +1,7 @@
 package dev.lockstep.client;
 
 import dev.lockstep.client.ChangePreview.NodeDisk;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Table;
@@ -70,7 +71,8 @@ record ChangePreflight(CatalogCache cache, ShardClient shards) {
         lastFailure = String.valueOf(failure.getMessage());
       }
     }
-    throw new SqlException("57P03", "no shard could validate the change: " + lastFailure, null);
+    throw new SqlException(
+        SqlState.CANNOT_CONNECT_NOW, "no shard could validate the change: " + lastFailure, null);
   }
 
   private Optional<ShardMethods.EstimateResult> requestEstimate(

@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.Table;
@@ -29,7 +30,7 @@ public record ChangeRequest(
       throw SqlException.createSyntaxError("a change requires at least one statement");
     } else if (characterCount > MAX_CHARACTER_COUNT) {
       throw new SqlException(
-          "54000",
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the statements have %d characters; the limit for one change is %d"
               .formatted(characterCount, MAX_CHARACTER_COUNT),
           null);
@@ -66,7 +67,9 @@ public record ChangeRequest(
     List<String> names = tables.stream().map(Table::name).distinct().toList();
     if (names.isEmpty()) {
       throw new SqlException(
-          "42704", "index \"" + indexes.getFirst() + "\" does not exist on a sharded table", null);
+          SqlState.UNDEFINED_OBJECT,
+          "index \"" + indexes.getFirst() + "\" does not exist on a sharded table",
+          null);
     } else if (names.size() > 1) {
       throw SqlException.createUnsupported(
           "a change modifies one table, but the statements modify " + names,
@@ -87,7 +90,7 @@ public record ChangeRequest(
         .orElseThrow(
             () ->
                 new SqlException(
-                    "42P01",
+                    SqlState.UNDEFINED_TABLE,
                     "relation \"" + name + "\" does not exist",
                     "Only partitioned tables have changes; alter other tables through a gateway."));
   }

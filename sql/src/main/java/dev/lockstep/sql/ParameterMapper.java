@@ -1,5 +1,6 @@
 package dev.lockstep.sql;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.sql.Token.Kind;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,7 +38,8 @@ public final class ParameterMapper {
   public static int parseNumber(Token placeholder) {
     int number = placeholder.value().length() > 9 ? 0 : Integer.parseInt(placeholder.value());
     if (number < 1 || number > MAX_PARAMETER_COUNT) {
-      throw new SqlException("42P02", "there is no parameter $" + placeholder.value(), null);
+      throw new SqlException(
+          SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + placeholder.value(), null);
     }
     return number;
   }

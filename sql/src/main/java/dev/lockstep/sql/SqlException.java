@@ -1,5 +1,6 @@
 package dev.lockstep.sql;
 
+import dev.lockstep.core.SqlState;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that is invalid or unsupported. The fields map to a PostgreSQL ErrorResponse. */
@@ -17,12 +18,12 @@ public final class SqlException extends RuntimeException {
 
   /** Returns a 42601 (syntax_error) exception. */
   public static SqlException createSyntaxError(String message) {
-    return new SqlException("42601", message, null);
+    return new SqlException(SqlState.SYNTAX_ERROR, message, null);
   }
 
   /** Returns a 0A000 (feature_not_supported) exception. */
   public static SqlException createUnsupported(String message, String hint) {
-    return new SqlException("0A000", message, hint);
+    return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, message, hint);
   }
 
   public String getSqlState() {

@@ -1,5 +1,6 @@
 package dev.lockstep.sql;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.sql.Token.Kind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -57,7 +58,9 @@ public final class TokenRange {
         open.push(index);
         if (open.size() > MAX_NESTING_DEPTH) {
           throw new SqlException(
-              "54001", "statement nesting depth exceeds the limit of " + MAX_NESTING_DEPTH, null);
+              SqlState.STATEMENT_TOO_COMPLEX,
+              "statement nesting depth exceeds the limit of " + MAX_NESTING_DEPTH,
+              null);
         }
       } else if (token.isSymbol(")") || token.isSymbol("]")) {
         discardCaseLabels(open);

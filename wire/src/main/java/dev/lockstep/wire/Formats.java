@@ -1,5 +1,6 @@
 package dev.lockstep.wire;
 
+import dev.lockstep.core.SqlState;
 import java.util.List;
 
 /** The format codes of a Bind message: none (all text), one for all values, or one per value. */
@@ -14,7 +15,8 @@ public record Formats(List<Boolean> binaryFlags) {
   private static boolean decodeFlag(PayloadReader payload) {
     int code = payload.readUnsignedShort();
     if (code > 1) {
-      throw new PostgresException("22023", "unsupported format code: " + code);
+      throw new PostgresException(
+          SqlState.INVALID_PARAMETER_VALUE, "unsupported format code: " + code);
     }
     return code == 1;
   }

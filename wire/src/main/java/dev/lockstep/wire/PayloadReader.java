@@ -2,6 +2,7 @@ package dev.lockstep.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lockstep.core.SqlState;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
@@ -82,7 +83,8 @@ public final class PayloadReader {
       try {
         return UTF_8.newDecoder().decode(ByteBuffer.wrap(body, start, length)).toString();
       } catch (CharacterCodingException malformed) {
-        throw new PostgresException("22021", "invalid byte sequence for encoding \"UTF8\"");
+        throw new PostgresException(
+            SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
       }
     }
     return text;
@@ -90,13 +92,13 @@ public final class PayloadReader {
 
   public void expectEnd() {
     if (hasRemaining()) {
-      throw new PostgresException("08P01", "invalid message format");
+      throw new PostgresException(SqlState.PROTOCOL_VIOLATION, "invalid message format");
     }
   }
 
   private int advancePosition(int length) {
     if (length < 0 || length > body.length - position) {
-      throw new PostgresException("08P01", "insufficient data left in message");
+      throw new PostgresException(SqlState.PROTOCOL_VIOLATION, "insufficient data left in message");
     }
     position += length;
     return position - length;

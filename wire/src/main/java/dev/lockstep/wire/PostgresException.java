@@ -1,5 +1,6 @@
 package dev.lockstep.wire;
 
+import dev.lockstep.core.SqlState;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,7 @@ public final class PostgresException extends RuntimeException {
   }
 
   public String getSqlState() {
-    return fields.getOrDefault(SQL_STATE_FIELD, "XX000");
+    return fields.getOrDefault(SQL_STATE_FIELD, SqlState.INTERNAL_ERROR);
   }
 
   public @Nullable String getField(char code) {

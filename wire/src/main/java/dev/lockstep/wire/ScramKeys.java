@@ -2,6 +2,7 @@ package dev.lockstep.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lockstep.core.SqlState;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -54,7 +55,8 @@ public final class ScramKeys {
         return attribute.substring(2);
       }
     }
-    throw new PostgresException("08P01", "malformed SCRAM message: no attribute " + name);
+    throw new PostgresException(
+        SqlState.PROTOCOL_VIOLATION, "malformed SCRAM message: no attribute " + name);
   }
 
   /** Returns the ClientProof in Base64. */

@@ -2,6 +2,7 @@ package dev.lockstep.bench.load;
 
 import dev.lockstep.bench.load.WriteLedger.Outcome;
 import dev.lockstep.bench.load.WriteLedger.RevisionBounds;
+import dev.lockstep.core.SqlState;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -133,7 +134,10 @@ final class EventClient {
       recorder.accept(Outcome.ACKNOWLEDGED);
     } catch (SQLException failure) {
       String state = failure.getSQLState();
-      boolean unknown = state == null || state.startsWith("08") || state.equals("40003");
+      boolean unknown =
+          state == null
+              || state.startsWith("08")
+              || state.equals(SqlState.STATEMENT_COMPLETION_UNKNOWN);
       recorder.accept(unknown ? Outcome.UNKNOWN : Outcome.REFUSED);
       throw failure;
     }

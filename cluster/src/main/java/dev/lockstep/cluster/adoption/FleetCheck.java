@@ -2,7 +2,7 @@ package dev.lockstep.cluster.adoption;
 
 import dev.lockstep.core.metadata.CatalogCommand.NewPartition;
 import dev.lockstep.core.model.TableSchema;
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.external.Attachment;
 import dev.lockstep.postgres.external.Fleet;
 import dev.lockstep.postgres.external.TableSurvey;
@@ -48,7 +48,7 @@ public record FleetCheck(List<TableSurvey> surveys, List<String> problems, List<
                             new Attachment(clusterId, shardId),
                             table));
                   } catch (SQLException failure) {
-                    failures.put(shardId, SqlStates.describeFailure(failure));
+                    failures.put(shardId, SqlFailures.describeFailure(failure));
                     return Optional.empty();
                   }
                 })

@@ -1,23 +1,25 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.SqlState;
+
 /** The cause of a rejected command, with the SQLSTATE that a gateway reports for it. */
 public enum RejectionCode {
-  STALE_EPOCH("55000"),
-  LEASE_HELD("55000"),
+  STALE_EPOCH(SqlState.NOT_IN_PREREQUISITE_STATE),
+  LEASE_HELD(SqlState.NOT_IN_PREREQUISITE_STATE),
   /** The command is not valid in the current state. */
-  INVALID_STATE("55000"),
-  INVALID_ARGUMENT("22023"),
-  UNKNOWN_CHANGE("42704"),
-  UNKNOWN_RELATION("42P01"),
-  DUPLICATE_RELATION("42P07"),
+  INVALID_STATE(SqlState.NOT_IN_PREREQUISITE_STATE),
+  INVALID_ARGUMENT(SqlState.INVALID_PARAMETER_VALUE),
+  UNKNOWN_CHANGE(SqlState.UNDEFINED_OBJECT),
+  UNKNOWN_RELATION(SqlState.UNDEFINED_TABLE),
+  DUPLICATE_RELATION(SqlState.DUPLICATE_TABLE),
   /** The change id belongs to a different request. */
-  DUPLICATE_CHANGE_ID("42710"),
-  INVALID_PARTITION_BOUNDS("42P17"),
-  CHANGE_IN_PROGRESS("55006"),
+  DUPLICATE_CHANGE_ID(SqlState.DUPLICATE_OBJECT),
+  INVALID_PARTITION_BOUNDS(SqlState.INVALID_OBJECT_DEFINITION),
+  CHANGE_IN_PROGRESS(SqlState.OBJECT_IN_USE),
   /** The plan was computed against a schema version that is no longer current. */
-  STALE_SCHEMA_VERSION("40001"),
+  STALE_SCHEMA_VERSION(SqlState.SERIALIZATION_FAILURE),
   /** The partition set is frozen until the decision; the sender retries. */
-  VOTE_OPEN("55P03");
+  VOTE_OPEN(SqlState.LOCK_NOT_AVAILABLE);
 
   private final String sqlState;
 

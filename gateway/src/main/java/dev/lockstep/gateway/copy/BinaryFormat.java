@@ -2,6 +2,7 @@ package dev.lockstep.gateway.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PayloadWriter;
@@ -19,7 +20,8 @@ public final class BinaryFormat implements CopyFormat {
     if (end - start < FIXED_HEADER_BYTES) {
       return INCOMPLETE;
     } else if (!new String(data, start, 7, UTF_8).equals("PGCOPY\n")) {
-      throw new PostgresException("22P04", "COPY file signature not recognized");
+      throw new PostgresException(
+          SqlState.BAD_COPY_FILE_FORMAT, "COPY file signature not recognized");
     }
     return skipValues(data, start + FIXED_HEADER_BYTES - Integer.BYTES, end, 1);
   }

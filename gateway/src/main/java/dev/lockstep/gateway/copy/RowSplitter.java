@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.copy;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.wire.PayloadWriter;
 import dev.lockstep.wire.PostgresException;
 import java.util.Arrays;
@@ -87,7 +88,8 @@ public final class RowSplitter {
   private void retainIncompleteRow(byte[] data, int start) {
     if (data.length - start >= MAX_ROW_BYTES) {
       throw new PostgresException(
-          "54000", "a COPY row exceeds the limit of " + MAX_ROW_BYTES + " bytes");
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a COPY row exceeds the limit of " + MAX_ROW_BYTES + " bytes");
     }
     remainder.writeBytes(data, start, data.length - start);
     rescanSize = Math.min(MAX_ROW_BYTES, 2 * remainder.size());

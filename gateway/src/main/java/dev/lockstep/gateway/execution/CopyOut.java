@@ -3,6 +3,7 @@ package dev.lockstep.gateway.execution;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.Sql;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.copy.BinaryFormat;
 import dev.lockstep.gateway.copy.CopyFormat;
 import dev.lockstep.gateway.routing.AnalyzedStatement;
@@ -74,7 +75,8 @@ record CopyOut(Session session, QueryExecutor queries, Statement.CopyTo copy) {
     try (Result result = requireNonNull(queries.executeQuery(execution))) {
       Message rowDescription = result.getRowDescription();
       if (rowDescription == null) {
-        throw new PostgresException("0A000", "COPY query must have a RETURNING clause");
+        throw new PostgresException(
+            SqlState.FEATURE_NOT_SUPPORTED, "COPY query must have a RETURNING clause");
       }
       List<String> columnNames =
           Field.decodeRowDescription(rowDescription).stream().map(Field::name).toList();

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.execution;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.wire.Field;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.Message;
@@ -23,7 +24,7 @@ public record Description(List<Integer> parameterTypes, @Nullable List<Field> fi
       return null;
     } else if (!formats.isValidFor(fields.size())) {
       throw new PostgresException(
-          "08P01",
+          SqlState.PROTOCOL_VIOLATION,
           "bind message has %d result formats but query has %d columns"
               .formatted(formats.binaryFlags().size(), fields.size()));
     }

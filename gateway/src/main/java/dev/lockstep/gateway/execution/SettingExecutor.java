@@ -3,6 +3,7 @@ package dev.lockstep.gateway.execution;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.SessionSettings;
@@ -32,7 +33,10 @@ record SettingExecutor(Session session) {
     if (statement.local() && session.getTransaction().isSingleStatement()) {
       session
           .getChannel()
-          .sendNotice("WARNING", "25P01", "SET LOCAL can only be used in transaction blocks");
+          .sendNotice(
+              "WARNING",
+              SqlState.NO_ACTIVE_SQL_TRANSACTION,
+              "SET LOCAL can only be used in transaction blocks");
     }
     for (Statement.Assignment assignment : statement.assignments()) {
       if (Set.of("transaction_isolation", "transaction_read_only", "transaction_deferrable")

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.execution;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.copy.CopyIn;
 import dev.lockstep.gateway.routing.AnalyzedStatement;
 import dev.lockstep.gateway.schema.SchemaExecutor;
@@ -32,7 +33,7 @@ public final class StatementExecutor {
             || statement instanceof Statement.RollbackToSavepoint
             || statement instanceof Statement.Empty)) {
       throw new PostgresException(
-          "25P02",
+          SqlState.IN_FAILED_SQL_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
     }
   }
@@ -89,7 +90,8 @@ public final class StatementExecutor {
     if (discard.target().equals("all")) {
       if (session.getTransaction().isExplicit()
           || !session.getTransaction().getParticipants().isEmpty()) {
-        throw new PostgresException("25001", "DISCARD ALL cannot run inside a transaction block");
+        throw new PostgresException(
+            SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
       }
       session.setSessionSettings(session.getSessionSettings().withStartupValues());
       session.closePinnedSession();

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.execution;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.schema.SchemaExecutor;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
@@ -43,7 +44,10 @@ record TransactionExecutor(Session session) {
     if (transaction.isExplicit()) {
       session
           .getChannel()
-          .sendNotice("WARNING", "25001", "there is already a transaction in progress");
+          .sendNotice(
+              "WARNING",
+              SqlState.ACTIVE_SQL_TRANSACTION,
+              "there is already a transaction in progress");
     }
     transaction.beginBlock();
     if (!begin.modes().isEmpty()) {
@@ -59,7 +63,7 @@ record TransactionExecutor(Session session) {
           .getChannel()
           .sendNotice(
               "WARNING",
-              "25P01",
+              SqlState.NO_ACTIVE_SQL_TRANSACTION,
               "SET %s can only be used in transaction blocks"
                   .formatted(setsConstraints ? "CONSTRAINTS" : "TRANSACTION"));
     } else {
@@ -72,7 +76,10 @@ record TransactionExecutor(Session session) {
     String command = commits ? "COMMIT" : "ROLLBACK";
     Transaction transaction = chain ? getBlock(command + " AND CHAIN") : session.getTransaction();
     if (!transaction.isExplicit()) {
-      session.getChannel().sendNotice("WARNING", "25P01", "there is no transaction in progress");
+      session
+          .getChannel()
+          .sendNotice(
+              "WARNING", SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
     }
     if (commits) {
       commitTransaction();
@@ -93,7 +100,8 @@ record TransactionExecutor(Session session) {
 
   private Transaction getBlock(String command) {
     if (!session.getTransaction().isExplicit()) {
-      throw new PostgresException("25P01", command + " can only be used in transaction blocks");
+      throw new PostgresException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
     }
     return session.getTransaction();
   }

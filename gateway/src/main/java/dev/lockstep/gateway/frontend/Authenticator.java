@@ -2,6 +2,7 @@ package dev.lockstep.gateway.frontend;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.rpc.Passwords;
 import dev.lockstep.wire.BackendType;
 import dev.lockstep.wire.FrontendType;
@@ -46,12 +47,13 @@ final class Authenticator {
     PayloadReader initialResponse = readResponse(reader, writer);
     if (!initialResponse.readString().equals(ScramKeys.MECHANISM)) {
       throw new PostgresException(
-          "08P01", "client selected an invalid SASL authentication mechanism");
+          SqlState.PROTOCOL_VIOLATION, "client selected an invalid SASL authentication mechanism");
     }
     String clientFirst = new String(initialResponse.readBytes(initialResponse.readInt()), UTF_8);
     if (!clientFirst.startsWith("n,,") && !clientFirst.startsWith("y,,")) {
       throw new PostgresException(
-          "0A000", "SCRAM channel binding and authorization identities are not supported");
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "SCRAM channel binding and authorization identities are not supported");
     }
     String channelBinding =
         Base64.getEncoder().encodeToString(clientFirst.substring(0, 3).getBytes(UTF_8));
@@ -66,7 +68,7 @@ final class Authenticator {
     if (!MessageDigest.isEqual(
         expectedResponse.getBytes(UTF_8), readResponse(reader, writer).readRemainder())) {
       throw new PostgresException(
-          "28P01", "password authentication failed for user \"" + login + "\"");
+          SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + login + "\"");
     }
     writeAuthentication(
         writer, ScramKeys.SASL_FINAL, "v=" + keys.computeServerSignature(transcript));
@@ -87,7 +89,8 @@ final class Authenticator {
     if (reader.peekType() != FrontendType.SASL_RESPONSE
         || reader.peekBodyLength() > MAX_MESSAGE_BYTES) {
       throw new PostgresException(
-          "08P01", "expected a SASL response of at most " + MAX_MESSAGE_BYTES + " bytes");
+          SqlState.PROTOCOL_VIOLATION,
+          "expected a SASL response of at most " + MAX_MESSAGE_BYTES + " bytes");
     }
     return reader.readMessage().openPayload();
   }

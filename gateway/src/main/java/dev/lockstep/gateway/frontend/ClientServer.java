@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.frontend;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.session.Cancellation;
 import dev.lockstep.gateway.session.ClientChannel;
 import dev.lockstep.gateway.session.ClientErrors;
@@ -122,7 +123,8 @@ public final class ClientServer implements SocketListener.Handler {
     var data = new DataInputStream(input);
     int length = data.readInt();
     if (length < 2 * Integer.BYTES || length > MAX_STARTUP_PACKET_BYTES) {
-      throw new PostgresException("08P01", "invalid length of startup packet: " + length);
+      throw new PostgresException(
+          SqlState.PROTOCOL_VIOLATION, "invalid length of startup packet: " + length);
     }
     byte[] body = new byte[length - Integer.BYTES];
     data.readFully(body);
@@ -134,14 +136,15 @@ public final class ClientServer implements SocketListener.Handler {
       throws IOException {
     if (protocolVersion >>> 16 != 3) {
       throw new PostgresException(
-          "0A000",
+          SqlState.FEATURE_NOT_SUPPORTED,
           "unsupported frontend protocol %d.%d: server supports 3.0 to 3.0"
               .formatted(protocolVersion >>> 16, protocolVersion & 0xffff));
     }
     StartupRequest request = StartupRequest.decode(packet);
     if (!connectionPermits.tryAcquire()) {
       throw new PostgresException(
-          "53300", "too many clients: a gateway accepts " + MAX_CONNECTIONS + " connections");
+          SqlState.TOO_MANY_CONNECTIONS,
+          "too many clients: a gateway accepts " + MAX_CONNECTIONS + " connections");
     }
     try (MemoryBudget.Account memory = services.memory().openAccount()) {
       MessageReader reader = new MessageReader(socket.getInputStream());

@@ -2,6 +2,7 @@ package dev.lockstep.gateway.frontend;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.execution.Description;
 import dev.lockstep.gateway.execution.Execution;
 import dev.lockstep.gateway.execution.Result;
@@ -60,7 +61,12 @@ final class ExtendedProtocol {
     } else {
       // If an earlier write fails, the client assumes that this statement does not exist.
       session.completeDeferredWrites();
-      checkNewName(statements, name, "prepared statement", "42P05", MAX_PREPARED_STATEMENTS);
+      checkNewName(
+          statements,
+          name,
+          "prepared statement",
+          SqlState.DUPLICATE_PREPARED_STATEMENT,
+          MAX_PREPARED_STATEMENTS);
     }
     AnalyzedStatement statement = session.getServices().statements().analyzeStatement(sql);
     executor.checkTransactionState(statement.getStatement());
@@ -86,7 +92,7 @@ final class ExtendedProtocol {
     if (portalName.isEmpty()) {
       closePortal(portalName);
     } else {
-      checkNewName(portals, portalName, "cursor", "42P03", MAX_PORTALS);
+      checkNewName(portals, portalName, "cursor", SqlState.DUPLICATE_CURSOR, MAX_PORTALS);
     }
     Transaction transaction = session.getTransaction();
     if (!transaction.equals(portalTransaction)) {
@@ -104,12 +110,12 @@ final class ExtendedProtocol {
     int count = payload.readUnsignedShort();
     if (!formats.isValidFor(count)) {
       throw new PostgresException(
-          "08P01",
+          SqlState.PROTOCOL_VIOLATION,
           "bind message has %d parameter formats but %d parameters"
               .formatted(formats.binaryFlags().size(), count));
     } else if (count != types.size()) {
       throw new PostgresException(
-          "08P01",
+          SqlState.PROTOCOL_VIOLATION,
           "bind message supplies %d parameters, but prepared statement \"%s\" requires %d"
               .formatted(count, statementName, types.size()));
     }
@@ -193,7 +199,8 @@ final class ExtendedProtocol {
     } else if (portal.result == null && portal.exhaustedTag != null) {
       channel.sendCompletion(portal.exhaustedTag);
     } else if (portal.result == null) {
-      throw new PostgresException("55000", "portal \"" + name + "\" cannot be run");
+      throw new PostgresException(
+          SqlState.NOT_IN_PREREQUISITE_STATE, "portal \"" + name + "\" cannot be run");
     }
     if (portal.result != null) {
       sendRows(portal, portal.result, rowLimit);
@@ -330,7 +337,7 @@ final class ExtendedProtocol {
     PreparedStatement prepared = statements.get(name);
     if (prepared == null) {
       throw new PostgresException(
-          "26000",
+          SqlState.INVALID_SQL_STATEMENT_NAME,
           name.isEmpty()
               ? "unnamed prepared statement does not exist"
               : "prepared statement \"" + name + "\" does not exist");
@@ -341,7 +348,8 @@ final class ExtendedProtocol {
   private Portal getPortal(String name) {
     Portal portal = portals.get(name);
     if (portal == null) {
-      throw new PostgresException("34000", "portal \"" + name + "\" does not exist");
+      throw new PostgresException(
+          SqlState.INVALID_CURSOR_NAME, "portal \"" + name + "\" does not exist");
     }
     return portal;
   }
@@ -353,7 +361,8 @@ final class ExtendedProtocol {
   private static byte readTarget(PayloadReader payload) {
     byte target = payload.readByte();
     if (target != FrontendType.TARGET_STATEMENT && target != FrontendType.TARGET_PORTAL) {
-      throw new PostgresException("08P01", "invalid Describe or Close message subtype " + target);
+      throw new PostgresException(
+          SqlState.PROTOCOL_VIOLATION, "invalid Describe or Close message subtype " + target);
     }
     return target;
   }
@@ -364,7 +373,8 @@ final class ExtendedProtocol {
       throw new PostgresException(duplicateState, kind + " \"" + name + "\" already exists");
     } else if (existing.size() >= limit) {
       throw new PostgresException(
-          "54000", "a connection is limited to %d %ss".formatted(limit, kind));
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a connection is limited to %d %ss".formatted(limit, kind));
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.lockstep.gateway.frontend;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.execution.Execution;
 import dev.lockstep.gateway.execution.Result;
 import dev.lockstep.gateway.execution.StatementExecutor;
@@ -121,7 +122,8 @@ final class MessageLoop {
       // The remainder of a COPY that has failed.
       case FrontendType.COPY_DATA, FrontendType.COPY_DONE, FrontendType.COPY_FAIL -> {}
       default ->
-          throw new PostgresException("08P01", "invalid frontend message type " + message.type())
+          throw new PostgresException(
+                  SqlState.PROTOCOL_VIOLATION, "invalid frontend message type " + message.type())
               .withSeverity("FATAL");
     }
   }

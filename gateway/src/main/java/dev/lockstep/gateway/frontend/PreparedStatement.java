@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.frontend;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.execution.Execution;
 import dev.lockstep.gateway.routing.AnalyzedStatement;
 import dev.lockstep.wire.Field;
@@ -73,14 +74,15 @@ final class PreparedStatement {
    */
   PostgresException translateError(PostgresException error) {
     return rowDescription != null
-            && error.getSqlState().equals("08P01")
+            && error.getSqlState().equals(SqlState.PROTOCOL_VIOLATION)
             && String.valueOf(error.getMessage()).contains("result formats")
         ? createResultTypeError()
         : error;
   }
 
   private static PostgresException createResultTypeError() {
-    return new PostgresException("0A000", "cached plan must not change result type")
+    return new PostgresException(
+            SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
         .withField(PostgresException.ROUTINE_FIELD, "RevalidateCachedQuery");
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.frontend;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.wire.PayloadReader;
 import dev.lockstep.wire.PostgresException;
@@ -37,7 +38,9 @@ record StartupRequest(String login, Map<String, String> settings, List<String> p
     String login = parameters.remove("user");
     String database = parameters.remove("database");
     if (login == null) {
-      throw new PostgresException("28000", "no PostgreSQL user name specified in startup packet");
+      throw new PostgresException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          "no PostgreSQL user name specified in startup packet");
     } else if (!DATABASE_NAME.equals(database)) {
       throw new SqlException(
           "3D000",
@@ -60,7 +63,7 @@ record StartupRequest(String login, Map<String, String> settings, List<String> p
     }
     if (end < options.length()) {
       throw new SqlException(
-          "42601",
+          SqlState.SYNTAX_ERROR,
           "invalid command-line argument for server process: " + options.substring(end),
           "Use -c name=value.");
     }

@@ -2,6 +2,7 @@ package dev.lockstep.gateway.query;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.merge.ReadPlan.Fragment;
 import dev.lockstep.wire.Formats;
@@ -64,7 +65,7 @@ final class MergeTables implements AutoCloseable {
     totalBytes += row.body().length;
     if (totalBytes > MAX_TOTAL_BYTES) {
       throw new SqlException(
-          "54000",
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the rows to merge across shards exceed the limit of " + MAX_TOTAL_BYTES + " bytes",
           "Add conditions to the WHERE clause or select fewer columns.");
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.core.Sql;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.RejectionCode;
@@ -48,7 +49,8 @@ record CatalogEditor(Session session) {
   private static final Duration VOTE_POLL_INTERVAL = Duration.ofMillis(50);
 
   static SqlException createUndefinedRelation(QualifiedName name) {
-    return new SqlException("42P01", "relation \"" + name + "\" does not exist", null);
+    return new SqlException(
+        SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist", null);
   }
 
   void createTable(Statement.CreatePartitionedTable create) {
@@ -87,7 +89,10 @@ record CatalogEditor(Session session) {
       if (parent == null && findUnshardedNames(List.of(parentName.name())).isEmpty()) {
         throw createUndefinedRelation(parentName);
       } else if (parent == null || parent.partition() != null) {
-        throw new SqlException("42P17", "\"" + parentName.name() + "\" is not partitioned", null);
+        throw new SqlException(
+            SqlState.INVALID_OBJECT_DEFINITION,
+            "\"" + parentName.name() + "\" is not partitioned",
+            null);
       }
       table = parent.table();
       partitions = evaluatePartitions(table, statements);
@@ -149,7 +154,9 @@ record CatalogEditor(Session session) {
         session
             .getChannel()
             .sendNotice(
-                "NOTICE", "00000", "table \"" + name.name() + "\" does not exist, skipping");
+                "NOTICE",
+                SqlState.SUCCESSFUL_COMPLETION,
+                "table \"" + name.name() + "\" does not exist, skipping");
       } else {
         throw createUndefinedRelation(name);
       }
@@ -172,7 +179,7 @@ record CatalogEditor(Session session) {
         partition == null ? getAllShardIds() : List.of(partition.shardId()),
         Backoff.HOLD_TIMEOUT)) {
       throw new SqlException(
-          ClientErrors.OUTCOME_UNKNOWN,
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
           "the drop of \"%s\" is recorded, but a shard has not applied it within %d s"
               .formatted(
                   partition == null ? relation.table().name() : partition.name(),
@@ -194,9 +201,9 @@ record CatalogEditor(Session session) {
   private void reportDuplicate(String name, boolean ifNotExists) {
     String message = "relation \"" + name + "\" already exists";
     if (!ifNotExists) {
-      throw new SqlException("42P07", message, null);
+      throw new SqlException(SqlState.DUPLICATE_TABLE, message, null);
     }
-    session.getChannel().sendNotice("NOTICE", "42P07", message + ", skipping");
+    session.getChannel().sendNotice("NOTICE", SqlState.DUPLICATE_TABLE, message + ", skipping");
   }
 
   /** Returns false if a concurrent command has taken the name of a relation that it creates. */

@@ -4,10 +4,10 @@ import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.ChangeRequest;
 import dev.lockstep.client.ChangeStatus;
 import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.model.AbortReasons;
 import dev.lockstep.core.model.ChangeOptions;
-import dev.lockstep.gateway.session.ClientErrors;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
@@ -46,8 +46,9 @@ record ChangeRunner(Session session) {
       case ABORTED ->
           throw new SqlException(
               session.getCancellation().isRequested()
-                  ? "57014"
-                  : AbortReasons.findSqlState(String.valueOf(status.reason())).orElse("40000"),
+                  ? SqlState.QUERY_CANCELED
+                  : AbortReasons.findSqlState(String.valueOf(status.reason()))
+                      .orElse(SqlState.TRANSACTION_ROLLBACK),
               "change " + changeId + " aborted: " + status.reason(),
               null);
       case RUNNING, UNKNOWN -> throw createUnknownOutcome(changeId, status.reason());
@@ -59,7 +60,10 @@ record ChangeRunner(Session session) {
     changes.submitChange(
         request,
         () -> {
-          session.getChannel().sendNotice("NOTICE", "00000", "change id: " + request.changeId());
+          session
+              .getChannel()
+              .sendNotice(
+                  "NOTICE", SqlState.SUCCESSFUL_COMPLETION, "change id: " + request.changeId());
           session.getChannel().flush();
         });
     return changes.awaitOutcome(
@@ -76,7 +80,7 @@ record ChangeRunner(Session session) {
 
   private static SqlException createUnknownOutcome(String changeId, @Nullable String reason) {
     return new SqlException(
-        ClientErrors.OUTCOME_UNKNOWN,
+        SqlState.STATEMENT_COMPLETION_UNKNOWN,
         "the outcome of change " + changeId + " is unknown: " + reason,
         "Query lockstep.changes, or run: lockstep wait " + changeId);
   }

@@ -3,6 +3,7 @@ package dev.lockstep.gateway.schema;
 import dev.lockstep.client.ChangeStatus;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.core.Sql;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.session.GatewayServices;
 import dev.lockstep.rpc.Json;
 import dev.lockstep.sql.SqlException;
@@ -39,10 +40,12 @@ public final class ChangesView {
       return services.changes().listChanges(MAX_ROW_COUNT);
     } catch (MetadataUnavailableException failure) {
       throw new SqlException(
-          "57P03", "the state of changes is UNKNOWN: " + failure.getMessage(), null);
+          SqlState.CANNOT_CONNECT_NOW,
+          "the state of changes is UNKNOWN: " + failure.getMessage(),
+          null);
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
-      throw new SqlException("57P01", "the gateway is stopping", null);
+      throw new SqlException(SqlState.ADMIN_SHUTDOWN, "the gateway is stopping", null);
     }
   }
 }

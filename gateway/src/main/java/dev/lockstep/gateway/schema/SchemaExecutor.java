@@ -1,6 +1,7 @@
 package dev.lockstep.gateway.schema;
 
 import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.session.ClientErrors;
 import dev.lockstep.gateway.session.Session;
@@ -52,13 +53,15 @@ public record SchemaExecutor(Session session) {
     String commandTag = getCommandTag(statement);
     if (!session.getLogin().equals(Passwords.OPERATOR_LOGIN)) {
       throw new SqlException(
-          "42501",
+          SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: %s on a sharded table requires the login \"%s\""
               .formatted(commandTag, Passwords.OPERATOR_LOGIN),
           null);
     } else if (transaction.isReadOnly()) {
       throw new SqlException(
-          "25006", "cannot execute " + commandTag + " in a read-only transaction", null);
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "cannot execute " + commandTag + " in a read-only transaction",
+          null);
     }
     transaction.addSchemaStatement(statement);
     return Optional.of(commandTag);

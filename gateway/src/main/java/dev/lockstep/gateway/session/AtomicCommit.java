@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.session;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.GlobalTransactionId;
 import dev.lockstep.wire.link.LinkException;
@@ -38,7 +39,7 @@ record AtomicCommit(Session session) {
       rollBackPrepared(others, globalId);
       throw failure;
     } catch (PostgresException error) {
-      if (!error.getSqlState().equals(ClientErrors.OUTCOME_UNKNOWN)) {
+      if (!error.getSqlState().equals(SqlState.STATEMENT_COMPLETION_UNKNOWN)) {
         rollBackPrepared(others, globalId);
       }
       if ("lockstep_transaction".equals(error.getField(PostgresException.SCHEMA_FIELD))) {
@@ -101,7 +102,7 @@ record AtomicCommit(Session session) {
       }
     }
     throw new PostgresException(
-        ClientErrors.OUTCOME_UNKNOWN,
+        SqlState.STATEMENT_COMPLETION_UNKNOWN,
         "the transaction has committed, but its rows on shard %d are not visible until that shard is available"
             .formatted(shardId));
   }

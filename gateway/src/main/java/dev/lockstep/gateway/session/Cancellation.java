@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.session;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.ShardSession;
 import java.util.ArrayList;
@@ -34,7 +35,8 @@ public final class Cancellation {
 
   public void checkNotRequested() {
     if (requested) {
-      throw new PostgresException("57014", "canceling statement due to user request");
+      throw new PostgresException(
+          SqlState.QUERY_CANCELED, "canceling statement due to user request");
     }
   }
 

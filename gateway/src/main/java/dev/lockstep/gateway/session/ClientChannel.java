@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.session;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.wire.BackendType;
 import dev.lockstep.wire.FrontendType;
@@ -74,7 +75,7 @@ public final class ClientChannel {
     int limit = containsSql ? MAX_STATEMENT_BYTES : MAX_MESSAGE_BYTES;
     if (length > limit) {
       throw new SqlException(
-          "54000",
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
           "%s of %d bytes exceeds the limit of %d bytes"
               .formatted(containsSql ? "statement" : "message", length, limit),
           containsSql ? "Use parameters or COPY for large data." : null);

@@ -1,6 +1,7 @@
 package dev.lockstep.gateway.session;
 
 import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.wire.PostgresException;
@@ -11,9 +12,6 @@ import org.slf4j.LoggerFactory;
 
 /** Classifies every failure as the error that the client receives. */
 public final class ClientErrors {
-  /** The SQLSTATE statement_completion_unknown. */
-  public static final String OUTCOME_UNKNOWN = "40003";
-
   private static final Logger LOG = LoggerFactory.getLogger(ClientErrors.class);
   private static final Pattern LIVE_NAMESPACE = Pattern.compile("\\blockstep_t\\d+\\b");
 
@@ -28,7 +26,8 @@ public final class ClientErrors {
 
   public static PostgresException createUnknownOutcome(RuntimeException cause) {
     return new PostgresException(
-            OUTCOME_UNKNOWN, "the outcome of the write is unknown: " + cause.getMessage())
+            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+            "the outcome of the write is unknown: " + cause.getMessage())
         .withField(
             PostgresException.HINT_FIELD, "Check whether it took effect before sending it again.");
   }
@@ -44,13 +43,14 @@ public final class ClientErrors {
           new PostgresException(error.getSqlState(), message)
               .withField(PostgresException.HINT_FIELD, error.getHint());
       case LinkException error when error.getKind() == LinkException.Kind.OVERLOADED ->
-          new PostgresException("53300", message);
+          new PostgresException(SqlState.TOO_MANY_CONNECTIONS, message);
       case LinkException _, MetadataUnavailableException _, RpcException _ ->
-          new PostgresException("40001", "the transaction was rolled back: " + message)
+          new PostgresException(
+                  SqlState.SERIALIZATION_FAILURE, "the transaction was rolled back: " + message)
               .withField(PostgresException.HINT_FIELD, "Retry the transaction.");
       default -> {
         LOG.error("statement failed", failure);
-        yield new PostgresException("XX000", "internal error: " + failure);
+        yield new PostgresException(SqlState.INTERNAL_ERROR, "internal error: " + failure);
       }
     };
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.session;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.sql.SqlException;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -40,7 +41,7 @@ public final class MemoryBudget {
       if (charge != 0 && usedBytes.addAndGet(charge) > capacityBytes && charge > 0) {
         usedBytes.addAndGet(-charge);
         throw new SqlException(
-            "53200",
+            SqlState.OUT_OF_MEMORY,
             "out of memory: client statements exceed the gateway's limit of %d MiB"
                 .formatted(capacityBytes >> 20),
             "Retry, send smaller statements, or close prepared statements.");

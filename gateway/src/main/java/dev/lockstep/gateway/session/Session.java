@@ -1,6 +1,7 @@
 package dev.lockstep.gateway.session;
 
 import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.routing.PlannedQuery;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.key.EvaluationContext;
@@ -230,10 +231,11 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
   private void awaitRetry(Backoff backoff, LinkException failure) {
     cancellation.checkNotRequested();
     if (failure.getKind() == LinkException.Kind.OVERLOADED) {
-      throw new PostgresException("53300", String.valueOf(failure.getMessage()));
+      throw new PostgresException(
+          SqlState.TOO_MANY_CONNECTIONS, String.valueOf(failure.getMessage()));
     } else if (!backoff.awaitRetry()) {
       throw new PostgresException(
-          "40001",
+          SqlState.SERIALIZATION_FAILURE,
           "the statement was not executed within %d s: %s"
               .formatted(Backoff.HOLD_TIMEOUT.toSeconds(), failure.getMessage()));
     } else if (failure.getKind() == LinkException.Kind.STALE) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.wire.PostgresException;
@@ -48,7 +49,7 @@ public final class SettingValidator {
     if (name.length() + value.length() > MAX_SETTING_LENGTH
         || (current.size() >= MAX_SETTING_COUNT && !current.containsKey(name))) {
       throw new PostgresException(
-          "54000",
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a session is limited to %d settings of %d characters"
               .formatted(MAX_SETTING_COUNT, MAX_SETTING_LENGTH));
     }

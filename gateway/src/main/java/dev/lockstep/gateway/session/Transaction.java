@@ -1,6 +1,7 @@
 package dev.lockstep.gateway.session;
 
 import dev.lockstep.core.Sql;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
@@ -143,7 +144,7 @@ public final class Transaction {
               .filter(table -> table.schemaVersion() == schemaVersion)
               .isEmpty()) {
             throw new SqlException(
-                "40001",
+                SqlState.SERIALIZATION_FAILURE,
                 "could not serialize access due to a concurrent schema change",
                 "Retry the transaction.");
           }
@@ -169,7 +170,8 @@ public final class Transaction {
   private static void checkLimit(int count, int limit, String description) {
     if (count >= limit) {
       throw new PostgresException(
-          "54000", "a transaction is limited to " + limit + " " + description);
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction is limited to " + limit + " " + description);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.postgres.Jdbc;
 import java.sql.SQLException;
@@ -99,7 +100,7 @@ public final class Throttle {
       throw new SQLException(
           "not enough disk space: %d MiB are free, the change requires %d MiB more, and %d MiB are reserved for client writes"
               .formatted(freeBytes >> 20, requiredBytes >> 20, DISK_RESERVE_BYTES >> 20),
-          SqlStates.DISK_FULL);
+          SqlState.DISK_FULL);
     }
   }
 

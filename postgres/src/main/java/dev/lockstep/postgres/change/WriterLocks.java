@@ -148,7 +148,7 @@ public final class WriterLocks {
       runTransaction(transaction, connection -> runLockedSection(connection, transaction, timeout));
       return true;
     } catch (SQLException failure) {
-      if (!SqlStates.isLockFailure(failure)) {
+      if (!SqlFailures.isLockFailure(failure)) {
         throw failure;
       }
       waitsByTable.put(transaction.table(), "a lock on " + transaction.table());

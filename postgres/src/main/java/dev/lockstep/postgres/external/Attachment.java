@@ -1,7 +1,7 @@
 package dev.lockstep.postgres.external;
 
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import java.sql.Connection;
 import java.sql.SQLException;
 
@@ -33,7 +33,7 @@ public record Attachment(String clusterId, int shardId) {
     if (isTrue(connection, "to_regnamespace('lockstep') IS NULL")) {
       return false;
     } else if (isTrue(connection, "to_regclass('lockstep.attachment_v1') IS NULL")) {
-      throw SqlStates.createRefusal(
+      throw SqlFailures.createRefusal(
           "the database has a schema \"lockstep\" that adoption did not create");
     }
     Attachment stored =
@@ -42,7 +42,7 @@ public record Attachment(String clusterId, int shardId) {
             "SELECT cluster_id, shard_id FROM lockstep.attachment_v1",
             row -> new Attachment(row.getString(1), row.getInt(2)));
     if (!stored.equals(this)) {
-      throw SqlStates.createRefusal(
+      throw SqlFailures.createRefusal(
           "the database is shard %d of cluster %s".formatted(stored.shardId, stored.clusterId));
     }
     return true;

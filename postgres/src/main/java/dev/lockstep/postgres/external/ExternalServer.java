@@ -2,6 +2,7 @@ package dev.lockstep.postgres.external;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.PostgresLogin;
 import java.net.URLDecoder;
@@ -114,7 +115,7 @@ public record ExternalServer(
           primaries.isEmpty()
               ? String.join("; ", refusals)
               : "more than one host accepts writes: " + primaries,
-          "08001");
+          SqlState.UNABLE_TO_ESTABLISH_CONNECTION);
     }
     return primaries.getFirst();
   }

@@ -5,7 +5,7 @@ import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.TableDefinition;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.ChangePlanner;
 import dev.lockstep.postgres.change.plan.SwapObstacles;
@@ -113,7 +113,8 @@ public record TableSurvey(
           Jdbc.queryOptional(connection, QUERY_KEY_COLUMN, row -> row.getString(1), name)
               .orElseThrow(
                   () ->
-                      SqlStates.createRefusal(name + " is not partitioned by range on one column"));
+                      SqlFailures.createRefusal(
+                          name + " is not partitioned by range on one column"));
       KeyType keyType = TableValidator.readKeyType(connection, table);
       List<String> problems =
           new ArrayList<>(
@@ -183,7 +184,7 @@ public record TableSurvey(
         return new ArrayList<>(Jdbc.queryList(connection, sql, row -> row.getString(1)));
       } catch (SQLException failure) {
         throw new SqlException(
-            SqlStates.getState(failure), SqlStates.describeFailure(failure), null);
+            SqlFailures.getState(failure), SqlFailures.describeFailure(failure), null);
       }
     }
   }

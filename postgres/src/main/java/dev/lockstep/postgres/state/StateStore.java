@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.state;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.ShardPhase;
@@ -96,7 +97,8 @@ public final class StateStore implements AutoCloseable {
   /** Runs {@code body} in autocommit mode, after reconnecting if the connection was lost. */
   public synchronized <T> T callWithConnection(Jdbc.TransactionBody<T> body) throws SQLException {
     if (closed) {
-      throw new SQLException("the replica is no longer the primary", "08003");
+      throw new SQLException(
+          "the replica is no longer the primary", SqlState.CONNECTION_DOES_NOT_EXIST);
     }
     Connection connection = openConnection;
     if (connection == null || connection.isClosed()) {

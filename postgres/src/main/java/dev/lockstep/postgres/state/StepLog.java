@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.state;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.ShardPhase;
@@ -7,7 +8,6 @@ import dev.lockstep.core.model.Step;
 import dev.lockstep.core.participant.Participant;
 import dev.lockstep.core.participant.ShardAction;
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.postgres.change.SqlStates;
 import dev.lockstep.rpc.Json;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -31,7 +31,7 @@ public final class StepLog {
     long storedEpoch = lockState(connection);
     if (Participant.isFenced(step.epoch(), storedEpoch)) {
       throw new SQLException(
-          step + " is fenced by the stored epoch " + storedEpoch, SqlStates.SERIALIZATION_FAILURE);
+          step + " is fenced by the stored epoch " + storedEpoch, SqlState.SERIALIZATION_FAILURE);
     }
     auditStep(connection, step, null);
     if (step.epoch() > storedEpoch) {
@@ -72,7 +72,7 @@ public final class StepLog {
     if (!action.isLegalFrom(phase)) {
       throw new SQLException(
           "%s is illegal for change %s in phase %s".formatted(action, change.changeId(), phase),
-          SqlStates.SERIALIZATION_FAILURE);
+          SqlState.SERIALIZATION_FAILURE);
     }
     Jdbc.update(
         connection,

@@ -7,7 +7,7 @@ import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.server.PostgresRole;
 import dev.lockstep.sql.Analyzer;
@@ -35,7 +35,7 @@ public record TableDdl(String namespace, String tableName) {
     if (Analyzer.analyzeStatement(sql) instanceof Statement.CreatePartitionedTable statement) {
       return statement;
     }
-    throw SqlStates.createRefusal("expected CREATE TABLE ... PARTITION BY RANGE (column)");
+    throw SqlFailures.createRefusal("expected CREATE TABLE ... PARTITION BY RANGE (column)");
   }
 
   /** Creates the namespace and in it the parent table of a client's {@code createStatement}. */

@@ -6,7 +6,7 @@ import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.ConnectionSource;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SessionSettings;
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.ChangePlanner;
 import dev.lockstep.postgres.change.plan.SwapObstacles;
@@ -77,7 +77,7 @@ public final class TableValidator {
       connection.rollback();
       ddl.createTable(connection, sql, stride);
       if (!firstResult.equals(TableInspector.readRelations(connection, ddl))) {
-        throw SqlStates.createRefusal(
+        throw SqlFailures.createRefusal(
             "the definition of \""
                 + name
                 + "\" would differ between shards: use now() instead of the constant 'now'");
@@ -97,7 +97,7 @@ public final class TableValidator {
     int listIndex = (int) tokens.asList().stream().takeWhile(token -> !token.isSymbol("(")).count();
     if (tokens.getGroupContent(listIndex).splitAtCommas().stream()
         .anyMatch(element -> element.matchesWords(0, "like"))) {
-      throw SqlStates.createRefusal(
+      throw SqlFailures.createRefusal(
           "a partitioned table cannot be defined with LIKE: list its columns");
     }
   }
@@ -106,7 +106,7 @@ public final class TableValidator {
     List<String> objects =
         Jdbc.queryList(connection, QUERY_EXTERNAL_OBJECTS, row -> row.getString(1), ddl.getTable());
     if (!objects.isEmpty()) {
-      throw SqlStates.createRefusal(
+      throw SqlFailures.createRefusal(
           "partitioned table \"%s\" cannot depend on objects that exist on one shard only: %s"
               .formatted(ddl.tableName(), String.join(", ", objects)));
     }
@@ -118,11 +118,11 @@ public final class TableValidator {
         Jdbc.queryOptional(connection, QUERY_KEY_TYPE, row -> row.getString(1), ddl.getTable())
             .orElseThrow(
                 () ->
-                    SqlStates.createRefusal(
+                    SqlFailures.createRefusal(
                         "partitioned table \"" + ddl.tableName() + "\" requires a primary key"));
     KeyType keyType = KEY_TYPES.get(typeName);
     if (keyType == null) {
-      throw SqlStates.createRefusal(
+      throw SqlFailures.createRefusal(
           "the partition key has type " + typeName + "; expected a date, timestamp or integer");
     }
     return keyType;

@@ -5,6 +5,7 @@ import static dev.lockstep.postgres.change.TableFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
@@ -161,7 +162,7 @@ class InPlaceChangeTest {
     table.getEnvironment().setFreeDiskBytes(Throttle.DISK_RESERVE_BYTES - 1);
     ChangeExecution change = table.beginChange(DDL);
     change.startBuild();
-    assertThat(TableFixture.waitForFailure(change).sqlState()).isEqualTo(SqlStates.DISK_FULL);
+    assertThat(TableFixture.waitForFailure(change).sqlState()).isEqualTo(SqlState.DISK_FULL);
     table.abortAndCompare(change);
   }
 

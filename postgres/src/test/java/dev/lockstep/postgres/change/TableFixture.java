@@ -234,7 +234,7 @@ public final class TableFixture implements AutoCloseable {
         .pollInSameThread()
         .pollDelay(Duration.ZERO)
         .ignoreExceptionsMatching(
-            failure -> failure instanceof SQLException cause && SqlStates.isLockFailure(cause))
+            failure -> failure instanceof SQLException cause && SqlFailures.isLockFailure(cause))
         .untilAsserted(change::cleanUp);
     change.cleanUp();
     change.close();

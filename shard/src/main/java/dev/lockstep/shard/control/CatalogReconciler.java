@@ -7,7 +7,7 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.ChangeExecution;
 import dev.lockstep.postgres.change.SessionSettings;
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.state.CatalogRecords;
 import dev.lockstep.postgres.state.StateStore;
 import dev.lockstep.postgres.state.StoredState.StoredTable;
@@ -44,7 +44,7 @@ record CatalogReconciler(LocalState state, StateStore store, PrimaryEnvironment 
         creation.run();
       } catch (SQLException failure) {
         // A partition that awaits its drop would accept the rows of its successor.
-        if (dropFailure != null || SqlStates.isTransient(failure)) {
+        if (dropFailure != null || SqlFailures.isTransient(failure)) {
           throw failure;
         }
         creationFailure = failure;

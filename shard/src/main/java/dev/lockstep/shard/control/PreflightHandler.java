@@ -10,8 +10,9 @@ import dev.lockstep.client.ShardMethods.Refusal;
 import dev.lockstep.client.ShardMethods.ValidateRequest;
 import dev.lockstep.client.ShardMethods.ValidateResult;
 import dev.lockstep.client.ShardMethods.Validated;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.change.ChangeEngine;
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.state.StoredState.StoredTable;
 import dev.lockstep.postgres.table.TableValidator;
@@ -29,7 +30,7 @@ record PreflightHandler(
     StoredTable table = resolveTable(request.tableId(), request.sourceVersion());
     if (table.schemaVersion() != request.sourceVersion()) {
       return new Refusal(
-          SqlStates.SERIALIZATION_FAILURE,
+          SqlState.SERIALIZATION_FAILURE,
           "table \"%s\" is at version %d, not %d"
               .formatted(table.name(), table.schemaVersion(), request.sourceVersion()));
     }
@@ -56,7 +57,7 @@ record PreflightHandler(
   ValidateResult validateTable(ValidateRequest request) throws SQLException {
     if (environment.primary().isExternal()) {
       return new Refusal(
-          SqlStates.FEATURE_NOT_SUPPORTED,
+          SqlState.FEATURE_NOT_SUPPORTED,
           "on external servers, create a partitioned table on each server and then adopt it");
     }
     try {
@@ -82,7 +83,8 @@ record PreflightHandler(
       table = state.getStored().tables().get(tableId);
     }
     if (table == null) {
-      throw new SQLException("the table with id " + tableId + " does not exist", "42P01");
+      throw new SQLException(
+          "the table with id " + tableId + " does not exist", SqlState.UNDEFINED_TABLE);
     }
     return table;
   }
@@ -93,9 +95,9 @@ record PreflightHandler(
   }
 
   static Refusal convertToRefusal(SQLException failure) throws SQLException {
-    if (SqlStates.isTransient(failure)) {
+    if (SqlFailures.isTransient(failure)) {
       throw failure;
     }
-    return new Refusal(SqlStates.getState(failure), SqlStates.describeFailure(failure));
+    return new Refusal(SqlFailures.getState(failure), SqlFailures.describeFailure(failure));
   }
 }

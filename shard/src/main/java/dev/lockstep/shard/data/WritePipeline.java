@@ -1,5 +1,6 @@
 package dev.lockstep.shard.data;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.wire.BackendType;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.FrontendType;
@@ -114,8 +115,9 @@ final class WritePipeline {
         !bound
             || (access == Access.APPEND && error.getField(PostgresException.CONTEXT_FIELD) == null);
     return switch (error.getSqlState()) {
-      case "55P03", "40P01" -> awaitedTable ? new Failure.TableLocked() : new Failure.RowLocked();
-      case "57014" -> new Failure.LimitExceeded();
+      case SqlState.LOCK_NOT_AVAILABLE, SqlState.DEADLOCK_DETECTED ->
+          awaitedTable ? new Failure.TableLocked() : new Failure.RowLocked();
+      case SqlState.QUERY_CANCELED -> new Failure.LimitExceeded();
       default -> new Failure.Rejected(message);
     };
   }

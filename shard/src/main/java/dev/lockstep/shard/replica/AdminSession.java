@@ -1,5 +1,6 @@
 package dev.lockstep.shard.replica;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.postgres.server.PostgresRole;
@@ -78,7 +79,7 @@ final class AdminSession implements AutoCloseable {
 
   /** Returns whether the server refused a connection because recovery has not gone far enough. */
   static boolean isStartingUp(SQLException failure) {
-    return "57P03".equals(failure.getSQLState());
+    return SqlState.CANNOT_CONNECT_NOW.equals(failure.getSQLState());
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.lockstep.sql.key;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.KeyType;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.ParameterMapper;
@@ -49,7 +50,12 @@ public final class KeyEvaluator {
   public static long evaluateBound(String expression, KeyType type, EvaluationContext context) {
     String sql = "SELECT " + formatHexEncoding(expression, type);
     return decodeHex(type, context.evaluateQuery(sql, List.of(), false).getFirst())
-        .orElseThrow(() -> new SqlException("42P17", "cannot specify NULL in range bound", null));
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.INVALID_OBJECT_DEFINITION,
+                    "cannot specify NULL in range bound",
+                    null));
   }
 
   public OptionalLong evaluateKey(KeyExpression expression, KeyType type) {

@@ -1,5 +1,6 @@
 package dev.lockstep.sql.merge;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.KeyType;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.TokenRange;
@@ -50,14 +51,16 @@ public record RowLimit(@Nullable KeyExpression limit, @Nullable KeyExpression of
   public Window evaluateWindow(KeyEvaluator evaluator) {
     long start = offset == null ? 0 : evaluator.evaluateKey(offset, KeyType.BIGINT).orElse(0);
     if (start < 0) {
-      throw new SqlException("2201X", "OFFSET must not be negative", null);
+      throw new SqlException(
+          SqlState.INVALID_ROW_COUNT_IN_OFFSET, "OFFSET must not be negative", null);
     }
     long count =
         limit == null
             ? Long.MAX_VALUE
             : evaluator.evaluateKey(limit, KeyType.BIGINT).orElse(Long.MAX_VALUE);
     if (count < 0) {
-      throw new SqlException("2201W", "LIMIT must not be negative", null);
+      throw new SqlException(
+          SqlState.INVALID_ROW_COUNT_IN_LIMIT, "LIMIT must not be negative", null);
     }
     return new Window(start, start + Math.min(count, Long.MAX_VALUE - start));
   }

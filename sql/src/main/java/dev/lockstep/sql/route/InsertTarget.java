@@ -1,6 +1,7 @@
 package dev.lockstep.sql.route;
 
 import dev.lockstep.core.Sql;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
@@ -45,14 +46,14 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
     }
     if (key.isPresent() && !context.confirmCatalog()) {
       throw new SqlException(
-          "57P03",
+          SqlState.CANNOT_CONNECT_NOW,
           "the partitions of \""
               + getTable().name()
               + "\" cannot be read without a metadata quorum",
           null);
     }
     throw new SqlException(
-        "23514",
+        SqlState.CHECK_VIOLATION,
         "no partition of relation \"" + getTable().name() + "\" found for row",
         "No partition contains %s = %s."
             .formatted(

@@ -1,5 +1,6 @@
 package dev.lockstep.sql.route;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.ParameterMapper;
@@ -61,7 +62,8 @@ public final class QueryPlan {
    */
   public Route resolveRoute(List<Parameter> parameters, RoutingContext context) {
     if (parameters.size() < parameterCount) {
-      throw new SqlException("42P02", "there is no parameter $" + parameterCount, null);
+      throw new SqlException(
+          SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parameterCount, null);
     }
     return resolver.resolveRoute(parameters, context);
   }

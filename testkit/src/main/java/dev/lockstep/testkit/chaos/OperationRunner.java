@@ -1,5 +1,6 @@
 package dev.lockstep.testkit.chaos;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.testkit.history.Interval;
 import dev.lockstep.testkit.history.Operation;
@@ -40,7 +41,8 @@ final class OperationRunner {
       body.runStatements(this);
     } catch (SQLException failure) {
       error = failure.getSQLState() + " " + failure.getMessage();
-      boolean indeterminate = error.startsWith("08") || error.startsWith("40003");
+      boolean indeterminate =
+          error.startsWith("08") || error.startsWith(SqlState.STATEMENT_COMPLETION_UNKNOWN);
       outcome = mayCommit && indeterminate ? Operation.Outcome.UNKNOWN : Operation.Outcome.FAILED;
     }
     return new Operation(

@@ -1,5 +1,6 @@
 package dev.lockstep.testkit.history;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.testkit.history.ChangeReply.Scenario;
 import dev.lockstep.testkit.history.ChangeReply.State;
 import java.time.Duration;
@@ -92,7 +93,7 @@ record DecisionCheck(History history, List<Violation> violations) {
         switch (outcome.scenario()) {
           case INVALID -> reason.contains("check constraint");
           case CANCELLED -> reason.contains("cancelled");
-          case COMPETING -> reason.startsWith("55006");
+          case COMPETING -> reason.startsWith(SqlState.OBJECT_IN_USE);
           case REWRITE, NO_REWRITE, POSTPONED -> false;
         };
     if (!intended && !FAULT_REASON.matcher(reason).find()) {

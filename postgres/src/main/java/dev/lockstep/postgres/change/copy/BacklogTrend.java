@@ -1,6 +1,6 @@
 package dev.lockstep.postgres.change.copy;
 
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.core.SqlState;
 import java.sql.SQLException;
 import java.time.Duration;
 
@@ -28,7 +28,7 @@ final class BacklogTrend {
       throw new SQLException(
           "client writes arrive faster than they can be replayed: the backlog grew to %d entries"
               .formatted(entryCount),
-          SqlStates.PROGRAM_LIMIT_EXCEEDED);
+          SqlState.PROGRAM_LIMIT_EXCEEDED);
     }
   }
 }

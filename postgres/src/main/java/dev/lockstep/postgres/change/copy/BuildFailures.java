@@ -1,8 +1,9 @@
 package dev.lockstep.postgres.change.copy;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.postgres.change.BuildProgress.Failure;
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import java.sql.SQLException;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -36,10 +37,11 @@ public final class BuildFailures {
 
   /** Returns {@code failure} with the partition's name, unless it is transient. */
   public static SQLException addPartitionName(String partitionName, SQLException failure) {
-    return SqlStates.isTransient(failure) || failure instanceof Checkpoints.UnexpectedStageException
+    return SqlFailures.isTransient(failure)
+            || failure instanceof Checkpoints.UnexpectedStageException
         ? failure
         : new SQLException(
-            "partition " + partitionName + ": " + SqlStates.describeFailure(failure),
+            "partition " + partitionName + ": " + SqlFailures.describeFailure(failure),
             failure.getSQLState(),
             failure);
   }
@@ -69,12 +71,12 @@ public final class BuildFailures {
               || failure instanceof Checkpoints.UnexpectedStageException) {
             return;
           }
-          if (!SqlStates.isTransient(failure)) {
+          if (!SqlFailures.isTransient(failure)) {
             recordPermanentFailure(failure);
             return;
           }
-          retryReason = "a retry after: " + SqlStates.describeFailure(failure);
-          LOG.info("{}: retrying after {}", logPrefix, SqlStates.describeFailure(failure));
+          retryReason = "a retry after: " + SqlFailures.describeFailure(failure);
+          LOG.info("{}: retrying after {}", logPrefix, SqlFailures.describeFailure(failure));
           Thread.sleep(backoffMillis);
           retryReason = null;
         }
@@ -83,23 +85,24 @@ public final class BuildFailures {
       Thread.currentThread().interrupt();
     } catch (RuntimeException defect) {
       LOG.error("{}: unexpected exception", logPrefix, defect);
-      recordPermanentFailure(new SQLException("internal error: " + defect, "XX000", defect));
+      recordPermanentFailure(
+          new SQLException("internal error: " + defect, SqlState.INTERNAL_ERROR, defect));
     }
   }
 
   /** Returns {@code failure}, after recording it unless it is transient. */
   SQLException recordIfPermanent(SQLException failure) {
-    if (!SqlStates.isTransient(failure)) {
+    if (!SqlFailures.isTransient(failure)) {
       recordPermanentFailure(failure);
     }
     return failure;
   }
 
   private void recordPermanentFailure(SQLException cause) {
-    String message = SqlStates.describeFailure(cause);
+    String message = SqlFailures.describeFailure(cause);
     Failure failure =
         new Failure(
-            SqlStates.getState(cause),
+            SqlFailures.getState(cause),
             message.length() > MAX_MESSAGE_LENGTH
                 ? message.substring(0, MAX_MESSAGE_LENGTH) + "..."
                 : message);

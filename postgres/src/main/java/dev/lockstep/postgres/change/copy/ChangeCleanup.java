@@ -2,10 +2,10 @@ package dev.lockstep.postgres.change.copy;
 
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
-import dev.lockstep.postgres.change.SqlStates;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
@@ -88,7 +88,7 @@ final class ChangeCleanup {
     for (TriggerRemoval removal : removals) {
       if (removal.blocked()) {
         throw new SQLException(
-            "an open transaction uses " + removal.table(), SqlStates.LOCK_NOT_AVAILABLE);
+            "an open transaction uses " + removal.table(), SqlState.LOCK_NOT_AVAILABLE);
       }
       connections.runInTransaction(
           Durability.ASYNCHRONOUS,

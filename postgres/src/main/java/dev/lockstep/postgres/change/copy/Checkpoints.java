@@ -2,9 +2,10 @@ package dev.lockstep.postgres.change.copy;
 
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.plan.Projection;
@@ -68,7 +69,7 @@ final class Checkpoints {
     UnexpectedStageException(String namespace, Stage stage, Set<Stage> expected) {
       super(
           "the stage of %s is %s, expected one of %s".formatted(namespace, stage, expected),
-          SqlStates.NOT_IN_PREREQUISITE_STATE);
+          SqlState.NOT_IN_PREREQUISITE_STATE);
     }
   }
 
@@ -132,7 +133,7 @@ final class Checkpoints {
         "SELECT * FROM " + changeTable,
         row -> {
           if (row.getInt("format_version") != FORMAT_VERSION) {
-            throw SqlStates.createRefusal(
+            throw SqlFailures.createRefusal(
                 "%s has format version %d, expected %d"
                     .formatted(changeTable, row.getInt("format_version"), FORMAT_VERSION));
           }
@@ -235,7 +236,7 @@ final class Checkpoints {
     if (updatedCount != partitions.size()) {
       throw new SQLException(
           "%d of %d partitions are still empty".formatted(updatedCount, partitions.size()),
-          SqlStates.SERIALIZATION_FAILURE);
+          SqlState.SERIALIZATION_FAILURE);
     }
   }
 
@@ -341,7 +342,7 @@ final class Checkpoints {
     if (rowCount != 1) {
       throw new SQLException(
           "the checkpoint of partition " + partition.name() + " was modified concurrently",
-          SqlStates.SERIALIZATION_FAILURE);
+          SqlState.SERIALIZATION_FAILURE);
     }
   }
 

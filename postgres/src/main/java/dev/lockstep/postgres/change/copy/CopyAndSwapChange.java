@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.copy;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.postgres.Jdbc;
@@ -13,7 +14,6 @@ import dev.lockstep.postgres.change.ChangeExecution;
 import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.ShardEnvironment;
-import dev.lockstep.postgres.change.SqlStates;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.Throttle;
@@ -125,7 +125,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
     if (current == null || !current.isReady() || failures.getPermanentFailure() != null) {
       throw new SQLException(
           "the copy of table \"%s\" is not ready".formatted(layout.tableName()),
-          SqlStates.NOT_IN_PREREQUISITE_STATE);
+          SqlState.NOT_IN_PREREQUISITE_STATE);
     }
     current.runExclusively(
         () -> {

@@ -3,7 +3,7 @@ package dev.lockstep.postgres.change.copy;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.VerbatimSql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -35,7 +35,7 @@ final class EmptyPartitions {
                 Durability.ASYNCHRONOUS, connection -> captureBatch(connection, context, batch));
       } catch (SQLException failure) {
         // After a transient failure the partitions are still PENDING and are built one by one.
-        if (!SqlStates.isTransient(failure) || Thread.currentThread().isInterrupted()) {
+        if (!SqlFailures.isTransient(failure) || Thread.currentThread().isInterrupted()) {
           throw failure;
         }
       }

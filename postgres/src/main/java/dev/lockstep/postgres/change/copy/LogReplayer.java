@@ -2,11 +2,12 @@ package dev.lockstep.postgres.change.copy;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ParallelTasks;
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.VerbatimSql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -157,7 +158,7 @@ final class LogReplayer {
       return entryCount.get();
     } catch (SQLException failure) {
       if (bucketCount > 1
-          && (SqlStates.isRowRejection(failure) || SqlStates.isLockFailure(failure))) {
+          && (SqlFailures.isRowRejection(failure) || SqlFailures.isLockFailure(failure))) {
         return entryCount.get() + replayInParallel(1);
       }
       throw addRowKey(failure);
@@ -178,7 +179,7 @@ final class LogReplayer {
                         String.join(", ", context.mapping().locator().columns()),
                         row.getLong("actual_growth"),
                         row.getLong("expected_growth")),
-                SqlStates.UNIQUE_VIOLATION);
+                SqlState.UNIQUE_VIOLATION);
           }
           return row.getLong("entry_count");
         });
@@ -210,7 +211,7 @@ final class LogReplayer {
         entriesSinceRotation = 0;
       }
     } catch (SQLException failure) {
-      if (!SqlStates.isLockFailure(failure)) {
+      if (!SqlFailures.isLockFailure(failure)) {
         throw failure;
       }
     }

@@ -1,6 +1,6 @@
 package dev.lockstep.postgres.change.copy;
 
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.plan.RowMapping;
 import java.sql.Connection;
@@ -38,7 +38,7 @@ final class PartitionVerifier {
             throw new SQLException(
                 "verification failed: the live partition has %d rows with checksum %s, its copy has %d rows with checksum %s"
                     .formatted(row.getLong(1), row.getString(2), row.getLong(3), row.getString(4)),
-                SqlStates.DATA_CORRUPTED);
+                SqlState.DATA_CORRUPTED);
           }
           return row.getLong(1);
         });

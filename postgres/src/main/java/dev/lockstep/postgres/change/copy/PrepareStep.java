@@ -1,8 +1,8 @@
 package dev.lockstep.postgres.change.copy;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
-import dev.lockstep.postgres.change.SqlStates;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
 import dev.lockstep.postgres.change.copy.Checkpoints.Stage;
@@ -99,7 +99,7 @@ final class PrepareStep {
     replayingBuild = null;
     if (!scheduler.findBuildsWithBacklog(connection).isEmpty()) {
       throw new SQLException(
-          "a log has entries although writers are locked out", SqlStates.SERIALIZATION_FAILURE);
+          "a log has entries although writers are locked out", SqlState.SERIALIZATION_FAILURE);
     }
   }
 }

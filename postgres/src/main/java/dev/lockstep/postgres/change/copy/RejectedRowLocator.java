@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import java.sql.SQLException;
 import java.util.List;
 
@@ -52,7 +52,7 @@ final class RejectedRowLocator {
    */
   SQLException addRowKey(SQLException failure, List<String> setupStatements, String sourceQuery)
       throws InterruptedException {
-    if (!SqlStates.isRowRejection(failure)) {
+    if (!SqlFailures.isRowRejection(failure)) {
       return failure;
     }
     List<String> key = context.mapping().sourceKey();
@@ -64,7 +64,7 @@ final class RejectedRowLocator {
                 .collect(joining("\n")),
             quoteLiteral(sourceQuery),
             context.mapping().buildInsert(partition.getShadowTable(), "SELECT lockstep_row.*"),
-            quoteLiteral(SqlStates.getState(failure)),
+            quoteLiteral(SqlFailures.getState(failure)),
             ROW_FOUND,
             key.stream()
                 .map(column -> "lockstep_row." + quoteIdentifier(column))
@@ -86,8 +86,8 @@ final class RejectedRowLocator {
             "row (%s)=(%s): %s"
                 .formatted(
                     String.join(", ", key),
-                    SqlStates.describeFailure(result),
-                    SqlStates.describeFailure(failure)),
+                    SqlFailures.describeFailure(result),
+                    SqlFailures.describeFailure(failure)),
             failure.getSQLState(),
             failure);
       }

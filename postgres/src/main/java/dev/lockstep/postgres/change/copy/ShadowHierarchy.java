@@ -2,11 +2,12 @@ package dev.lockstep.postgres.change.copy;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ShardEnvironment;
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
@@ -97,7 +98,7 @@ final class ShadowHierarchy {
                 () ->
                     new SQLException(
                         "table \"%s\" has no partition \"%s\"".formatted(layout.tableName(), name),
-                        "42P01"));
+                        SqlState.UNDEFINED_TABLE));
     PartitionTables partition = new PartitionTables(layout, relation.oid(), name);
     List<String> statements = new ArrayList<>(List.of(WriterLocks.SET_LONG_LOCK_TIMEOUT));
     statements.addAll(
@@ -176,7 +177,7 @@ final class ShadowHierarchy {
             .limit(10)
             .toList();
     if (!modified.isEmpty()) {
-      throw SqlStates.createRefusal(
+      throw SqlFailures.createRefusal(
           "a session outside Lockstep modified these tables during the change: "
               + String.join(", ", modified));
     }

@@ -1,6 +1,6 @@
 package dev.lockstep.postgres.change.inplace;
 
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.core.SqlState;
 import java.sql.SQLException;
 
 /** The DDL is valid, but only copy-and-swap can apply it online. The SQLSTATE is 0A000. */
@@ -10,7 +10,7 @@ final class CopyRequiredException extends SQLException {
   private final String reason;
 
   CopyRequiredException(String reason) {
-    super("the in-place strategy cannot be used: " + reason, SqlStates.FEATURE_NOT_SUPPORTED);
+    super("the in-place strategy cannot be used: " + reason, SqlState.FEATURE_NOT_SUPPORTED);
     this.reason = reason;
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.inplace;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.postgres.TransactionHook;
@@ -8,7 +9,6 @@ import dev.lockstep.postgres.change.BuildProgress.Failure;
 import dev.lockstep.postgres.change.ChangeExecution;
 import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.ShardEnvironment;
-import dev.lockstep.postgres.change.SqlStates;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.copy.BuildFailures;
@@ -184,7 +184,7 @@ public final class FallbackChange implements ChangeExecution {
 
   /** This shard's partitions can require a copy although those of the planning shard did not. */
   private static boolean isRefusal(@Nullable Failure failure) {
-    return failure != null && failure.sqlState().equals(SqlStates.FEATURE_NOT_SUPPORTED);
+    return failure != null && failure.sqlState().equals(SqlState.FEATURE_NOT_SUPPORTED);
   }
 
   private synchronized void beginCopy() throws SQLException, InterruptedException {

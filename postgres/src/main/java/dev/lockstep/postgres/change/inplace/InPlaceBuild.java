@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.inplace;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.BuildProgress;
@@ -7,7 +8,7 @@ import dev.lockstep.postgres.change.BuildProgress.Failure;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ParallelTasks;
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.copy.BuildFailures;
 import dev.lockstep.postgres.change.copy.BuildFailures.ResumableWork;
@@ -147,7 +148,7 @@ final class InPlaceBuild {
     }
     throw new SQLException(
         "the in-place change of table \"%s\" is not ready".formatted(planner.layout().tableName()),
-        SqlStates.NOT_IN_PREREQUISITE_STATE);
+        SqlState.NOT_IN_PREREQUISITE_STATE);
   }
 
   /** Stops the build of {@code partitionName} and runs {@code work}, which adds or drops it. */
@@ -224,7 +225,7 @@ final class InPlaceBuild {
       indexes.dropIndexes(name -> !indexes.isOwnIndex(name));
       return true;
     } catch (SQLException failure) {
-      if (!SqlStates.isLockFailure(failure)) {
+      if (!SqlFailures.isLockFailure(failure)) {
         throw failure;
       }
       return false;

@@ -2,8 +2,9 @@ package dev.lockstep.postgres.change.inplace;
 
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.plan.AlterAction;
@@ -157,11 +158,12 @@ final class StatementProbe {
             usedNames.stream().filter(name -> !liveNames.contains(name)).toArray(String[]::new),
             quoteIdentifier(layout.liveNamespace()));
     if (conflict.isPresent()) {
-      throw new SQLException("relation \"%s\" already exists".formatted(conflict.get()), "42P07");
+      throw new SQLException(
+          "relation \"%s\" already exists".formatted(conflict.get()), SqlState.DUPLICATE_TABLE);
     }
     if (usedNames.stream()
         .anyMatch(Pattern.compile(TableLayout.TEMPORARY_NAME_PATTERN).asPredicate())) {
-      throw SqlStates.createRefusal(
+      throw SqlFailures.createRefusal(
           "names that match " + TableLayout.TEMPORARY_NAME_PATTERN + " are reserved");
     }
   }

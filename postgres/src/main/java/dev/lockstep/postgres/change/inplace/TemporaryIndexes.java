@@ -2,10 +2,10 @@ package dev.lockstep.postgres.change.inplace;
 
 import static dev.lockstep.core.Sql.quoteLiteral;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
-import dev.lockstep.postgres.change.SqlStates;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.WriterLocks;
 import java.sql.Connection;
@@ -77,10 +77,10 @@ record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
     try {
       Jdbc.execute(connection, index.buildCreateStatement(layout, true));
     } catch (SQLException failure) {
-      throw "42P07".equals(failure.getSQLState())
+      throw SqlState.DUPLICATE_TABLE.equals(failure.getSQLState())
           ? new SQLException(
               "a disconnected backend is still building " + index.temporaryName(),
-              SqlStates.SERIALIZATION_FAILURE,
+              SqlState.SERIALIZATION_FAILURE,
               failure)
           : failure;
     }

@@ -2,8 +2,8 @@ package dev.lockstep.postgres.change.inplace;
 
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.postgres.change.SqlStates;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import java.sql.Connection;
@@ -52,7 +52,7 @@ record VoteRecord(TableLayout layout) {
             new SQLException(
                 "%s has no vote of format version %d"
                     .formatted(layout.workNamespace(), FORMAT_VERSION),
-                SqlStates.NOT_IN_PREREQUISITE_STATE));
+                SqlState.NOT_IN_PREREQUISITE_STATE));
   }
 
   void dropRecord(Connection connection) throws SQLException {

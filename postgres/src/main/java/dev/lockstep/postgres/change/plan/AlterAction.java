@@ -1,6 +1,6 @@
 package dev.lockstep.postgres.change.plan;
 
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.sql.TokenCursor;
 import dev.lockstep.sql.TokenRange;
 import java.sql.SQLException;
@@ -48,7 +48,7 @@ public sealed interface AlterAction {
     if (options.containsKeywords("restart")
         || Stream.of("increment", "start", "minvalue", "maxvalue", "cycle", "no")
             .anyMatch(option -> options.containsKeywords("set", option))) {
-      throw SqlStates.createRefusal(
+      throw SqlFailures.createRefusal(
           "the identity sequence of column \"%s\" cannot be altered: each shard generates its own subset of values"
               .formatted(column));
     }
@@ -60,7 +60,7 @@ public sealed interface AlterAction {
 
   private static void checkTableAction(TokenRange tokens) throws SQLException {
     if (tokens.matchesWords(0, "add") && tokens.containsKeywords("references")) {
-      throw SqlStates.createRefusal(
+      throw SqlFailures.createRefusal(
           "foreign keys are not supported: they cannot be enforced across shards");
     }
     if (tokens.matchesWords(0, "rename", "to")
@@ -70,7 +70,7 @@ public sealed interface AlterAction {
                 Set.of(
                     "attach", "detach", "set", "reset", "owner", "inherit", "no", "of", "not",
                     "enable", "disable", "force", "cluster"))) {
-      throw SqlStates.createRefusal(
+      throw SqlFailures.createRefusal(
           "ALTER TABLE ... %s is not supported: a change alters columns, constraints and indexes"
               .formatted(tokens.slice(0, 2).getText()));
     }

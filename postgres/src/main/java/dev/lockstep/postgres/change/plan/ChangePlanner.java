@@ -2,13 +2,14 @@ package dev.lockstep.postgres.change.plan;
 
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.ConnectionSource;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SessionSettings;
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -119,7 +120,7 @@ public final class ChangePlanner {
                         || (action.tokens().matchesWords(0, "add")
                             && action.tokens().containsKeywords("default")));
     if (computesValues && SessionSettings.hasNonIsoDateStyle(clientSettings)) {
-      throw SqlStates.createRefusal(
+      throw SqlFailures.createRefusal(
           "a change that computes column values requires the ISO output format: run SET DateStyle ="
               + " ISO first");
     }
@@ -137,7 +138,7 @@ public final class ChangePlanner {
             layout.getLiveTable(),
             layout.getLiveTable());
     if (reference.isPresent()) {
-      throw SqlStates.createRefusal(
+      throw SqlFailures.createRefusal(
           "an expression refers to relation \"%s\", which the change replaces"
               .formatted(reference.get()));
     }
@@ -148,12 +149,13 @@ public final class ChangePlanner {
               + mapping.buildInsert(
                   layout.getShadowTable(), "SELECT * FROM ONLY " + layout.getLiveTable()));
     } catch (SQLException failure) {
-      if (!SqlStates.getState(failure).startsWith("42")) {
+      if (!SqlFailures.getState(failure).startsWith("42")) {
         throw failure;
       }
       throw new SQLException(
-          "the change cannot be applied to a copy of a row: " + SqlStates.describeFailure(failure),
-          SqlStates.FEATURE_NOT_SUPPORTED,
+          "the change cannot be applied to a copy of a row: "
+              + SqlFailures.describeFailure(failure),
+          SqlState.FEATURE_NOT_SUPPORTED,
           failure);
     }
   }

@@ -2,7 +2,7 @@ package dev.lockstep.postgres.change.plan;
 
 import static dev.lockstep.core.Sql.qualifyName;
 
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SqlException;
@@ -54,7 +54,7 @@ public record DdlStatement(
       throw new SQLException(failure.getMessage(), failure.getSqlState(), failure);
     }
     if (statements.isEmpty() || statements.size() > MAX_STATEMENT_COUNT) {
-      throw SqlStates.createRefusal(
+      throw SqlFailures.createRefusal(
           "a change must have 1 to %d statements, but has %d"
               .formatted(MAX_STATEMENT_COUNT, statements.size()));
     }
@@ -112,7 +112,7 @@ public record DdlStatement(
         return new DdlStatement(Kind.ALTER_INDEX, text, List.of(index), List.of());
       }
     }
-    throw SqlStates.createRefusal(
+    throw SqlFailures.createRefusal(
         "a change consists of ALTER TABLE, CREATE INDEX, DROP INDEX and ALTER INDEX ... RENAME"
             + " statements, but one starts with: "
             + tokens.slice(0, 4).getText());
@@ -120,7 +120,7 @@ public record DdlStatement(
 
   private static QualifiedName readTableName(TokenCursor cursor) throws SQLException {
     if (cursor.acceptWords("only")) {
-      throw SqlStates.createRefusal("ONLY is not supported: a change applies to every partition");
+      throw SqlFailures.createRefusal("ONLY is not supported: a change applies to every partition");
     }
     QualifiedName table = cursor.readName();
     cursor.acceptSymbol("*");
@@ -133,7 +133,7 @@ public record DdlStatement(
       boolean inNamespace =
           target.isInPublicSchema() || layout.liveNamespace().equals(target.schema());
       if (!inNamespace || (namesTable && !target.name().equals(layout.tableName()))) {
-        throw SqlStates.createRefusal(
+        throw SqlFailures.createRefusal(
             "a change applies to one table, \"%s\", but a statement names \"%s\""
                 .formatted(layout.tableName(), target));
       }

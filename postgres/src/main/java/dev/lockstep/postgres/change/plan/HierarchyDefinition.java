@@ -3,7 +3,7 @@ package dev.lockstep.postgres.change.plan;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import java.nio.charset.StandardCharsets;
@@ -39,7 +39,7 @@ public record HierarchyDefinition(
     List<RelationDefinition> relations =
         RelationDefinition.readRelations(connection, layout, layout.tableName());
     if (relations.isEmpty() || relations.getFirst().bound() != null) {
-      throw SqlStates.createRefusal(
+      throw SqlFailures.createRefusal(
           "\"%s\" is not the parent of a partitioned table".formatted(layout.tableName()));
     }
     return new HierarchyDefinition(

@@ -3,7 +3,7 @@ package dev.lockstep.postgres.change.plan;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.plan.ColumnDefinition.KeyRole;
 import java.sql.SQLException;
@@ -42,10 +42,10 @@ public record RowMapping(
       throws SQLException {
     List<String> sourceKey = getImmediateKey(source);
     if (sourceKey.isEmpty()) {
-      throw SqlStates.createRefusal("the table has no primary key, or a deferrable one");
+      throw SqlFailures.createRefusal("the table has no primary key, or a deferrable one");
     }
     if (target.stream().allMatch(column -> column.keyRole() == KeyRole.NONE)) {
-      throw SqlStates.createRefusal(
+      throw SqlFailures.createRefusal(
           "the table must keep a primary key: add the new one in the same change");
     }
     List<String> targetKey = getImmediateKey(target);
@@ -97,7 +97,7 @@ public record RowMapping(
             column ->
                 keyNumbers.contains(column.number()) && pipeline.isDeterministic(column.name()));
     if (key.size() < keyNumbers.size()) {
-      throw SqlStates.createRefusal(
+      throw SqlFailures.createRefusal(
           "neither the old nor the new primary key identifies a row in both schemas: add the new"
               + " key in one change and drop the old key's columns in another");
     }

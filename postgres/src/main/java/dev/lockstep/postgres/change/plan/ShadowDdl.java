@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.plan.RowPipeline.Term;
@@ -74,7 +74,7 @@ public final class ShadowDdl {
         ColumnDefinition.selectNames(source, ColumnDefinition::partitionKey);
     if (!partitionKey.equals(
         ColumnDefinition.selectNames(current, ColumnDefinition::partitionKey))) {
-      throw SqlStates.createRefusal(
+      throw SqlFailures.createRefusal(
           "partition key column %s cannot be renamed: statements are routed by it"
               .formatted(VerbatimSql.joinIdentifiers(partitionKey)));
     }

@@ -1,8 +1,9 @@
 package dev.lockstep.postgres.change.plan;
 
 import dev.lockstep.core.Sql;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.postgres.change.SqlStates;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -72,7 +73,8 @@ public final class SwapObstacles {
             Sql.quoteIdentifier(layout.shadowNamespace()),
             Sql.quoteIdentifier(layout.liveNamespace()));
     if (name.isPresent()) {
-      throw new SQLException("relation \"" + name.get() + "\" already exists", "42P07");
+      throw new SQLException(
+          "relation \"" + name.get() + "\" already exists", SqlState.DUPLICATE_TABLE);
     }
   }
 
@@ -91,7 +93,7 @@ public final class SwapObstacles {
   public static void checkTable(Connection connection, TableLayout layout) throws SQLException {
     List<String> obstacles = findObstacles(connection, layout);
     if (!obstacles.isEmpty()) {
-      throw SqlStates.createRefusal(
+      throw SqlFailures.createRefusal(
           "a copy of table \"%s\" cannot preserve: %s"
               .formatted(layout.tableName(), String.join(", ", obstacles)));
     }

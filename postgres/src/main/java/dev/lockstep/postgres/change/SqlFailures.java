@@ -1,23 +1,14 @@
 package dev.lockstep.postgres.change;
 
+import dev.lockstep.core.SqlState;
 import java.sql.SQLException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
-/** The SQLSTATE codes that changes raise, and the one classification of failures. */
-public final class SqlStates {
-  public static final String FEATURE_NOT_SUPPORTED = "0A000";
-  public static final String UNIQUE_VIOLATION = "23505";
-  public static final String SERIALIZATION_FAILURE = "40001";
-  public static final String DISK_FULL = "53100";
-  public static final String PROGRAM_LIMIT_EXCEEDED = "54000";
-  public static final String NOT_IN_PREREQUISITE_STATE = "55000";
-  public static final String LOCK_NOT_AVAILABLE = "55P03";
-  public static final String DATA_CORRUPTED = "XX001";
-
-  private static final String DEADLOCK_DETECTED = "40P01";
+/** Classifies and describes the SQL failures of a change. */
+public final class SqlFailures {
 
   /** Connection failures, rollbacks, exhausted resources and operator intervention. */
   private static final Set<String> TRANSIENT_CLASSES = Set.of("08", "40", "53", "57");
@@ -25,25 +16,25 @@ public final class SqlStates {
   /** Data exceptions, constraint violations, size limits and errors raised by functions. */
   private static final Set<String> ROW_CLASSES = Set.of("22", "23", "2F", "38", "54", "P0");
 
-  private SqlStates() {}
+  private SqlFailures() {}
 
   /** Returns the state of {@code failure}; an exception without one is a connection failure. */
   public static String getState(SQLException failure) {
     String state = failure.getSQLState();
-    return state == null || state.length() != 5 ? "08006" : state;
+    return state == null || state.length() != 5 ? SqlState.CONNECTION_FAILURE : state;
   }
 
   /** Returns whether the failed operation can succeed when it is repeated. */
   public static boolean isTransient(SQLException failure) {
     String state = getState(failure);
-    return (TRANSIENT_CLASSES.contains(state.substring(0, 2)) && !state.equals(DISK_FULL))
+    return (TRANSIENT_CLASSES.contains(state.substring(0, 2)) && !state.equals(SqlState.DISK_FULL))
         || isLockFailure(failure)
         || isCatalogConflict(failure);
   }
 
   public static boolean isLockFailure(SQLException failure) {
     String state = getState(failure);
-    return state.equals(LOCK_NOT_AVAILABLE) || state.equals(DEADLOCK_DETECTED);
+    return state.equals(SqlState.LOCK_NOT_AVAILABLE) || state.equals(SqlState.DEADLOCK_DETECTED);
   }
 
   /** Returns whether the values of one row can have caused {@code failure}. */
@@ -53,7 +44,7 @@ public final class SqlStates {
 
   /** Returns the refusal of a change that cannot be made safely. */
   public static SQLException createRefusal(String message) {
-    return new SQLException(message, FEATURE_NOT_SUPPORTED);
+    return new SQLException(message, SqlState.FEATURE_NOT_SUPPORTED);
   }
 
   /** Returns the primary message and the detail of {@code failure} on one line. */
@@ -75,7 +66,7 @@ public final class SqlStates {
   private static boolean isCatalogConflict(SQLException failure) {
     ServerErrorMessage error = findServerError(failure);
     return error != null
-        && UNIQUE_VIOLATION.equals(error.getSQLState())
+        && SqlState.UNIQUE_VIOLATION.equals(error.getSQLState())
         && "pg_catalog".equals(error.getSchema());
   }
 }
