@@ -40,3 +40,6 @@ rows, on PostgreSQL 15 and 18, with writes through both the log and the mirror.
   removed before the oracle looked. The design permits that, so the oracle now evaluates the DDL after
   every write; a rejection still needs a state that native DDL rejects.
 - `USING t.column` was assumed to be valid. PostgreSQL rejects it on the control table.
+- Open: seed 207 failed on PostgreSQL 18. With two identical indexes, a type change attached the
+  partition indexes to the opposite parents than on the control table. Rows and definitions were equal.
+  The likely cause is that PostgreSQL pairs identical indexes in catalog order.

@@ -1,0 +1,46 @@
+# Copying fast without delaying client commits
+
+**Problem.** A client commit waits until all earlier WAL, the copy's included, is flushed and on a
+standby. The copy must be as fast as possible while write p99 stays within twice its earlier value.
+
+**Setup.** Change B on one shard with three copies on one 32-core machine and one disk, PostgreSQL 15,
+17 partitions of 300,000 rows, 3,000 writes/s through the gateways. Each row is a single run.
+
+**First design (commit be77246).** Eight partitions at once, 2 MiB chunks, and a worker count that
+followed write latency.
+
+| Variant | Time | Write p99 before | During |
+|---|--:|--:|--:|
+| Adaptive | 48.2 s | 7.5 ms | 309 ms |
+| Unlimited | 12.0 s | 7.0 ms | 545 ms |
+| Unlimited, `backend_flush_after` and lz4 WAL compression | 13.2 s | 7.4 ms | 664 ms |
+| Unlimited, `wal_init_zero = off` | 13.0 s | 8.2 ms | 238 ms |
+| 400,000 rows/s | 16.0 s | 6.3 ms | 153 ms |
+| 400,000 rows/s, `wal_init_zero = off` | 16.2 s | 6.1 ms | 72 ms |
+
+The adaptive run was the slowest and still missed the latency limit. Latency over time showed periodic
+stalls of 30 to 150 ms at any copy rate. They disappeared with `wal_init_zero = off`: PostgreSQL
+zero-fills and syncs each new WAL segment while commits wait. No throttle can fix that, so the servers
+now run with the setting off. Without those stalls, eight chunks in flight still queue 16 MiB of WAL
+ahead of each commit, and the eight partitions reached their index builds together, so the copy and the
+builds never overlapped.
+
+**Second design (commit 9eecf07).** Chunks of 512 KiB at even intervals, a byte rate that follows write
+latency, one partition copying while earlier ones build indexes, and zstd for the index builds' WAL.
+These were measured together, on a machine whose host was contended, so only compare within the table.
+
+| Variant | Time | Write p99 before | During |
+|---|--:|--:|--:|
+| Adaptive, limit 1.8 times the baseline | 23.6 s | 20 ms | 45 ms |
+| Fixed 300,000 rows/s | 21.4 s | 19 ms | 573 ms |
+
+Without traffic it took 11.4 s against 7.2 s for the roofline, and wrote 1,094 MiB of WAL against 1,294.
+With about 54,000 rows/s going to one partition (700 statements/s, 100 rows per insert) the replay
+converged, and Prepare blocked writers for 59 ms and Swap for 1 ms; write p99 rose from 18 to 162 ms.
+
+**Rejected.** Binary COPY through the agent writes 150 bytes of WAL per row instead of 201, but costs
+4.2 µs of backend CPU per row instead of 2.0, before the agent's own share.
+
+**Third design.** The limit is 1.5 times the baseline, because clients saw more than the shard did.
+Three partitions copy at once, and index builds that queue together share the free workers; before,
+the first of them ran serially.
