@@ -33,6 +33,10 @@ final class DdlAnalyzer {
       return analyzeTruncate(sql, cursor);
     } else if (cursor.acceptWords("create")) {
       checkCreateModifiers(sql, tokens, cursor);
+    } else if (cursor.acceptWords("alter", "role") || cursor.acceptWords("alter", "user")) {
+      throw SqlException.createUnsupported(
+          "ALTER ROLE is not supported",
+          "All clients share one role on the shards; use SET or startup options.");
     }
     return new Statement.Utility(sql, tokens);
   }

@@ -36,6 +36,18 @@ public final class Lexer {
     return lexer.tokens;
   }
 
+  /** Returns the first token of {@code sql} that is not a semicolon, without reading further. */
+  public static Token readFirstToken(String sql) {
+    Lexer lexer = new Lexer(sql);
+    while (lexer.skipToToken()) {
+      lexer.readToken();
+      if (!lexer.tokens.getLast().isSymbol(";")) {
+        return lexer.tokens.getLast();
+      }
+    }
+    return new Token(Kind.END, "", sql.length(), sql.length());
+  }
+
   private boolean skipToToken() {
     while (position < sql.length()) {
       if (isWhitespace(peekAt(0))) {

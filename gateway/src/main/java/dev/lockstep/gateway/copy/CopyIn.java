@@ -9,6 +9,7 @@ import dev.lockstep.gateway.session.MemoryBudget;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.query.ManagedRelation;
+import dev.lockstep.sql.query.NameResolver;
 import dev.lockstep.sql.route.Router;
 import dev.lockstep.wire.FrontendType;
 import dev.lockstep.wire.Message;
@@ -82,6 +83,7 @@ public final class CopyIn {
   /** The first shard validates the statement before the client sends data. */
   private CopyIn startFirstShard() {
     if (relation == null) {
+      NameResolver.checkNotInternal(copy.table());
       startCopy(Session.HOME_SHARD_ID);
     } else if (relation.partition() != null) {
       startCopy(relation.partition().shardId());

@@ -13,6 +13,7 @@ import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.query.ManagedRelation;
+import dev.lockstep.sql.query.NameResolver;
 import dev.lockstep.sql.route.Router;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.link.Access;
@@ -121,6 +122,8 @@ record UtilityExecutor(Session session) {
                   namesByShard.computeIfAbsent(shardId, _ -> new ArrayList<>()).add(shardName));
       if (relation != null) {
         tables.add(relation.table());
+      } else {
+        NameResolver.checkNotInternal(name);
       }
     }
     Versions versions = PlannedQuery.getVersions(router.getCatalog(), tables);

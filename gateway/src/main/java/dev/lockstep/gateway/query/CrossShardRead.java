@@ -119,6 +119,12 @@ final class CrossShardRead {
         tables == null
             ? context.getSessions(List.of(route.getMergeShardId()), fetchSize > 0).getFirst()
             : tables.getSession();
+    if (tables != null
+        && route.query().syntax().tokens().asList().stream()
+            .noneMatch(token -> token.isWord("nextval"))) {
+      // This transaction is rolled back, which would silently discard the writes of a routine.
+      session.executeSql("SET TRANSACTION READ ONLY");
+    }
     BoundStatement statement = collector.getFinalBinder().bindStatement(sql, getFormats(0));
     List<ShardPortal> portals = List.of(new ShardPortal(session, statement, fetchSize));
     return new RowCursor(fields, portals, List.of(), new Window(0, Long.MAX_VALUE), tables);

@@ -186,7 +186,9 @@ public final class Participants {
       return;
     }
     List<Participant> writers =
-        participants.values().stream().filter(participant -> participant.written).toList();
+        participants.values().stream()
+            .filter(participant -> participant.written || participant.session.hasRunRoutine())
+            .toList();
     new AtomicCommit(session)
         .commitSessions(writers.stream().map(participant -> participant.session).toList());
     writers.forEach(participant -> participant.inTransaction = false);

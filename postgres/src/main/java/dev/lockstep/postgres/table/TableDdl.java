@@ -46,10 +46,7 @@ public record TableDdl(String namespace, String tableName) {
     Jdbc.execute(
         connection, parseStatement(createStatement).table().replaceIn(createStatement, getTable()));
     Jdbc.execute(connection, GRANT_TABLE.formatted(getTable()));
-    Jdbc.execute(
-        connection,
-        "GRANT USAGE ON SCHEMA %1$s TO %2$s; GRANT USAGE, SELECT ON ALL SEQUENCES IN SCHEMA %1$s TO %2$s"
-            .formatted(schema, APPLICATION_ROLE));
+    Jdbc.execute(connection, "GRANT USAGE ON SCHEMA " + schema + " TO " + APPLICATION_ROLE);
     for (String sequence :
         Jdbc.queryList(
             connection,
@@ -57,7 +54,14 @@ public record TableDdl(String namespace, String tableName) {
             row -> row.getString(1),
             schema)) {
       stride.restrictSequence(connection, qualifyName(namespace, sequence));
+      grantSequence(connection, qualifyName(namespace, sequence));
     }
+  }
+
+  /** Lets clients use the sequence with the quoted, qualified name {@code sequence}. */
+  public static void grantSequence(Connection connection, String sequence) throws SQLException {
+    Jdbc.execute(
+        connection, "GRANT USAGE, SELECT ON SEQUENCE " + sequence + " TO " + APPLICATION_ROLE);
   }
 
   /** Creates a table and then attaches it, which unlike PARTITION OF waits for no reader. */

@@ -210,6 +210,38 @@ class CutoverHazardTest {
   }
 
   @Test
+  void swapSucceedsAfterAnIdentitySequenceHasExceededItsNewType() throws Exception {
+    try (TableFixture numbered = createIdentityTable()) {
+      ChangeExecution change = numbered.buildChange("ALTER TABLE t ALTER id TYPE smallint");
+      change.prepare(NO_HOOK);
+      numbered.queryNumber("SELECT setval('t_id_seq', 40000)");
+      change.swap(NO_HOOK, SwapGate.NONE);
+      assertThatThrownBy(() -> Jdbc.execute(numbered.openClient(), "INSERT INTO t VALUES (0)"))
+          .hasMessageContaining("reached maximum value");
+    }
+  }
+
+  @Test
+  void refusesATypeThatAnIdentitySequenceHasExceeded() throws Exception {
+    try (TableFixture numbered = createIdentityTable()) {
+      numbered.queryNumber("SELECT setval('t_id_seq', 40000)");
+      assertThatThrownBy(() -> numbered.beginChange("ALTER TABLE t ALTER id TYPE smallint"))
+          .hasMessageContaining("40000 is out of bounds");
+    }
+  }
+
+  private static TableFixture createIdentityTable() throws SQLException {
+    return new TableFixture(
+        POSTGRES,
+        "t",
+        """
+        CREATE TABLE t (day int, id int GENERATED ALWAYS AS IDENTITY, PRIMARY KEY (day, id))
+          PARTITION BY RANGE (day);
+        CREATE TABLE p0 PARTITION OF t FOR VALUES FROM (0) TO (1)
+        """);
+  }
+
+  @Test
   void h19NoInsertReachesOnlyARetiredTable() throws Exception {
     AtomicInteger nextId = new AtomicInteger();
     ThreadLocal<Boolean> prepared = ThreadLocal.withInitial(() -> false);

@@ -3,6 +3,7 @@ package dev.lockstep.shard.control;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.postgres.table.SequenceStride;
+import dev.lockstep.postgres.table.TableDdl;
 import dev.lockstep.shard.PrimaryContext;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -31,5 +32,8 @@ record PrimaryEnvironment(
   @Override
   public void restrictSequence(Connection connection, String sequence) throws SQLException {
     stride.restrictSequence(connection, sequence);
+    if (!primary.isExternal()) {
+      TableDdl.grantSequence(connection, sequence);
+    }
   }
 }

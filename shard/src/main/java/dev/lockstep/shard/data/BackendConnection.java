@@ -1,9 +1,11 @@
 package dev.lockstep.shard.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.wire.BackendType;
+import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.FrontendType;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.MessageReader;
@@ -19,10 +21,12 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * A protocol-level connection to the local PostgreSQL, with a cache of prepared statements. Only
@@ -33,6 +37,8 @@ final class BackendConnection implements AutoCloseable {
   private static final int MAX_PREPARED_SQL_LENGTH = 16 << 10;
   private static final int MAX_TOTAL_SQL_LENGTH = 256 << 10;
   private static final int LOGIN_TIMEOUT_MILLIS = 10_000;
+  private static final List<String> LEXICAL_SETTINGS =
+      List.of("standard_conforming_strings", "client_encoding");
 
   /** Above the size of any RowDescription or ParameterDescription. */
   private static final int MAX_MESSAGE_BYTES = 320 << 10;
@@ -56,6 +62,7 @@ final class BackendConnection implements AutoCloseable {
   private long statementCount;
   private byte transactionStatus = 'I';
   private boolean replicationWaitCancelled;
+  private boolean lexicalSettingChanged;
 
   BackendConnection(PostgresLogin login) throws IOException {
     this.login = login;
@@ -104,10 +111,19 @@ final class BackendConnection implements AutoCloseable {
 
   void applySettings(Map<String, String> clientSettings, List<String> namespaces)
       throws IOException {
+
     String script =
         isTransactionFailed() ? "" : settings.buildUpdateScript(clientSettings, namespaces);
     if (!script.isEmpty()) {
       runScript(script);
+    }
+  }
+
+  /** Makes PostgreSQL split the next statement into the same tokens as the gateway did. */
+  void restoreLexicalSettings() throws IOException {
+    if (lexicalSettingChanged && !isTransactionFailed()) {
+      runScript("SET standard_conforming_strings = on; SET client_encoding = UTF8");
+      lexicalSettingChanged = false;
     }
   }
 
@@ -125,13 +141,29 @@ final class BackendConnection implements AutoCloseable {
     awaitReady();
   }
 
+  /** Returns the first column of the result of {@code sql}, which must contain no NULL. */
+  List<String> queryValues(String sql) throws IOException {
+    List<String> values = new ArrayList<>();
+    sendQuery(sql);
+    readResponse(row -> values.add(requireNonNull(DataRows.decodeText(row, 0))));
+    return values;
+  }
+
   /** Reads up to ReadyForQuery, then throws {@link PostgresException} if there was an error. */
   void awaitReady() throws IOException {
+    readResponse(_ -> {});
+  }
+
+  private void readResponse(Consumer<Message> rowConsumer) throws IOException {
     Message error = null;
     for (Message message = readMessage();
         message.type() != BackendType.READY_FOR_QUERY;
         message = readMessage()) {
-      error = message.type() == BackendType.ERROR_RESPONSE ? message : error;
+      if (message.type() == BackendType.DATA_ROW) {
+        rowConsumer.accept(message);
+      } else if (message.type() == BackendType.ERROR_RESPONSE) {
+        error = message;
+      }
     }
     if (error != null) {
       throw PostgresException.decode(error);
@@ -266,6 +298,8 @@ final class BackendConnection implements AutoCloseable {
         reader.peekBodyLength() > MAX_MESSAGE_BYTES ? readTruncatedMessage() : reader.readMessage();
     switch (message.type()) {
       case BackendType.READY_FOR_QUERY -> transactionStatus = message.body()[0];
+      case BackendType.PARAMETER_STATUS ->
+          lexicalSettingChanged |= LEXICAL_SETTINGS.contains(message.openPayload().readString());
       case BackendType.PARSE_COMPLETE -> unconfirmedStatements.poll();
       case BackendType.ERROR_RESPONSE -> recordError(PostgresException.decode(message));
       case BackendType.NOTICE_RESPONSE ->

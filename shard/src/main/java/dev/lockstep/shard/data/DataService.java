@@ -52,6 +52,8 @@ public final class DataService implements AutoCloseable {
   private final AtomicLong ddlGeneration = new AtomicLong();
   private final Map<Long, GatedSession> sessionsByLinkId = new ConcurrentHashMap<>();
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final boolean hostsUserObjects;
+  private volatile RoutineNames routineNames = RoutineNames.NONE;
   private volatile boolean closed;
 
   DataService(
@@ -67,6 +69,7 @@ public final class DataService implements AutoCloseable {
       maxConnections = Jdbc.queryOne(connection, "SHOW max_connections", row -> row.getInt(1));
     }
     this.shardId = primary.shardId();
+    this.hostsUserObjects = shardId == 0 && !primary.isExternal();
     this.agentLogin = primary.agentLogin();
     this.latencyMonitor = latencyMonitor;
     this.requestMemory = requestMemory;
@@ -168,6 +171,19 @@ public final class DataService implements AutoCloseable {
 
   Collection<GatedSession> getSessions() {
     return sessionsByLinkId.values();
+  }
+
+  /** Returns whether clients' routines and tables exist here beside internal namespaces. */
+  boolean hostsUserObjects() {
+    return hostsUserObjects;
+  }
+
+  RoutineNames getRoutineNames() {
+    return routineNames;
+  }
+
+  void setRoutineNames(RoutineNames names) {
+    routineNames = names;
   }
 
   boolean isClosed() {

@@ -1,11 +1,9 @@
 package dev.lockstep.shard.data;
 
-import dev.lockstep.wire.BackendType;
-import dev.lockstep.wire.DataRows;
-import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.LinkProtocol;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
 import java.io.IOException;
@@ -34,6 +32,7 @@ final class GatedSession implements AutoCloseable {
   }
 
   private final DataService service;
+  private final SearchPathSelector searchPath;
   private final Set<Long> writtenTableIds = new HashSet<>();
   private final Set<Long> bindingTableIds = new HashSet<>();
   private final Set<Long> restartableTableIds = new HashSet<>();
@@ -47,6 +46,7 @@ final class GatedSession implements AutoCloseable {
 
   GatedSession(DataService service) {
     this.service = service;
+    this.searchPath = new SearchPathSelector(service);
   }
 
   void setClientId(long clientId) {
@@ -90,12 +90,18 @@ final class GatedSession implements AutoCloseable {
     return current;
   }
 
-  /** Admits a statement and returns the connection, with {@code settings} applied. */
-  BackendConnection admitStatement(StatementTemplate template, Map<String, String> settings)
+  /**
+   * Admits a statement, applies {@code settings} and returns the statement to run.
+   *
+   * @param ddlExecuted whether the open transaction has run DDL
+   */
+  StatementTemplate admitStatement(
+      StatementTemplate template, Map<String, String> settings, boolean ddlExecuted)
       throws IOException, InterruptedException {
     Admission admission = service.getAdmission();
     Versions versions = template.versions();
     ConnectionLease holder = acquireLease();
+    boolean hasNoSnapshot = swapCountAtSnapshot == NO_SNAPSHOT;
     if (versions.dependsOnCatalog()) {
       admission.checkServing();
       List<Long> tableIds = versions.tables().stream().map(Versions.TableVersion::tableId).toList();
@@ -106,6 +112,7 @@ final class GatedSession implements AutoCloseable {
         bindingTableIds.addAll(tableIds);
       } while (admission.checkVersions(versions) != ServingAuthority.Verdict.CURRENT);
       checkSnapshot(holder.getConnection(), tableIds);
+      holder.getConnection().restoreLexicalSettings();
       if (template.access() != Access.READ) {
         writtenTableIds.addAll(tableIds);
       } else if (!rowsReturned) {
@@ -113,8 +120,28 @@ final class GatedSession implements AutoCloseable {
         restartableTableIds.addAll(tableIds);
       }
     }
-    holder.getConnection().applySettings(settings, admission.getLiveNamespaces());
-    return holder.getConnection();
+    BackendConnection connection = holder.getConnection();
+    if (!service.hostsUserObjects()
+        || !versions.dependsOnCatalog()
+        || connection.isTransactionFailed()) {
+      connection.applySettings(settings, admission.getLiveNamespaces());
+      return template;
+    }
+    RoutineNames routines = service.getRoutineNames();
+    long ddlGeneration = service.getDdlGeneration().get();
+    // A query before LOCK TABLE would take the transaction's snapshot too early.
+    if ((ddlExecuted || routines.ddlGeneration() != ddlGeneration)
+        && SearchPathSelector.isQuery(template)) {
+      routines = RoutineNames.readNames(connection, ddlGeneration);
+      if (hasNoSnapshot) {
+        service.setRoutineNames(routines);
+      }
+    }
+    return searchPath.applySearchPath(connection, template, settings, routines);
+  }
+
+  SearchPathSelector getSearchPath() {
+    return searchPath;
   }
 
   /** A snapshot that predates a swap does not contain the rows copied to the new table. */
@@ -129,16 +156,7 @@ final class GatedSession implements AutoCloseable {
   }
 
   private static boolean hasTransactionSnapshot(BackendConnection connection) throws IOException {
-    connection.sendQuery("SHOW transaction_isolation");
-    boolean readCommitted = false;
-    for (Message message = connection.readMessage();
-        message.type() != BackendType.READY_FOR_QUERY;
-        message = connection.readMessage()) {
-      readCommitted |=
-          message.type() == BackendType.DATA_ROW
-              && "read committed".equals(DataRows.decodeText(message, 0));
-    }
-    return !readCommitted;
+    return !connection.queryValues("SHOW transaction_isolation").contains("read committed");
   }
 
   /** Releases the tables that the current statement only reads: its portal now pins them. */
@@ -179,7 +197,16 @@ final class GatedSession implements AutoCloseable {
     rowsReturned = false;
     bindingTableIds.addAll(writtenTableIds);
     writtenTableIds.clear();
+    searchPath.endTransaction();
     swapCountAtSnapshot = NO_SNAPSHOT;
+  }
+
+  /** Returns the status of the link's ReadyForQuery. */
+  byte getTransactionStatus() {
+    if (!isInTransaction()) {
+      return 'I';
+    }
+    return searchPath.hasRunRoutine() ? LinkProtocol.STATUS_ROUTINE_EXECUTED : (byte) 'T';
   }
 
   boolean hasWrittenTables() {

@@ -30,7 +30,10 @@ import org.jspecify.annotations.Nullable;
  * an IOException concerns PostgreSQL, and an UncheckedIOException the gateway.
  */
 final class SessionLinkHandler {
-  private static final Pattern DDL_TAG = Pattern.compile("(ALTER|CREATE|DROP|DO|CALL)\\b.*");
+  /** CREATE TABLE AS, which cross-shard reads run, invalidates no statement and adds no routine. */
+  private static final Pattern DDL_TAG =
+      Pattern.compile("(ALTER|CREATE(?! TABLE AS)|DROP|DO|CALL)\\b.*");
+
   private static final int MAX_COPY_NOTICE_BYTES = 32 << 10;
   private static final Message DEADLOCK_ERROR =
       new PostgresException("40P01", "deadlock detected across shards")
@@ -118,14 +121,14 @@ final class SessionLinkHandler {
     LinkException failure = terminalFailure;
     if (failure == null) {
       try {
-        executeRequest(request);
+        executeOrRefuse(request);
         writer
             .beginMessage(BackendType.READY_FOR_QUERY)
-            .writeByte(session.isInTransaction() ? 'T' : 'I')
+            .writeByte(session.getTransactionStatus())
             .endMessage();
       } catch (IOException cause) {
         failure = session.translateFailure(cause);
-      } catch (PostgresException | SqlException cause) {
+      } catch (PostgresException cause) {
         failure =
             new LinkException(
                 LinkException.Kind.ABORTED,
@@ -144,6 +147,17 @@ final class SessionLinkHandler {
     }
   }
 
+  private void executeOrRefuse(Message request) throws IOException, InterruptedException {
+    try {
+      executeRequest(request);
+    } catch (SqlException refusal) {
+      writer.writeMessage(
+          new PostgresException(refusal.getSqlState(), String.valueOf(refusal.getMessage()))
+              .withField(PostgresException.HINT_FIELD, refusal.getHint())
+              .toMessage(BackendType.ERROR_RESPONSE));
+    }
+  }
+
   private void executeRequest(Message request) throws IOException, InterruptedException {
     PayloadReader payload = request.openPayload();
     if (request.type() == LinkProtocol.END_TRANSACTION) {
@@ -154,7 +168,10 @@ final class SessionLinkHandler {
     session.beginRequest();
     switch (request.type()) {
       case LinkProtocol.EXECUTE -> sendExecute(connection, admitTemplate(payload), payload);
-      case LinkProtocol.FETCH -> connection.sendExecute(payload.readString(), payload.readInt());
+      case LinkProtocol.FETCH -> {
+        session.getSearchPath().restoreIsolation(connection, settings);
+        connection.sendExecute(payload.readString(), payload.readInt());
+      }
       case LinkProtocol.CLOSE_PORTAL ->
           connection.sendClose(FrontendType.TARGET_PORTAL, payload.readString());
       case LinkProtocol.DESCRIBE -> {
@@ -173,9 +190,7 @@ final class SessionLinkHandler {
 
   private StatementTemplate admitTemplate(PayloadReader payload)
       throws IOException, InterruptedException {
-    StatementTemplate template = StatementTemplate.decode(payload);
-    session.admitStatement(template, settings);
-    return template;
+    return session.admitStatement(StatementTemplate.decode(payload), settings, ddlExecuted);
   }
 
   private void sendExecute(
@@ -278,6 +293,7 @@ final class SessionLinkHandler {
       throws IOException, InterruptedException {
     ConnectionLease lease = session.acquireLease();
     String literal = Sql.quoteLiteral(argument);
+    session.getSearchPath().restoreIsolation(lease.getConnection(), settings);
     try {
       switch (action) {
         case ROLLBACK -> {

@@ -38,6 +38,13 @@ public final class NameResolver {
     return INTERNAL_NAMESPACE.matcher(schema).matches();
   }
 
+  /** Throws 42P01 if the unmanaged relation {@code name} is in an internal namespace. */
+  public static void checkNotInternal(QualifiedName name) {
+    if (name.schema() != null && isInternalNamespace(name.schema())) {
+      throw new SqlException("42P01", "relation \"" + name + "\" does not exist", null);
+    }
+  }
+
   public @Nullable ManagedRelation findRelation(String name) {
     return relations.get(name);
   }
@@ -65,12 +72,10 @@ public final class NameResolver {
     List<ResolvedQuery.Source> sources = new ArrayList<>();
     for (RelationReference reference : query.relations()) {
       ManagedRelation relation = findRelation(reference.name());
-      String schema = reference.name().schema();
       if (relation != null) {
         sources.add(new ResolvedQuery.Source(reference, relation));
-      } else if (schema != null && isInternalNamespace(schema)) {
-        throw new SqlException(
-            "42P01", "relation \"" + reference.name() + "\" does not exist", null);
+      } else {
+        checkNotInternal(reference.name());
       }
     }
     return new ResolvedQuery(query, List.copyOf(sources));

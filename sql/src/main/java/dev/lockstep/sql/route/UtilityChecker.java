@@ -33,7 +33,9 @@ record UtilityChecker(NameResolver names) {
             && !tokens.containsKeywords("inherits");
     for (int index = 1; index < tokens.size(); index++) {
       Token token = tokens.get(index);
-      if (token.isIdentifier() && isRelationPosition(tokens, index, isTableDdl)) {
+      // An internal name can also be a row type or the text of a regclass constant.
+      if (NameResolver.isInternalNamespace(token.value())
+          || (token.isIdentifier() && isRelationPosition(tokens, index, isTableDdl))) {
         checkName(token.value(), tokens);
       } else if (hasCode && token.kind() == Token.Kind.STRING) {
         checkCode(token.value(), tokens);

@@ -18,6 +18,9 @@ import java.util.stream.Collectors;
 public final class LinkProtocol {
   public static final int VERSION = 1;
 
+  /** In ReadyForQuery: the open transaction can have run a routine, and so can have written. */
+  public static final byte STATUS_ROUTINE_EXECUTED = 'R';
+
   public static final byte OPEN_SESSION = 'o';
   public static final byte OPEN_WRITES = 'w';
 

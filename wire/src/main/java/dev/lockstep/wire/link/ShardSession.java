@@ -43,6 +43,7 @@ public final class ShardSession implements AutoCloseable {
   private @Nullable Map<String, String> sentSettings;
   private long reservedBytes;
   private boolean inTransaction;
+  private boolean routineExecuted;
   private boolean reusable = true;
   private volatile boolean closed;
 
@@ -184,6 +185,11 @@ public final class ShardSession implements AutoCloseable {
     }
   }
 
+  /** Returns whether the open transaction can have written through a routine. */
+  public boolean hasRunRoutine() {
+    return routineExecuted;
+  }
+
   public boolean hasPendingResponses() {
     return !pendingResponses.isEmpty();
   }
@@ -203,6 +209,7 @@ public final class ShardSession implements AutoCloseable {
     }
     if (message.type() == BackendType.READY_FOR_QUERY) {
       inTransaction = message.body()[0] != 'I';
+      routineExecuted = message.body()[0] == LinkProtocol.STATUS_ROUTINE_EXECUTED;
       pendingResponses.remove();
       return null;
     } else if (message.type() == LinkProtocol.FAILURE) {

@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change.copy;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 import static dev.lockstep.core.Sql.quoteLiteral;
 
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.OwnedSequence;
@@ -50,13 +51,16 @@ final class SequenceTransfer {
       if (!counterpartOids.contains(sequence.oid())) {
         environment.restrictSequence(connection, shadow);
       } else if (sequence.isIdentity()) {
+        // Like PostgreSQL, refuse a new column type that the sequence has already exceeded.
+        Jdbc.execute(
+            connection,
+            "SELECT setval(%s, last_value) FROM %s".formatted(quoteLiteral(shadow), live));
         // ALTER SEQUENCE blocks nextval and makes setval transactional. The old sequence is left
         // exhausted, so a nextval call that waited for the swap fails instead of repeating a value.
         statements.addAll(
             List.of(
                 "ALTER SEQUENCE " + live + " NO CYCLE",
-                "SELECT setval(%s, last_value, is_called) FROM %s"
-                    .formatted(quoteLiteral(shadow), live),
+                buildPositionTransfer(live, shadow),
                 "SELECT setval(seqrelid, CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END)"
                     + " FROM pg_sequence WHERE seqrelid = "
                     + quoteLiteral(live)
@@ -79,5 +83,15 @@ final class SequenceTransfer {
       }
     }
     return statements;
+  }
+
+  /** The swap must not fail, so a position outside the new type's range exhausts the sequence. */
+  private static String buildPositionTransfer(String live, String shadow) {
+    return """
+    SELECT setval(seqrelid, greatest(seqmin, least(last_value, seqmax)),
+                  is_called OR last_value NOT BETWEEN seqmin AND seqmax)
+    FROM %s live, pg_sequence WHERE seqrelid = %s::regclass
+    """
+        .formatted(live, quoteLiteral(shadow));
   }
 }

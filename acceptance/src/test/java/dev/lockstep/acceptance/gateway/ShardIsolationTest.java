@@ -1,0 +1,191 @@
+package dev.lockstep.acceptance.gateway;
+
+import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
+import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.postgres.Jdbc;
+import java.io.StringReader;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/** SQL that passes through to shard 0 must not reach that shard's part of a sharded table. */
+@Timeout(180)
+class ShardIsolationTest {
+  @RegisterExtension static final GatewayFixture GATEWAY = new GatewayFixture();
+
+  private Connection connection;
+
+  @BeforeAll
+  static void createObjects() throws SQLException {
+    try (Connection operator = GATEWAY.openConnection(0)) {
+      Jdbc.execute(
+          operator,
+          """
+          CREATE FUNCTION count_rows(name text) RETURNS bigint LANGUAGE plpgsql AS
+            'DECLARE n bigint; BEGIN EXECUTE ''SELECT count(*) FROM '' || name INTO n; RETURN n; END';
+          CREATE FUNCTION clear_items() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN DELETE FROM items; RETURN NULL; END';
+          CREATE VIEW item_count AS SELECT count_rows('items');
+          CREATE TABLE labels AS SELECT 1 AS id;
+          CREATE TABLE resets (id int);
+          CREATE CONSTRAINT TRIGGER clear AFTER INSERT ON resets INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION clear_items()
+          """);
+      Jdbc.execute(operator, GatewayFixture.getTableDdl("items"));
+      Jdbc.execute(operator, "INSERT INTO items VALUES (1), (1001), (2001)");
+    }
+  }
+
+  @BeforeEach
+  void openConnection() throws SQLException {
+    connection = GATEWAY.openConnection(0);
+  }
+
+  @AfterEach
+  void closeConnection() throws SQLException {
+    connection.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count_rows('items')",
+        "SELECT count_rows('items') FROM items WHERE id = 1",
+        "TABLE item_count",
+        "SELECT * FROM items, item_count",
+        "SELECT count_rows(tablename) FROM pg_tables WHERE tablename = 'items'",
+        "SELECT query_to_xml('TABLE items', true, true, '')",
+        "DO $$ BEGIN EXECUTE 'TABLE it' || 'ems'; END $$",
+        "BEGIN; INSERT INTO resets VALUES (1); SELECT 1; COMMIT",
+        "BEGIN; ALTER FUNCTION count_rows RENAME TO renamed; SELECT renamed('items')"
+      })
+  void routineCannotResolveAShardedTable(String sql) {
+    assertSqlState("42P01", () -> Jdbc.execute(connection, sql));
+  }
+
+  @Test
+  void routineInASuspendedPortalCannotResolveAShardedTable() throws SQLException {
+    connection.setAutoCommit(false);
+    try (var statement = connection.createStatement()) {
+      statement.setFetchSize(1);
+      ResultSet rows =
+          statement.executeQuery(
+              "SELECT count_rows(name) FROM unnest('{labels,items}'::text[]) name");
+      assertThat(rows.next()).isTrue();
+      assertThat(queryText(connection, "SELECT count(*) FROM items")).isEqualTo("3");
+      assertSqlState("42P01", rows::next);
+    }
+  }
+
+  @Test
+  void routineWorksInAQueryOnAShardedTable() throws SQLException {
+    assertThat(
+            queryText(connection, "SELECT items.id + count_rows('labels') FROM items WHERE id = 1"))
+        .isEqualTo("2");
+    assertThat(
+            queryText(
+                connection, "UPDATE items_0 SET amount = count_rows('labels') RETURNING amount"))
+        .isEqualTo("1");
+    assertThat(queryText(connection, "SELECT tableoid::regclass FROM items WHERE id = 1"))
+        .isEqualTo("items_0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count_rows('items'::regclass::text)",
+        "SELECT count_rows(oid::regclass::text) FROM pg_class WHERE relname = 'items'",
+        "BEGIN; CREATE TABLE archive (item lockstep_t1.items)",
+        "BEGIN; ALTER ROLE CURRENT_USER SET synchronous_commit = off",
+        "BEGIN; ALTER USER CURRENT_USER PASSWORD 'changed'"
+      })
+  void refusesStatement(String sql) {
+    assertSqlState("0A000", () -> Jdbc.execute(connection, sql));
+  }
+
+  @Test
+  void unpartitionedTableCannotDependOnTheRowTypeOfAShardedTable() {
+    assertSqlState(
+        "42704", () -> Jdbc.execute(connection, "BEGIN; CREATE TABLE archive (item items)"));
+  }
+
+  @Test
+  void copyAndTruncateCannotModifyAShadowTable() {
+    // PostgreSQL would report 3F000, and during a change would run the statements.
+    assertSqlState(
+        "42P01", () -> Jdbc.execute(connection, "TRUNCATE items_1, lockstep_t1_v2.items"));
+    assertSqlState(
+        "42P01",
+        () ->
+            connection
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY lockstep_t1_v2.items (id) FROM STDIN", new StringReader("2\n")));
+  }
+
+  @Test
+  void reportsTheFailedCommitOfAWriteInsideAView() throws SQLException {
+    Jdbc.execute(
+        connection,
+        """
+        CREATE TABLE visits (id int UNIQUE INITIALLY DEFERRED);
+        CREATE FUNCTION add_visits() RETURNS int LANGUAGE sql AS
+          'INSERT INTO visits VALUES (1), (1) RETURNING id';
+        CREATE VIEW visit AS SELECT add_visits()
+        """);
+    assertSqlState("23505", () -> Jdbc.execute(connection, "BEGIN; TABLE visit; COMMIT"));
+    assertSqlState(
+        "23505",
+        () ->
+            Jdbc.execute(
+                connection,
+                "BEGIN; DELETE FROM items_1; DELETE FROM items_2; TABLE visit; COMMIT"));
+    assertThat(queryText(connection, "SELECT count(*) FROM items")).isEqualTo("3");
+  }
+
+  @Test
+  void refusesAWriteInAMergeThatIsRolledBack() throws SQLException {
+    Jdbc.execute(connection, GatewayFixture.getTableDdl("merged"));
+    Jdbc.execute(
+        connection,
+        """
+        INSERT INTO merged SELECT generate_series(0, 2999);
+        CREATE TABLE totals (total bigint);
+        CREATE FUNCTION add_total(bigint) RETURNS void LANGUAGE sql AS 'INSERT INTO totals VALUES ($1)'
+        """);
+    assertSqlState(
+        "25006",
+        () ->
+            Jdbc.execute(
+                connection, "SELECT add_total(sum(merged.id + amount)) FROM merged, labels"));
+  }
+
+  @Test
+  void shardParsesStringsAsTheGatewayDoes() throws SQLException {
+    Jdbc.execute(
+        connection,
+        "BEGIN; UPDATE pg_settings SET setting = 'off' WHERE name = 'standard_conforming_strings'");
+    assertThat(queryText(connection, "SELECT length('a\\n')")).isEqualTo("3");
+  }
+
+  @Test
+  void applicationRoleCanUseTheSequenceOfAnAddedColumn() throws SQLException {
+    Jdbc.execute(connection, GatewayFixture.getTableDdl("numbered"));
+    Jdbc.execute(connection, "INSERT INTO numbered VALUES (1), (1001), (2001)");
+    Jdbc.execute(connection, "ALTER TABLE numbered ADD position serial");
+    Jdbc.execute(connection, "INSERT INTO numbered VALUES (2), (1002), (2002)");
+    assertThat(queryText(connection, "SELECT count(DISTINCT position) FROM numbered"))
+        .isEqualTo("6");
+  }
+}

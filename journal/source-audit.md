@@ -1,0 +1,58 @@
+# Source audit
+
+A model that wrote none of the code read it for mismatches with PostgreSQL, its protocol and Ratis.
+The PostgreSQL findings come from reading and experiment, not from a comparison with its source. Each
+fixed finding has a test that failed before the fix, on PostgreSQL 15.
+
+## Fixed
+
+| Finding | Effect | Fix |
+|---|---|---|
+| A routine, trigger, `DO` block or `query_to_xml` resolved a sharded table through the search path | Read or deleted only shard 0's rows, with no error | See below |
+| A sequence added by `ADD COLUMN x serial` had no grant | Every later INSERT failed | Grant it when the shadow is created |
+| An identity column was narrowed below its sequence's position | `setval` failed in the swap, after COMMIT, on every attempt | Begin refuses it. A position reached later exhausts the new sequence. |
+| A view called a function that writes, so the gateway took shard 0 for a reader and ignored its commit error | COMMIT was acknowledged for a rolled-back write | The agent reports that a routine ran, and the shard joins the atomic commit |
+| A function that writes ran in the merge of a cross-shard read, whose transaction is always rolled back | The write was acknowledged and lost | The final query is READ ONLY |
+| `ALTER ROLE CURRENT_USER` passed through, and PostgreSQL lets any role alter itself | Any client could change the password or the `synchronous_commit` default of all clients on shard 0 | Refused |
+| `COPY FROM` and `TRUNCATE` passed internal names through | A client could address a verified shadow table | 42P01, as for queries |
+| An unpartitioned table could have a column of a sharded table's row type | Such a dependency blocks every change of that table | Pass-through DDL runs without the live namespaces |
+| `UPDATE pg_settings` turned `standard_conforming_strings` off within a transaction | The shard split statements differently from the gateway that had checked them | The agent follows ParameterStatus and restores the setting |
+
+The tests are `ShardIsolationTest` and the identity cases of `CutoverHazardTest`.
+
+## Hiding sharded tables from routines
+
+| Option | Against it |
+|---|---|
+| Qualify every name in the gateway, and never put live namespaces on the path | `regclass` output, `pg_table_is_visible`, sequence names and error positions change for every query |
+| Put only the namespaces of a statement's own tables on the path | `SELECT count_rows(tablename) FROM pg_tables` stays wrong |
+| Remove the namespaces only for statements that can reach a routine | Needs the set of such names. Chosen. |
+
+The first two were not built. The agent of shard 0 reads the names from `pg_depend` after each DDL. A
+matching statement that also names a sharded table costs up to two more local round trips, and one per
+unqualified relation. The cost was not measured.
+
+**Wrong guess.** Restoring `standard_conforming_strings` before every statement also hid a client's
+`set_config` call from the gateway, which reads the value back in order to refuse it. An existing test
+caught that. The setting is now restored only before client statements.
+
+## Open, found by reading and not reproduced
+
+- A routine that runs through a user-defined operator, cast or domain, names an internal namespace, or
+  reads an adopted table still sees one shard.
+- A merge that calls `nextval` cannot be READ ONLY, so a routine's write in it is still discarded.
+- A function in an inserted partition key runs in its own transaction, so a rollback keeps its writes.
+- `SELECT t INTO x FROM t` may still create a row type dependency. Between a vote and its swap, that or
+  direct DDL on an adopted server can make the swap fail until the object is dropped.
+- The mirror trigger is SECURITY DEFINER with `public` on its path. On an adopted server, a role that
+  can create functions there could overload a name that the conversion uses.
+- A cancel request that reaches the pipelined `BEGIN` of a shard session would let the next statement
+  autocommit, although the client receives an error.
+
+## Checked without a finding
+
+`ReadBarrier` reads the term and then tests leadership. That is safe only if Ratis leaves the leader
+role before it raises its term. `RaftServerImpl.changeToFollower` of 3.3.1 does; check it on an upgrade.
+
+Reading found nothing in log replay, the version gate, write coalescing, two-phase commit, elections or
+the protocol frontend. It also missed the `ATTACH PARTITION` race that the fault-injection run found.
