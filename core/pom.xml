@@ -8,4 +8,12 @@
   </parent>
   <artifactId>lockstep-core</artifactId>
   <description>Records and protocol state machines, with no I/O, clock or threads</description>
+  <dependencies>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
 </project>
