@@ -28,7 +28,7 @@ It costs three small queries per transition.
 - Lease renewal and the transitions run on separate threads. Otherwise a Prepare that waits for a lock
   would let the serving lease expire.
 - Steps commit locally and confirm replication afterwards, before they report. A commit that waits for
-  a standby while it holds a table lock would stall every writer (hazard H7).
+  a standby while it holds a table lock would stall every writer.
 - The shard's view carries its own slice of the catalog. The first design fetched the whole catalog
   separately: 120 reads of 2,000 partitions at the instant of COMMIT, and a window in which the catalog
   was newer than the decisions that the shard had seen.

@@ -44,7 +44,7 @@ class CaptureHazardTest {
   }
 
   @Test
-  void h4ConversionIgnoresTheWritersTimeZone() throws Exception {
+  void conversionIgnoresTheWritersTimeZone() throws Exception {
     table.executeOnBoth("ALTER TABLE t ADD at timestamp DEFAULT '2030-01-01 12:00'");
     ChangeExecution change =
         table.beginChange(
@@ -62,7 +62,7 @@ class CaptureHazardTest {
   }
 
   @Test
-  void h10UniqueValuesThatMoveBetweenRowsDoNotAbortAParallelReplay() throws Exception {
+  void uniqueValuesThatMoveBetweenRowsDoNotAbortAParallelReplay() throws Exception {
     table.executeOnBoth("INSERT INTO t SELECT 0, -i, -i FROM generate_series(1, 25000) i");
     table.buildChange(UNIQUE_DDL).close();
     table.executeOnBoth(
@@ -75,7 +75,7 @@ class CaptureHazardTest {
   }
 
   @Test
-  void h13EntryThatCommitsAfterALaterOneIsReplayed() throws Exception {
+  void entryThatCommitsAfterALaterOneIsReplayed() throws Exception {
     ChangeExecution change = table.buildChange(DDL);
     Connection early =
         table.openTransaction(table.duplicateStatement("DELETE FROM t WHERE id = 3"));
@@ -86,7 +86,7 @@ class CaptureHazardTest {
   }
 
   @Test
-  void h14AndH16HotUpdatesAndUpsertsInEveryPhaseArePreserved() throws Exception {
+  void hotUpdatesAndUpsertsInEveryPhaseArePreserved() throws Exception {
     ConcurrentWriters writers = ConcurrentWriters.startMixedWrites(table, ROW_COUNT + 1000);
     ChangeExecution change = table.startThrottledChange(DDL, 3000);
     writers.waitForCommits(1500);
@@ -99,7 +99,7 @@ class CaptureHazardTest {
   }
 
   @Test
-  void h15InsertThatIsOpenWhenTheChangeStartsSurvives() throws Exception {
+  void insertThatIsOpenWhenTheChangeStartsSurvives() throws Exception {
     Connection writer =
         table.openTransaction(table.duplicateStatement("INSERT INTO t VALUES (1, 1000000, '1')"));
     ChangeExecution change = table.beginChange(DDL);
@@ -114,7 +114,7 @@ class CaptureHazardTest {
   }
 
   @Test
-  void h17DuplicateBeforePrepareFailsTheChange() throws Exception {
+  void duplicateBeforePrepareFailsTheChange() throws Exception {
     ChangeExecution change = table.buildChange(UNIQUE_DDL);
     table.executeOnBoth("INSERT INTO t VALUES (0, -1, '3')");
     assertThatThrownBy(() -> change.prepare(NO_HOOK)).isInstanceOf(SQLException.class);
@@ -124,7 +124,7 @@ class CaptureHazardTest {
   }
 
   @Test
-  void h17DuplicateAfterPrepareIsRefused() throws Exception {
+  void duplicateAfterPrepareIsRefused() throws Exception {
     ChangeExecution change = table.buildChange(UNIQUE_DDL);
     change.prepare(NO_HOOK);
     assertThatThrownBy(() -> table.executeOnBoth("INSERT INTO t VALUES (0, -1, '3')"))
@@ -133,7 +133,7 @@ class CaptureHazardTest {
   }
 
   @Test
-  void h17KeyConversionThatMergesTwoRowsFailsTheChange() throws Exception {
+  void keyConversionThatMergesTwoRowsFailsTheChange() throws Exception {
     ChangeExecution change = table.buildChange("ALTER TABLE t ALTER id TYPE int USING abs(id)");
     table.executeOnBoth("INSERT INTO t VALUES (0, -3, '1'); UPDATE t SET n = 1 WHERE id = -3");
     assertThat(waitForFailure(change).sqlState()).isEqualTo("23505");
@@ -141,7 +141,7 @@ class CaptureHazardTest {
   }
 
   @Test
-  void h18LogStaysSmallWhileALongQueryBlocksVacuum() throws Exception {
+  void logStaysSmallWhileALongQueryBlocksVacuum() throws Exception {
     ChangeExecution change = table.buildChange(DDL);
     Connection reader =
         table.openTransaction(
@@ -163,7 +163,7 @@ class CaptureHazardTest {
   }
 
   @Test
-  void h18LargeBacklogWithdrawsReadinessUntilItShrinks() throws Exception {
+  void largeBacklogWithdrawsReadinessUntilItShrinks() throws Exception {
     table.executeIn(
         "public",
         """
@@ -189,7 +189,7 @@ class CaptureHazardTest {
   }
 
   @Test
-  void h18ShrinkingDiskFailsTheChangeAndNotTheWriters() throws Exception {
+  void shrinkingDiskFailsTheChangeAndNotTheWriters() throws Exception {
     ChangeExecution change = table.startThrottledChange(DDL, 500);
     table.getEnvironment().setFreeDiskBytes(Throttle.DISK_RESERVE_BYTES - 1);
     assertThat(waitForFailure(change).sqlState()).isEqualTo("53100");
@@ -208,7 +208,7 @@ class CaptureHazardTest {
   }
 
   @Test
-  void h27TerminatedBackendsNeverYieldAPartialCopy() throws Exception {
+  void terminatedBackendsNeverYieldAPartialCopy() throws Exception {
     ChangeExecution change = table.startThrottledChange(DDL, 4000);
     ConcurrentWriters writers = ConcurrentWriters.startMixedWrites(table, ROW_COUNT);
     long terminatedCount = 0;
@@ -227,7 +227,7 @@ class CaptureHazardTest {
   }
 
   @Test
-  void h28ResumeCopiesExactlyTheChunksThatDidNotCommit() throws Exception {
+  void resumeCopiesExactlyTheChunksThatDidNotCommit() throws Exception {
     table.executeIn(
         "public",
         "CREATE FUNCTION wait_at_first_row(id int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN"
@@ -289,7 +289,7 @@ class CaptureHazardTest {
           0     | 23502 | ALTER TABLE t ALTER n SET NOT NULL
           60000 | 23514 | ALTER TABLE t ADD CHECK (length(v) < 7)
           """)
-  void h29RejectedRowIsNamedAndALaterChangeSucceeds(int extraRowCount, String sqlState, String ddl)
+  void rejectedRowIsNamedAndALaterChangeSucceeds(int extraRowCount, String sqlState, String ddl)
       throws Exception {
     table.executeOnBoth(
         "INSERT INTO t SELECT 2, -i, i FROM generate_series(1, %d) i; INSERT INTO t VALUES (2, 1000002, 'invalid', NULL)"
@@ -303,7 +303,7 @@ class CaptureHazardTest {
   }
 
   @Test
-  void h32UnreplayedWritesSurviveWalRecovery() throws Exception {
+  void unreplayedWritesSurviveWalRecovery() throws Exception {
     try (TemporaryPostgres server = new TemporaryPostgres().start();
         TableFixture recovered = TableFixture.createStandardTable(server, 3000)) {
       recovered.buildChange(DDL).close();
@@ -320,7 +320,7 @@ class CaptureHazardTest {
   }
 
   @Test
-  void h34TruncateIsRefusedAndReplicaRoleWritesAreCaptured() throws Exception {
+  void truncateIsRefusedAndReplicaRoleWritesAreCaptured() throws Exception {
     ChangeExecution change = table.buildChange(DDL);
     assertThatThrownBy(() -> table.executeOnBoth("TRUNCATE p1"))
         .hasFieldOrPropertyWithValue("SQLState", "55006");
@@ -336,7 +336,7 @@ class CaptureHazardTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"begun", "copying", "ready", "prepared"})
-  void h34PartitionsAreCreatedAndDroppedInEveryPhase(String phase) throws Exception {
+  void partitionsAreCreatedAndDroppedInEveryPhase(String phase) throws Exception {
     ChangeExecution change =
         switch (phase) {
           case "begun" -> table.beginChange(DDL);

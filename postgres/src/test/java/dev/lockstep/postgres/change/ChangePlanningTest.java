@@ -89,7 +89,7 @@ class ChangePlanningTest {
           statistics object  | CREATE STATISTICS correlation ON id, n FROM t
           subpartitioned     | CREATE TABLE p3 PARTITION OF t DEFAULT PARTITION BY HASH (id)
           """)
-  void h9AndH24ObjectThatASwapWouldLoseIsRefused(String description, String ddl) throws Exception {
+  void objectThatASwapWouldLoseIsRefused(String description, String ddl) throws Exception {
     table.executeIn(table.getLiveNamespace(), ddl);
     assertThatThrownBy(() -> table.planChange("ALTER TABLE t ADD x int", Map.of()))
         .hasMessageContaining(description)

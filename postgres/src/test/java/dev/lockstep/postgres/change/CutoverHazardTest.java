@@ -50,7 +50,7 @@ class CutoverHazardTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"t", "p1"})
-  void h1AndH3WriteThatCommitsDuringTheLockWaitIsReplayed(String relation) throws Exception {
+  void writeThatCommitsDuringTheLockWaitIsReplayed(String relation) throws Exception {
     ChangeExecution change = table.buildChange(DDL);
     Connection writer =
         table.openTransaction(
@@ -75,8 +75,7 @@ class CutoverHazardTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"DELETE FROM t WHERE id = 1", "UPDATE t SET n = 1 WHERE id = 1"})
-  void h2WriterWhoseSnapshotPredatesTheCopyGetsASerializationFailure(String write)
-      throws Exception {
+  void writerWhoseSnapshotPredatesTheCopyGetsASerializationFailure(String write) throws Exception {
     Connection writer =
         table.openTransaction("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1");
     ChangeExecution change = table.buildChange(DDL);
@@ -88,7 +87,7 @@ class CutoverHazardTest {
   }
 
   @Test
-  void h5OpenPortalFinishesOnTheOldSchemaAndDelaysOnlyTheCleanup() throws Exception {
+  void openPortalFinishesOnTheOldSchemaAndDelaysOnlyTheCleanup() throws Exception {
     ChangeExecution change = table.buildChange("ALTER TABLE t ALTER v TYPE int USING 0");
     Connection reader = table.openTransaction("DECLARE pinned CURSOR FOR SELECT v FROM t");
     change.prepare(NO_HOOK);
@@ -103,7 +102,7 @@ class CutoverHazardTest {
   }
 
   @Test
-  void h6IdleBlockersOfPrepareAndSwapAreTerminated() throws Exception {
+  void idleBlockersOfPrepareAndSwapAreTerminated() throws Exception {
     ChangeExecution change = table.buildChange(DDL);
     Connection writer = table.openTransaction("DELETE FROM t WHERE id = 2");
     Connection rowLocker = table.openTransaction("SELECT FROM t WHERE id = 1 FOR UPDATE");
@@ -115,7 +114,7 @@ class CutoverHazardTest {
   }
 
   @Test
-  void h7AndH15StepsNeitherWaitForAStandbyNorMissACommitThatDoes() throws Exception {
+  void stepsNeitherWaitForAStandbyNorMissACommitThatDoes() throws Exception {
     Connection admin = table.openSession(POSTGRES.getAdminLogin());
     Connection writer = table.openClient();
     ChangeExecution change = table.beginChange(DDL);
@@ -146,7 +145,7 @@ class CutoverHazardTest {
   }
 
   @Test
-  void h8AbortStopsTheMirrorAlthoughAReaderBlocksDropTrigger() throws Exception {
+  void abortStopsTheMirrorAlthoughAReaderBlocksDropTrigger() throws Exception {
     ChangeExecution aborted = table.buildChange(DDL);
     aborted.prepare(NO_HOOK);
     Connection reader = table.openTransaction("SELECT count(*) FROM t");
@@ -162,7 +161,7 @@ class CutoverHazardTest {
   }
 
   @Test
-  void h8CaptureDisplacesASlowAutovacuum() throws Exception {
+  void captureDisplacesASlowAutovacuum() throws Exception {
     Map<String, String> settings = Map.of("autovacuum_naptime", "1s");
     try (TemporaryPostgres server = new TemporaryPostgres(settings).start();
         TableFixture vacuumed = TableFixture.createStandardTable(server, 0)) {
@@ -183,7 +182,7 @@ class CutoverHazardTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"serial", "int GENERATED ALWAYS AS IDENTITY"})
-  void h9AndH25SequenceContinuesAboveEveryIssuedValue(String type) throws Exception {
+  void sequenceContinuesAboveEveryIssuedValue(String type) throws Exception {
     try (TableFixture numbered =
         new TableFixture(
             POSTGRES,
@@ -242,7 +241,7 @@ class CutoverHazardTest {
   }
 
   @Test
-  void h19NoInsertReachesOnlyARetiredTable() throws Exception {
+  void noInsertReachesOnlyARetiredTable() throws Exception {
     AtomicInteger nextId = new AtomicInteger();
     ThreadLocal<Boolean> prepared = ThreadLocal.withInitial(() -> false);
     ConcurrentWriters writers =
@@ -273,7 +272,7 @@ class CutoverHazardTest {
   }
 
   @Test
-  void h20VacuumOfTheShadowAcrossTheSwapCorruptsNothing() throws Exception {
+  void vacuumOfTheShadowAcrossTheSwapCorruptsNothing() throws Exception {
     table.executeOnBoth("INSERT INTO t SELECT 0, -i, i FROM generate_series(1, 100000) i");
     ChangeExecution change = table.buildChange("CREATE INDEX ON t (v)");
     change.prepare(NO_HOOK);
@@ -309,7 +308,7 @@ class CutoverHazardTest {
   }
 
   @Test
-  void h21MaintenanceLockOnShadowAndLogBlocksNeitherStepsNorClients() throws Exception {
+  void maintenanceLockOnShadowAndLogBlocksNeitherStepsNorClients() throws Exception {
     ChangeExecution change = table.buildChange(DDL);
     Connection maintenance = table.openSession(POSTGRES.getAgentLogin());
     maintenance.setAutoCommit(false);
@@ -339,7 +338,7 @@ class CutoverHazardTest {
   }
 
   @Test
-  void h22EachLockAttemptIsANewTransaction() throws Exception {
+  void eachLockAttemptIsANewTransaction() throws Exception {
     ChangeExecution change = table.buildChange(DDL);
     Connection writer =
         table.openTransaction(table.duplicateStatement("DELETE FROM t WHERE id = 1"));
@@ -357,7 +356,7 @@ class CutoverHazardTest {
   }
 
   @Test
-  void h23ReplayContinuesAfterAPrepareThatFailedAtItsCommit() throws Exception {
+  void replayContinuesAfterAPrepareThatFailedAtItsCommit() throws Exception {
     ChangeExecution change = table.buildChange(DDL);
     assertThatThrownBy(() -> change.prepare(CutoverHazardTest::failAtCommit))
         .hasFieldOrPropertyWithValue("SQLState", "23505");
@@ -368,7 +367,7 @@ class CutoverHazardTest {
   }
 
   @Test
-  void h23AndH26FailedSwapKeepsBothTablesAndReopensTheGate() throws Exception {
+  void failedSwapKeepsBothTablesAndReopensTheGate() throws Exception {
     ChangeExecution change = table.buildChange(DDL);
     ConcurrentWriters writers = ConcurrentWriters.startMixedWrites(table, 300);
     change.prepare(NO_HOOK);
@@ -400,7 +399,7 @@ class CutoverHazardTest {
   }
 
   @Test
-  void h26SwapWhoseReplyWasLostIsNeitherRepeatedNorAborted() throws Exception {
+  void swapWhoseReplyWasLostIsNeitherRepeatedNorAborted() throws Exception {
     ChangeExecution change = table.buildChange(DDL);
     change.prepare(NO_HOOK);
     change.swap(NO_HOOK, SwapGate.NONE);
@@ -422,7 +421,7 @@ class CutoverHazardTest {
         "ALTER TABLE t ADD late int",
         "CREATE TABLE p3 PARTITION OF t DEFAULT"
       })
-  void h24DdlOutsideTheChangeFailsPrepare(String ddl) throws Exception {
+  void ddlOutsideTheChangeFailsPrepare(String ddl) throws Exception {
     ChangeExecution change = table.buildChange(DDL);
     table.executeOnBoth(ddl);
     assertThatThrownBy(() -> change.prepare(NO_HOOK))

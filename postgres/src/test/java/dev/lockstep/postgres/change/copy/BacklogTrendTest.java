@@ -10,7 +10,7 @@ class BacklogTrendTest {
   private final BacklogTrend trend = new BacklogTrend();
 
   @Test
-  void h18BacklogThatKeepsGrowingFailsTheChange() throws SQLException {
+  void backlogThatKeepsGrowingFailsTheChange() throws SQLException {
     for (int round = 1; round <= 8; round++) {
       trend.recordRound(round * 1_000_000L, Duration.ofSeconds(10));
     }
