@@ -2,6 +2,7 @@ package dev.lockstep.cluster;
 
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.rpc.Parallel;
+import dev.lockstep.rpc.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -57,17 +58,14 @@ public record LocalCluster(ClusterConnection connection) {
       // Agents attach to external servers only while a table is adopted.
       return;
     }
-    long deadline = System.nanoTime() + STARTUP_TIMEOUT.toNanos();
     Parallel.forEach(
         IntStream.range(0, connection.config().shardCount()).boxed().toList(),
         shardId -> {
-          while (!connection.isShardServing(shardId)) {
-            if (System.nanoTime() > deadline) {
-              throw new IOException(
-                  "shard %d does not serve after %d s; see %s/logs"
-                      .formatted(shardId, STARTUP_TIMEOUT.toSeconds(), connection.directory()));
-            }
-            Thread.sleep(200);
+          if (!Polling.waitUntil(
+              STARTUP_TIMEOUT, Duration.ofMillis(200), () -> connection.isShardServing(shardId))) {
+            throw new IOException(
+                "shard %d does not serve after %d s; see %s/logs"
+                    .formatted(shardId, STARTUP_TIMEOUT.toSeconds(), connection.directory()));
           }
         });
   }

@@ -1,6 +1,7 @@
 package dev.lockstep.cluster;
 
 import dev.lockstep.rpc.NodeConfig;
+import dev.lockstep.rpc.Polling;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -133,10 +134,10 @@ public record LocalNode(Path clusterDirectory, NodeConfig config) {
   }
 
   private static void waitForExit(List<ProcessHandle> processes) throws InterruptedException {
-    long deadline = System.nanoTime() + SHUTDOWN_TIMEOUT.toNanos();
-    while (processes.stream().anyMatch(ProcessHandle::isAlive) && System.nanoTime() < deadline) {
-      Thread.sleep(10);
-    }
+    Polling.waitUntil(
+        SHUTDOWN_TIMEOUT,
+        Duration.ofMillis(10),
+        () -> processes.stream().noneMatch(ProcessHandle::isAlive));
   }
 
   private Path getPidFile() {

@@ -11,6 +11,7 @@ import dev.lockstep.postgres.table.TableInspector.Contents;
 import dev.lockstep.postgres.table.TableInspector.Relation;
 import dev.lockstep.rpc.NodeConfig;
 import dev.lockstep.rpc.Parallel;
+import dev.lockstep.rpc.Polling;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -165,14 +166,8 @@ public final class TableVerifier {
 
   private static boolean waitUntil(Connection connection, Jdbc.TransactionBody<Boolean> condition)
       throws SQLException, InterruptedException {
-    long deadline = System.nanoTime() + SETTLE_TIMEOUT.toNanos();
-    while (!condition.call(connection)) {
-      if (System.nanoTime() > deadline) {
-        return false;
-      }
-      Thread.sleep(250);
-    }
-    return true;
+    return Polling.waitUntil(
+        SETTLE_TIMEOUT, Duration.ofMillis(250), () -> condition.call(connection));
   }
 
   private static List<String> describeSchema(TableSchema schema) {

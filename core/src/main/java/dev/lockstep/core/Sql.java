@@ -1,5 +1,8 @@
 package dev.lockstep.core;
 
+import java.util.Collection;
+import java.util.stream.Collectors;
+
 /** Quotes names and values so that PostgreSQL reads them as data. */
 public final class Sql {
   private Sql() {}
@@ -18,5 +21,10 @@ public final class Sql {
   public static String quoteLiteral(String value) {
     String quoted = "'" + value.replace("'", "''") + "'";
     return value.indexOf('\\') < 0 ? quoted : "E" + quoted.replace("\\", "\\\\");
+  }
+
+  /** Returns the quoted {@code names}, separated by commas. */
+  public static String joinIdentifiers(Collection<String> names) {
+    return names.stream().map(Sql::quoteIdentifier).collect(Collectors.joining(", "));
   }
 }

@@ -14,8 +14,13 @@ public final class DurableFiles {
   public static void writeAtomically(Path file, byte[] content) throws IOException {
     Path temporary = Files.write(file.resolveSibling("." + file.getFileName() + ".tmp"), content);
     syncPath(temporary);
-    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-    syncPath(file.resolveSibling("."));
+    moveAtomically(temporary, file);
+  }
+
+  /** Renames {@code source} to {@code target} and flushes the directory of {@code target}. */
+  public static void moveAtomically(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(target.resolveSibling("."));
   }
 
   /** Flushes a file or directory to its device. */

@@ -33,6 +33,17 @@ public final class Parallel {
    */
   public static <T, R> List<R> map(Collection<T> inputs, Mapper<T, R> mapper)
       throws IOException, InterruptedException {
+    try {
+      return invokeAll(inputs, mapper);
+    } catch (ExecutionException failure) {
+      Throwable cause = failure.getCause() == null ? failure : failure.getCause();
+      throw new IOException(cause.getMessage(), cause);
+    }
+  }
+
+  /** Like {@link #map}, for a caller that translates the first failure itself. */
+  public static <T, R> List<R> invokeAll(Collection<T> inputs, Mapper<T, R> mapper)
+      throws ExecutionException, InterruptedException {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       var completions = new ExecutorCompletionService<R>(executor);
       List<Future<R>> results = new ArrayList<>();
@@ -41,9 +52,6 @@ public final class Parallel {
         for (int count = 0; count < results.size(); count++) {
           completions.take().get();
         }
-      } catch (ExecutionException failure) {
-        Throwable cause = failure.getCause() == null ? failure : failure.getCause();
-        throw new IOException(cause.getMessage(), cause);
       } finally {
         executor.shutdownNow();
       }

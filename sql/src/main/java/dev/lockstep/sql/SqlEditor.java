@@ -31,10 +31,6 @@ public final class SqlEditor {
     replaceText(token.start(), token.end(), text);
   }
 
-  public void insertText(int offset, String text) {
-    replaceText(offset, offset, text);
-  }
-
   /** Returns the edited text. */
   public String renderText() {
     edits.sort(Comparator.comparingInt(Edit::start));

@@ -41,6 +41,21 @@ public final class ScramKeys {
     }
   }
 
+  /** Returns a verifier of {@code password} with a random salt, in the format of pg_authid. */
+  public static String generateVerifier(String password, int iterationCount) {
+    byte[] salt = new byte[16];
+    RANDOM.nextBytes(salt);
+    ScramKeys keys = new ScramKeys(password, salt, iterationCount);
+    Base64.Encoder base64 = Base64.getEncoder();
+    return "%s$%d:%s$%s:%s"
+        .formatted(
+            MECHANISM,
+            iterationCount,
+            base64.encodeToString(salt),
+            base64.encodeToString(computeSha256(keys.clientKey)),
+            base64.encodeToString(keys.serverKey));
+  }
+
   /** Returns 144 random bits in Base64. */
   public static String generateNonce() {
     byte[] nonce = new byte[18];

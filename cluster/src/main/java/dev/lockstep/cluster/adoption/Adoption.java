@@ -14,6 +14,7 @@ import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.external.TableSurvey;
 import dev.lockstep.rpc.Parallel;
+import dev.lockstep.rpc.Polling;
 import dev.lockstep.rpc.RpcException;
 import java.io.IOException;
 import java.sql.Connection;
@@ -36,10 +37,9 @@ public record Adoption(ClusterConnection cluster) {
   public void adoptTable(FleetCheck check) throws IOException, InterruptedException {
     TableSurvey reference = check.surveys().getFirst();
     CatalogCache catalogs = new CatalogCache(cluster.metadata());
-    long deadline = System.nanoTime() + SHARD_TIMEOUT.toNanos();
-    while (cluster.metadata().query(new Query.GetTopology(), SHARD_TIMEOUT).shards().isEmpty()) {
-      sleepUntilRetry(deadline, "no coordinator has initialized the cluster");
-    }
+    awaitCondition(
+        () -> !cluster.metadata().query(new Query.GetTopology(), SHARD_TIMEOUT).shards().isEmpty(),
+        "no coordinator has initialized the cluster");
     Table existing =
         catalogs.refreshCatalog().findTable(reference.definition().name()).orElse(null);
     String requestId = UUID.randomUUID().toString();
@@ -117,23 +117,25 @@ public record Adoption(ClusterConnection cluster) {
     String message =
         "the table is released, but the agent of shard %d has not removed its state yet"
             .formatted(shardId);
-    long deadline = System.nanoTime() + SHARD_TIMEOUT.toNanos();
     try (Connection connection = cluster.connectToPrimary(shardId)) {
-      while (Jdbc.queryOne(
-          connection, "SELECT to_regnamespace('lockstep') IS NOT NULL", row -> row.getBoolean(1))) {
-        sleepUntilRetry(deadline, message);
-      }
+      awaitCondition(
+          () ->
+              Jdbc.queryOne(
+                  connection,
+                  "SELECT to_regnamespace('lockstep') IS NULL",
+                  row -> row.getBoolean(1)),
+          message);
     } catch (SQLException failure) {
       throw new IOException(message + ": " + failure.getMessage(), failure);
     }
   }
 
-  private static void sleepUntilRetry(long deadlineNanos, String timeoutMessage)
-      throws IOException, InterruptedException {
-    if (System.nanoTime() - deadlineNanos > 0) {
+  private static <E extends Exception> void awaitCondition(
+      Polling.Condition<E> condition, String timeoutMessage)
+      throws E, IOException, InterruptedException {
+    if (!Polling.waitUntil(SHARD_TIMEOUT, Duration.ofMillis(200), condition)) {
       throw new IOException(timeoutMessage);
     }
-    Thread.sleep(200);
   }
 
   private void executeCommand(CatalogCommand command) {

@@ -1,12 +1,10 @@
 package dev.lockstep.postgres.change;
 
+import dev.lockstep.rpc.Parallel;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 
 /** Runs database tasks concurrently on virtual threads. */
 public final class ParallelTasks {
@@ -27,29 +25,18 @@ public final class ParallelTasks {
       task.run(0);
       return;
     }
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      CompletionService<Boolean> completions = new ExecutorCompletionService<>(executor);
-      try {
-        for (int index = 0; index < taskCount; index++) {
-          int taskIndex = index;
-          var _ =
-              completions.submit(
-                  () -> {
-                    task.run(taskIndex);
-                    return true;
-                  });
-        }
-        for (int index = 0; index < taskCount; index++) {
-          completions.take().get();
-        }
-      } catch (ExecutionException failure) {
-        if (failure.getCause() instanceof SQLException cause) {
-          throw cause;
-        }
-        throw new IllegalStateException("a parallel task failed", failure);
-      } finally {
-        executor.shutdownNow();
+    try {
+      Parallel.invokeAll(
+          IntStream.range(0, taskCount).boxed().toList(),
+          index -> {
+            task.run(index);
+            return true;
+          });
+    } catch (ExecutionException failure) {
+      if (failure.getCause() instanceof SQLException cause) {
+        throw cause;
       }
+      throw new IllegalStateException("a parallel task failed", failure);
     }
   }
 

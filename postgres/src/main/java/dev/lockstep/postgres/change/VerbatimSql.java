@@ -1,15 +1,12 @@
 package dev.lockstep.postgres.change;
 
-import static java.util.stream.Collectors.joining;
 
-import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 
 /**
@@ -63,10 +60,5 @@ public final class VerbatimSql {
   /** Reads a column of type text[] that is not null and has no null elements. */
   public static List<String> getStrings(ResultSet row, String column) throws SQLException {
     return List.of((String[]) row.getArray(column).getArray());
-  }
-
-  /** Returns {@code names} as a comma-separated list of delimited identifiers. */
-  public static String joinIdentifiers(Collection<String> names) {
-    return names.stream().map(Sql::quoteIdentifier).collect(joining(", "));
   }
 }

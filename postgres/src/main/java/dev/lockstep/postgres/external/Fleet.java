@@ -5,7 +5,6 @@ import dev.lockstep.rpc.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -58,8 +57,6 @@ public record Fleet(int formatVersion, List<ExternalServer> servers) {
         Files.write(
             Files.createTempFile(credentialsDirectory, FILE_NAME, null), Json.toBytes(this));
     DurableFiles.syncPath(temporaryFile);
-    Files.move(
-        temporaryFile, credentialsDirectory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
-    DurableFiles.syncPath(credentialsDirectory);
+    DurableFiles.moveAtomically(temporaryFile, credentialsDirectory.resolve(FILE_NAME));
   }
 }

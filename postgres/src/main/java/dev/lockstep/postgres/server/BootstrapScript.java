@@ -1,17 +1,8 @@
 package dev.lockstep.postgres.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.lockstep.core.Sql;
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
-import java.security.SecureRandom;
-import java.util.Base64;
+import dev.lockstep.wire.ScramKeys;
 import java.util.function.Function;
-import javax.crypto.Mac;
-import javax.crypto.SecretKeyFactory;
-import javax.crypto.spec.PBEKeySpec;
-import javax.crypto.spec.SecretKeySpec;
 
 /** The SQL that creates the roles of a new server in single-user mode, one statement per line. */
 final class BootstrapScript {
@@ -42,34 +33,10 @@ final class BootstrapScript {
   static String buildScript(Function<PostgresRole, String> passwords) {
     StringBuilder script = new StringBuilder(STATEMENTS);
     for (PostgresRole role : PostgresRole.values()) {
-      String verifier = Sql.quoteLiteral(computeScramVerifier(passwords.apply(role)));
+      String verifier =
+          Sql.quoteLiteral(ScramKeys.generateVerifier(passwords.apply(role), SCRAM_ITERATIONS));
       script.append("ALTER ROLE " + role.getRoleName() + " PASSWORD " + verifier + "\n");
     }
     return script.toString();
-  }
-
-  private static String computeScramVerifier(String password) {
-    byte[] salt = new byte[16];
-    new SecureRandom().nextBytes(salt);
-    try {
-      byte[] saltedPassword =
-          SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
-              .generateSecret(new PBEKeySpec(password.toCharArray(), salt, SCRAM_ITERATIONS, 256))
-              .getEncoded();
-      Mac mac = Mac.getInstance("HmacSHA256");
-      mac.init(new SecretKeySpec(saltedPassword, "HmacSHA256"));
-      byte[] storedKey =
-          MessageDigest.getInstance("SHA-256").digest(mac.doFinal("Client Key".getBytes(UTF_8)));
-      byte[] serverKey = mac.doFinal("Server Key".getBytes(UTF_8));
-      Base64.Encoder base64 = Base64.getEncoder();
-      return "SCRAM-SHA-256$%d:%s$%s:%s"
-          .formatted(
-              SCRAM_ITERATIONS,
-              base64.encodeToString(salt),
-              base64.encodeToString(storedKey),
-              base64.encodeToString(serverKey));
-    } catch (GeneralSecurityException failure) {
-      throw new IllegalStateException("the JDK lacks an algorithm of SCRAM-SHA-256", failure);
-    }
   }
 }

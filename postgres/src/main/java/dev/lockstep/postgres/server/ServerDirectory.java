@@ -2,16 +2,14 @@ package dev.lockstep.postgres.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lockstep.rpc.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
@@ -71,21 +69,19 @@ final class ServerDirectory {
     Path temporary = resolvePath(name + ".tmp");
     Files.writeString(temporary, content);
     restrictAccess(temporary, "rw-------");
-    syncPath(temporary);
+    DurableFiles.syncPath(temporary);
     renamePath(name + ".tmp", name);
   }
 
   /** Atomically and durably renames a file or directory. */
   void renamePath(String sourceName, String targetName) throws IOException {
-    Path target = resolvePath(targetName);
-    Files.move(resolvePath(sourceName), target, StandardCopyOption.ATOMIC_MOVE);
-    syncPath(target.resolveSibling("."));
+    DurableFiles.moveAtomically(resolvePath(sourceName), resolvePath(targetName));
   }
 
   /** Durably deletes a file if it exists. */
   void deleteFile(String name) throws IOException {
     if (Files.deleteIfExists(resolvePath(name))) {
-      syncPath(resolvePath(name).resolveSibling("."));
+      DurableFiles.syncPath(resolvePath(name).resolveSibling("."));
     }
   }
 
@@ -169,12 +165,6 @@ final class ServerDirectory {
     Files.setPosixFilePermissions(path, PosixFilePermissions.fromString(permissions));
     if (unprivilegedOwner != null) {
       Files.setOwner(path, unprivilegedOwner);
-    }
-  }
-
-  private static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
     }
   }
 

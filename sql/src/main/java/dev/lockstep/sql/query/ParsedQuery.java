@@ -52,10 +52,4 @@ public record ParsedQuery(TokenRange tokens, TokenRange body, List<RelationRefer
   public boolean isWrite() {
     return relations.stream().anyMatch(RelationReference::writeTarget);
   }
-
-  /** Returns whether {@code reference} belongs to a block that is the whole main statement. */
-  public boolean isInMainBlock(RelationReference reference) {
-    TokenRange block = reference.block().tokens();
-    return block.getStartOffset() == body.getStartOffset() && block.size() == body.size();
-  }
 }

@@ -95,7 +95,7 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
   public String renderHeader(int valueCount, List<String> addedColumns) {
     String columns =
         insert.columns().isEmpty()
-            ? joinIdentifiers(getColumnNames(valueCount))
+            ? Sql.joinIdentifiers(getColumnNames(valueCount))
             : insert.columns().getText();
     String separator = columns.isEmpty() || addedColumns.isEmpty() ? "" : ", ";
     String keyColumn = getTable().keyColumn();
@@ -104,7 +104,7 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
     return "INSERT INTO %s (%s) %s"
         .formatted(
             insert.target().getText(),
-            columns + separator + joinIdentifiers(addedColumns),
+            columns + separator + Sql.joinIdentifiers(addedColumns),
             addsIdentityKey ? "OVERRIDING SYSTEM VALUE" : insert.overriding().getText());
   }
 
@@ -121,9 +121,5 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
               .collect(Collectors.joining(",", "(", ")")));
     }
     return text.toString();
-  }
-
-  private static String joinIdentifiers(List<String> names) {
-    return names.stream().map(Sql::quoteIdentifier).collect(Collectors.joining(", "));
   }
 }

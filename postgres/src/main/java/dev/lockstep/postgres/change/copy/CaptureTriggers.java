@@ -4,6 +4,7 @@ import static dev.lockstep.core.Sql.quoteIdentifier;
 import static dev.lockstep.core.Sql.quoteLiteral;
 import static java.util.stream.Collectors.joining;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.TableLayout;
@@ -88,7 +89,7 @@ final class CaptureTriggers {
         """
             .formatted(
                 partition.getLogTable(),
-                VerbatimSql.joinIdentifiers(mapping.loggedColumns()),
+                Sql.joinIdentifiers(mapping.loggedColumns()),
                 DELTA,
                 LOCATION,
                 partition.getLiveTable()),

@@ -3,7 +3,6 @@ package dev.lockstep.postgres.change.copy;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.core.Sql;
-import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.plan.RowMapping;
 import java.util.List;
 
@@ -44,7 +43,7 @@ record ReplayStatements(PartitionTables partition, RowMapping mapping) {
         bucketCount == 1
             ? "true"
             : "(hashtext(ROW(%s)::text) & 2147483647) %% %d = %d"
-                .formatted(VerbatimSql.joinIdentifiers(mapping.sourceKey()), bucketCount, bucket);
+                .formatted(Sql.joinIdentifiers(mapping.sourceKey()), bucketCount, bucket);
     // The statistics of a new or fast-growing partition would select a sequential scan per key.
     return "SET LOCAL enable_seqscan = off; "
         + buildReplay(filter, buildIndexedDelete("entries"))
@@ -65,7 +64,7 @@ record ReplayStatements(PartitionTables partition, RowMapping mapping) {
     return "DELETE FROM %s WHERE (%s) IN (%s)"
         .formatted(
             partition.getShadowTable(),
-            VerbatimSql.joinIdentifiers(mapping.locator().columns()),
+            Sql.joinIdentifiers(mapping.locator().columns()),
             mapping.locator().applyTo("SELECT * FROM " + entries));
   }
 
@@ -97,7 +96,7 @@ record ReplayStatements(PartitionTables partition, RowMapping mapping) {
     """
         .formatted(
             CaptureTriggers.LOCATION,
-            VerbatimSql.joinIdentifiers(mapping.sourceKey()),
+            Sql.joinIdentifiers(mapping.sourceKey()),
             entries,
             condition,
             partition.getLiveTable(),

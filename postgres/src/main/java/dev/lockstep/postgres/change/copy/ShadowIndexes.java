@@ -2,6 +2,7 @@ package dev.lockstep.postgres.change.copy;
 
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
@@ -54,7 +55,7 @@ final class ShadowIndexes {
                 .formatted(
                     name,
                     partition.getShadowTable(),
-                    VerbatimSql.joinIdentifiers(mapping.locator().columns())))
+                    Sql.joinIdentifiers(mapping.locator().columns())))
         : Optional.empty();
   }
 
@@ -162,8 +163,7 @@ final class ShadowIndexes {
    */
   private static String buildAnalyzeScript(PartitionTables partition, RowMapping mapping) {
     return "SET LOCAL default_statistics_target = 10; ANALYZE %s (%s)"
-        .formatted(
-            partition.getShadowTable(), VerbatimSql.joinIdentifiers(mapping.row().columns()));
+        .formatted(partition.getShadowTable(), Sql.joinIdentifiers(mapping.row().columns()));
   }
 
   private void buildIndex(String statement, int usableWorkerCount)

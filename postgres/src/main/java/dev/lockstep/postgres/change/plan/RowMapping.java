@@ -3,8 +3,8 @@ package dev.lockstep.postgres.change.plan;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.change.SqlFailures;
-import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.plan.ColumnDefinition.KeyRole;
 import java.sql.SQLException;
 import java.util.LinkedHashSet;
@@ -76,7 +76,7 @@ public record RowMapping(
    */
   public String buildInsert(String table, String sourceQuery) {
     return "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE %s"
-        .formatted(table, VerbatimSql.joinIdentifiers(row.columns()), row.applyTo(sourceQuery));
+        .formatted(table, Sql.joinIdentifiers(row.columns()), row.applyTo(sourceQuery));
   }
 
   private static List<String> getImmediateKey(List<ColumnDefinition> columns) {

@@ -3,7 +3,7 @@ package dev.lockstep.postgres.change.plan;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
-import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.core.Sql;
 import dev.lockstep.sql.Lexer;
 import dev.lockstep.sql.Token;
 import java.util.ArrayList;
@@ -85,7 +85,7 @@ final class RowPipeline {
 
   private String buildQuery(int stageCount, Collection<String> outputs) {
     if (stageCount == 0) {
-      return "SELECT " + VerbatimSql.joinIdentifiers(outputs) + " FROM " + Projection.SOURCE;
+      return "SELECT " + Sql.joinIdentifiers(outputs) + " FROM " + Projection.SOURCE;
     }
     Map<String, Term> stage = stages.get(stageCount - 1);
     return "SELECT %s FROM (%s) AS %s"

@@ -3,10 +3,10 @@ package dev.lockstep.postgres.change.plan;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
-import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.plan.RowPipeline.Term;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
@@ -76,7 +76,7 @@ public final class ShadowDdl {
         ColumnDefinition.selectNames(current, ColumnDefinition::partitionKey))) {
       throw SqlFailures.createRefusal(
           "partition key column %s cannot be renamed: statements are routed by it"
-              .formatted(VerbatimSql.joinIdentifiers(partitionKey)));
+              .formatted(Sql.joinIdentifiers(partitionKey)));
     }
     return RowMapping.deriveMapping(source, current, pipeline);
   }
