@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.change;
 
-
 import dev.lockstep.postgres.Jdbc;
 import java.sql.Connection;
 import java.sql.ResultSet;
