@@ -41,7 +41,7 @@ public record MainJob(
   /** The writes that were scheduled in one period. */
   public record WriteLatency(
       long writeCount, double p50Millis, double p99Millis, double maxMillis) {
-    static WriteLatency of(Histogram micros) {
+    public static WriteLatency of(Histogram micros) {
       return new WriteLatency(
           micros.getTotalCount(),
           micros.getValueAtPercentile(50) / 1e3,

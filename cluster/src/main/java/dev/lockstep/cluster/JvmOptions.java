@@ -32,7 +32,8 @@ public final class JvmOptions {
         switch (role) {
           case SHARD ->
               small
-                  + " -Xms16m -Xmx384m -XX:TrimNativeHeapInterval=5000"
+                  + " -Xms128m -Xmn24m -Xmx384m -XX:MetaspaceSize=96m"
+                  + " -XX:TrimNativeHeapInterval=5000 -Djdk.pollerMode=1 -Djdk.readPollers=1"
                   + " -Dio.grpc.netty.shaded.io.netty.eventLoopThreads=1"
                   + " -Dio.grpc.netty.shaded.io.netty.allocator.numDirectArenas=1"
                   + " -Dio.grpc.netty.shaded.io.netty.allocator.numHeapArenas=1"
@@ -40,7 +41,10 @@ public final class JvmOptions {
                   + " -XX:Tier4InvocationThreshold=50000 -XX:Tier4MinInvocationThreshold=10000"
                   + " -XX:Tier4CompileThreshold=150000 -XX:Tier4BackEdgeThreshold=400000";
           case METADATA, COORDINATOR -> small + " -Xms64m -Xmx512m -XX:TieredStopAtLevel=1";
-          case GATEWAY -> "-Xms256m -Xmx768m -XX:MaxGCPauseMillis=5";
+          case GATEWAY ->
+              "-Xms256m -Xmx768m -XX:MaxGCPauseMillis=5 -Djdk.pollerMode=1 -Djdk.readPollers=1"
+                  + " -XX:ActiveProcessorCount="
+                  + Math.min(6, Runtime.getRuntime().availableProcessors());
         };
     return Stream.of(
             (options + " " + System.getenv().getOrDefault("LOCKSTEP_JAVA_OPTIONS", ""))

@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,9 +55,11 @@ class CrossShardCommitTest {
         () -> {
           assertThat(GATEWAY.getCluster().runCli("cluster", "pause", "gateway-1").exitCode())
               .isZero();
-          awaitNoPreparedTransactions();
-          assertThat(GATEWAY.getCluster().runCli("cluster", "resume", "gateway-1").exitCode())
-              .isZero();
+          try {
+            awaitNoPreparedTransactions();
+          } finally {
+            GATEWAY.getCluster().getNode("gateway-1").resume();
+          }
           return null;
         });
   }
@@ -160,13 +163,19 @@ class CrossShardCommitTest {
     }
   }
 
-  private static void awaitNoPreparedTransactions() throws SQLException {
-    for (int shardId = 0; shardId < 3; shardId++) {
-      try (Connection shard = GATEWAY.getCluster().connectToShard(shardId)) {
-        await()
-            .atMost(Duration.ofMinutes(1))
-            .until(() -> queryText(shard, "SELECT count(*) FROM pg_prepared_xacts").equals("0"));
-      }
+  private static void awaitNoPreparedTransactions() {
+    for (int shardId : List.of(0, 1, 2)) {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () ->
+                  GATEWAY
+                      .getCluster()
+                      .getConnection()
+                      .readFromPrimary(
+                          shardId,
+                          shard -> queryText(shard, "SELECT count(*) FROM pg_prepared_xacts")),
+              "0"::equals);
     }
   }
 }

@@ -58,8 +58,10 @@ final class EventClient {
         connection.prepareStatement(
             "SELECT event_date, location FROM "
                 + name
-                + " WHERE event_date >= ? AND shipment_id = ? AND event_id = ? AND event_date <="
-                + " ?");
+                // A range on the first key column would scan today's whole index.
+                + " WHERE shipment_id = ? AND event_id = ? AND event_date IN (?"
+                + ", ?".repeat(HISTORY_DAYS - 1)
+                + ")");
   }
 
   /** Inserts new events of one day in one statement. */
@@ -108,9 +110,12 @@ final class EventClient {
   void readHistory() throws SQLException {
     int newestAge = drawAge();
     int dayCount = Math.min(HISTORY_DAYS, table.partitionCount() - newestAge);
-    Event oldest = new Event(newestAge + dayCount - 1, drawHotKey());
-    oldest.bindKey(historyRead, 0);
-    historyRead.setObject(4, Event.getDate(newestAge));
+    Event newest = new Event(newestAge, drawHotKey());
+    historyRead.setLong(1, newest.getShipmentId());
+    historyRead.setLong(2, newest.eventId());
+    for (int index = 0; index < HISTORY_DAYS; index++) {
+      historyRead.setObject(3 + index, Event.getDate(newestAge + Math.min(index, dayCount - 1)));
+    }
     int rowCount = 0;
     try (ResultSet rows = historyRead.executeQuery()) {
       while (rows.next()) {

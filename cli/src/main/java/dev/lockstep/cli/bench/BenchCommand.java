@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
 /** The {@code bench} command. */
 @Command(
     name = "bench",
-    subcommands = BenchRewriteCommand.class,
+    subcommands = {BenchRewriteCommand.class, BenchWritesCommand.class},
     description = {
       "Times one schema change of a new table under open-loop traffic, and checks every answer.",
       "Without a cluster it runs on a temporary one."

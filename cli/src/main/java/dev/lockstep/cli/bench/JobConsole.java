@@ -7,6 +7,7 @@ import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.cluster.TemporaryCluster;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 
@@ -46,14 +47,18 @@ final class JobConsole {
     System.err.printf(Locale.ROOT, "[%5.1f s] %s%n", (System.nanoTime() - startNanos) / 1e9, text);
   }
 
-  static void printReport(MainJob.Report report) {
-    report.errors().forEach(error -> System.out.println("client error: " + error));
-    report.violations().stream()
+  static void printProblems(List<String> errors, List<String> violations) {
+    errors.forEach(error -> System.out.println("client error: " + error));
+    violations.stream()
         .limit(MAX_PRINTED_VIOLATIONS)
         .forEach(violation -> System.out.println("VIOLATION: " + violation));
-    printLatency("before", report.before());
-    printLatency("during", report.during());
-    printLatency("after", report.after());
+  }
+
+  static void printReport(MainJob.Report report) {
+    printProblems(report.errors(), report.violations());
+    printLatency("before the change", report.before());
+    printLatency("during the change", report.during());
+    printLatency("after the change", report.after());
     System.out.printf(
         Locale.ROOT,
         """
@@ -73,10 +78,10 @@ final class JobConsole {
         report.during().p99Millis());
   }
 
-  private static void printLatency(String period, MainJob.WriteLatency latency) {
+  static void printLatency(String period, MainJob.WriteLatency latency) {
     System.out.printf(
         Locale.ROOT,
-        "%-6s the change: %9d writes, p50 %.2f ms, p99 %.2f ms, max %.1f ms%n",
+        "%-17s: %9d writes, p50 %.2f ms, p99 %.2f ms, max %.1f ms%n",
         period,
         latency.writeCount(),
         latency.p50Millis(),

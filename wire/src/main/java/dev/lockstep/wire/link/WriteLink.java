@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 final class WriteLink {
   private record Definition(StatementTemplate template, Map<String, String> settings) {}
 
+  private static final int BUSY_REQUEST_COUNT = 32;
+  private static final long LINGER_NANOS = 200_000;
+
+  private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final ShardLink link;
   private final LinkConnection connection;
   private final SharedWriter writer;
@@ -69,11 +75,22 @@ final class WriteLink {
           output.beginMessage(LinkProtocol.WRITE).writeLong(requestId).writeShort(slotIndex);
           output.writeInt(rowHash).writeBytes(statement.bindings()).endMessage();
         });
-    writer.flush();
+    flushRequests();
     try {
       return decodeReply(reply.join());
     } catch (CompletionException failure) {
       throw failure.getCause() instanceof LinkException cause ? cause : failure;
+    }
+  }
+
+  /** On a busy link, one thread sends the requests that arrive within {@link #LINGER_NANOS}. */
+  private void flushRequests() {
+    if (flushScheduled.compareAndSet(false, true)) {
+      if (pendingReplies.size() >= BUSY_REQUEST_COUNT) {
+        LockSupport.parkNanos(LINGER_NANOS);
+      }
+      flushScheduled.set(false);
+      writer.flush();
     }
   }
 
