@@ -49,7 +49,7 @@ function createInterval({startMillis, endMillis}, scaleX) {
 }
 
 function createGridLine(millis, y) {
-  const label = `${millis.toLocaleString('en-US')} ms`;
+  const label = millis >= 1000 ? `${millis / 1000} s` : `${millis.toLocaleString('en-US')} ms`;
   return [
     createSvgElement('line', {x1: PLOT.left, x2: PLOT.right, y1: y, y2: y}),
     createSvgElement('text', {x: PLOT.left - 6, y: y + 4, 'text-anchor': 'end'}, label),

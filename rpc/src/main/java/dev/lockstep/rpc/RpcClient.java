@@ -143,7 +143,8 @@ public final class RpcClient implements AutoCloseable {
                   : RpcException.Kind.OUTCOME_UNKNOWN;
         };
     Throwable cause = status.getCause();
-    String detail = cause == null ? status.getDescription() : cause.getMessage();
+    String detail =
+        cause == null || cause.getMessage() == null ? status.getDescription() : cause.getMessage();
     return new RpcException(kind, method.name() + " on " + nodeName + ": " + detail, failure);
   }
 

@@ -59,6 +59,7 @@ final class ProgressTracker {
     Work sum = Work.NONE;
     double rowsPerSecond = 0;
     double etaSeconds = 0;
+    int unmeasuredCount = 0;
     Map<ShardPhase, Integer> shardCounts = new EnumMap<>(ShardPhase.class);
     List<SlowShard> unfinished = new ArrayList<>();
     for (ShardReport report : reports) {
@@ -72,6 +73,7 @@ final class ProgressTracker {
                 work.getPercent(),
                 work.totalRows() - work.copiedRows(),
                 report.waitingFor()));
+        unmeasuredCount += report.partitions().isEmpty() ? 1 : 0;
         rowsPerSecond += computeRate(report.shardId(), Work::copiedRows);
         double workPerSecond = computeRate(report.shardId(), Work::completed);
         if (workPerSecond > 0) {
@@ -82,7 +84,10 @@ final class ProgressTracker {
     }
     return new ChangeProgress(
         changeId,
-        unfinished.isEmpty() ? 100 : sum.getPercent(),
+        // A shard that has not listed its partitions counts as one of average size, at 0%.
+        unfinished.isEmpty()
+            ? 100
+            : sum.getPercent() * (reports.size() - unmeasuredCount) / reports.size(),
         sum.copiedRows(),
         sum.totalRows(),
         rowsPerSecond,

@@ -12,14 +12,32 @@ import dev.lockstep.postgres.state.CatalogRecords;
 import dev.lockstep.postgres.state.StateStore;
 import dev.lockstep.postgres.state.StoredState.StoredTable;
 import dev.lockstep.postgres.table.TableDdl;
+import dev.lockstep.shard.data.DataService;
+import dev.lockstep.shard.data.PartitionCacheRefresh;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
-/** Creates and drops local tables and partitions until they match the catalog. */
-record CatalogReconciler(LocalState state, StateStore store, PrimaryEnvironment environment) {
+/**
+ * Creates and drops local tables and partitions until they match the catalog.
+ *
+ * @param unrefreshedTables the tables with a new partition that some backend may not see
+ */
+record CatalogReconciler(
+    LocalState state,
+    StateStore store,
+    PrimaryEnvironment environment,
+    DataService dataService,
+    Set<String> unrefreshedTables) {
+  CatalogReconciler(
+      LocalState state, StateStore store, PrimaryEnvironment environment, DataService dataService) {
+    this(state, store, environment, dataService, new HashSet<>());
+  }
+
   /**
    * Applies {@code catalog}. A drop that waits for a reader, or a relation that PostgreSQL refuses
    * to create, fails the call, but does not keep the shard from serving the other relations of that
@@ -50,6 +68,10 @@ record CatalogReconciler(LocalState state, StateStore store, PrimaryEnvironment 
         creationFailure = failure;
       }
     }
+    for (String table : unrefreshedTables) {
+      new PartitionCacheRefresh(dataService, table).refreshAllBackends();
+    }
+    unrefreshedTables.clear();
     if (catalog.tables().stream()
         .anyMatch(
             table ->
@@ -130,6 +152,7 @@ record CatalogReconciler(LocalState state, StateStore store, PrimaryEnvironment 
 
   private void createPartition(Table table, Partition partition)
       throws SQLException, InterruptedException {
+    unrefreshedTables.add(getDdl(table).getTable());
     TransactionHook creation =
         connection -> {
           CatalogRecords.insertPartition(connection, table.tableId(), partition);

@@ -55,7 +55,7 @@ final class ShardPrimary implements AutoCloseable {
             store,
             views,
             new TransitionRunner(primary.shardId(), state, store, dataService::getSwapGate),
-            new CatalogReconciler(state, store, environment));
+            new CatalogReconciler(state, store, environment, dataService));
     preflight = new PreflightHandler(environment, engine, state, views, steps);
     follower =
         new PeriodicTask(name + " metadata follower", Duration.ofMinutes(1), steps::followMetadata);

@@ -22,6 +22,7 @@ final class ConnectionLease implements AutoCloseable {
   private final ConnectionPool pool;
   private final Admission admission;
   private final BackendConnection connection;
+  private final long acquiredNanos = System.nanoTime();
 
   /** Held while a cancel request is in flight. It is acquired before the monitor. */
   private final Object cancelLock = new Object();
@@ -112,6 +113,9 @@ final class ConnectionLease implements AutoCloseable {
       synchronized (this) {
         released = true;
       }
+    }
+    if (pool.isLeaseRetired(acquiredNanos)) {
+      connection.close();
     }
     pool.releaseConnection(connection);
   }

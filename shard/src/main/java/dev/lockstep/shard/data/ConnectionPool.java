@@ -24,6 +24,7 @@ final class ConnectionPool implements AutoCloseable {
   private final Semaphore permits;
   private final Set<BackendConnection> connections = ConcurrentHashMap.newKeySet();
   private final Deque<IdleConnection> idleConnections = new ConcurrentLinkedDeque<>();
+  private volatile long retirementNanos = System.nanoTime();
   private volatile boolean closed;
 
   ConnectionPool(PrimaryContext primary, int capacity) {
@@ -64,6 +65,15 @@ final class ConnectionPool implements AutoCloseable {
       idleConnections.addFirst(new IdleConnection(connection, System.nanoTime()));
     }
     permits.release();
+  }
+
+  /** Makes each connection that has been in use since before {@code nanos} close on release. */
+  void retireLeasesBefore(long nanos) {
+    retirementNanos = nanos;
+  }
+
+  boolean isLeaseRetired(long acquiredNanos) {
+    return acquiredNanos - retirementNanos < 0;
   }
 
   void closeIdleConnections() {

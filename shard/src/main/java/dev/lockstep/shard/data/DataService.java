@@ -161,6 +161,11 @@ public final class DataService implements AutoCloseable {
     decisions.deleteObsoleteRecords();
   }
 
+  void retireLeasesBefore(long nanos) {
+    sessionPool.retireLeasesBefore(nanos);
+    batchPool.retireLeasesBefore(nanos);
+  }
+
   RequestMemory getRequestMemory() {
     return requestMemory;
   }

@@ -7,12 +7,15 @@ import dev.lockstep.wire.link.LinkProtocol;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,8 @@ final class GatedSession implements AutoCloseable {
   private final Set<Long> writtenTableIds = new HashSet<>();
   private final Set<Long> bindingTableIds = new HashSet<>();
   private final Set<Long> restartableTableIds = new HashSet<>();
+  private final Set<PartitionCacheRefresh> deferredRefreshes = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean partitionAttached = new AtomicBoolean();
   private boolean rowsReturned;
   private volatile @Nullable ConnectionLease lease;
   private long swapCountAtSnapshot = NO_SNAPSHOT;
@@ -113,6 +118,7 @@ final class GatedSession implements AutoCloseable {
       } while (admission.checkVersions(versions) != ServingAuthority.Verdict.CURRENT);
       checkSnapshot(holder.getConnection(), tableIds);
       holder.getConnection().restoreLexicalSettings();
+      refreshPartitionLists(holder.getConnection(), hasNoSnapshot);
       if (template.access() != Access.READ) {
         writtenTableIds.addAll(tableIds);
       } else if (!rowsReturned) {
@@ -142,6 +148,42 @@ final class GatedSession implements AutoCloseable {
 
   SearchPathSelector getSearchPath() {
     return searchPath;
+  }
+
+  /**
+   * Repeats {@code refresh} before the next statement if the current request started before {@code
+   * attachedNanos}. Thread-safe.
+   */
+  void deferCacheRefresh(PartitionCacheRefresh refresh, long attachedNanos) {
+    long startNanos = requestStartNanos;
+    if (startNanos != NO_REQUEST && startNanos - attachedNanos < 0) {
+      deferredRefreshes.add(refresh);
+    }
+  }
+
+  /**
+   * Makes an open transaction process cache invalidations before its next statement. Thread-safe.
+   */
+  void markPartitionAttached() {
+    partitionAttached.set(true);
+  }
+
+  private void refreshPartitionLists(BackendConnection connection, boolean isFirstStatement)
+      throws IOException {
+    for (PartitionCacheRefresh refresh : List.copyOf(deferredRefreshes)) {
+      deferredRefreshes.remove(refresh);
+      try {
+        refresh.sendInvalidation();
+      } catch (SQLException failure) {
+        throw new IOException(
+            "its partition list cannot be refreshed: " + failure.getMessage(), failure);
+      }
+    }
+    if (!connection.isTransactionFailed()
+        && partitionAttached.getAndSet(false)
+        && !isFirstStatement) {
+      connection.queryValues(PartitionCacheRefresh.ACCEPT_INVALIDATIONS);
+    }
   }
 
   /** A snapshot that predates a swap does not contain the rows copied to the new table. */

@@ -110,6 +110,14 @@ final class DataPathFixture
     link = new ShardLink(0, node.node(), node.credentials().getSslContext());
   }
 
+  DataService getService() {
+    return service;
+  }
+
+  Connection openAdminConnection() throws SQLException {
+    return postgres.getAdminLogin().openConnection();
+  }
+
   SwapGate getSwapGate() {
     return service.getSwapGate(TABLE_ID);
   }
