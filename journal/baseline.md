@@ -1,6 +1,6 @@
 # The baseline
 
-`94a0c09`, tagged `baseline`, is the first commit that does the main job. Its demo committed a
+`94a0c09`, tagged `baseline`, is the first commit that commits a schema change under load. Its demo committed a
 throttled copy over 2,000 partitions on 120 shards with three copies each, through two coordinator
 kills, with no violation. On a 32-core machine at a load average of 150 to 200 that took 535 s: 162 s
 to start, 90 s to load, 50 s for the change and about 200 s to check and clean up.

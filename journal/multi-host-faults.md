@@ -1,4 +1,4 @@
-# The main job on separate machines, under faults
+# A schema change on separate machines, under faults
 
 ## Setup
 

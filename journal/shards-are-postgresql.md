@@ -14,7 +14,7 @@ Only the last was built; the first two were rejected by reasoning.
 |---|---|---|
 | A storage engine of our own | Small; easy to simulate | Types, casts, defaults and constraints would be imitations. No existing fleet could be adopted. |
 | An embedded Java database | One process per node | Another dialect; replication would be ours to write. |
-| One PostgreSQL per replica | Its DDL is transactional and is the reference. Checkpoints and votes commit with the rows, and physical replication carries both. | 360 servers for the main job on one machine; failover is left to us. |
+| One PostgreSQL per replica | Its DDL is transactional and is the reference. Checkpoints and votes commit with the rows, and physical replication carries both. | 360 servers for 120 shards on one machine; failover is left to us. |
 
 Physical replication also removes a class of faults. Change logs are ordinary tables, so no logical
 slot exists that a promotion could lose.

@@ -1,6 +1,6 @@
 package dev.lockstep.bench;
 
-import dev.lockstep.bench.MainJob.WriteLatency;
+import dev.lockstep.bench.ChangeBenchmark.WriteLatency;
 import dev.lockstep.bench.load.EventTable;
 import dev.lockstep.bench.load.LatencyLog;
 import dev.lockstep.bench.load.LoadGenerator;

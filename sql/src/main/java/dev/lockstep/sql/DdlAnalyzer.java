@@ -1,5 +1,6 @@
 package dev.lockstep.sql;
 
+import dev.lockstep.core.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +92,10 @@ final class DdlAnalyzer {
     }
     cursor.expectWords("for", "values");
     if (cursor.acceptWords("in") || cursor.acceptWords("with")) {
-      throw new SqlException("42P16", "invalid bound specification for a range partition", null);
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "invalid bound specification for a range partition",
+          null);
     }
     cursor.expectWords("from");
     String lowerBound = readBound(cursor, "minvalue");
@@ -116,12 +120,16 @@ final class DdlAnalyzer {
       throw bound.createSyntaxError(0);
     } else if (bound.splitAtCommas().size() > 1) {
       throw new SqlException(
-          "42P16", "partition bound (" + bound.getText() + ") must have exactly one value", null);
+          SqlState.INVALID_TABLE_DEFINITION,
+          "partition bound (" + bound.getText() + ") must have exactly one value",
+          null);
     } else if (bound.size() == 1 && bound.get(0).isWord(unboundedKeyword)) {
       return null;
     } else if (bound.get(0).isWord("minvalue") || bound.get(0).isWord("maxvalue")) {
       throw new SqlException(
-          "42P17", "partition bound (" + bound.getText() + ") specifies an empty range", null);
+          SqlState.INVALID_OBJECT_DEFINITION,
+          "partition bound (" + bound.getText() + ") specifies an empty range",
+          null);
     }
     return bound.getText();
   }

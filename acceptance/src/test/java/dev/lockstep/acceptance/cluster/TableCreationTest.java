@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.testkit.TestCluster;
 import java.sql.Connection;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** DDL that is valid on one shard, but that some shard could not reproduce. */
 class TableCreationTest {
-  private static TestCluster cluster;
+  @AutoClose private static TestCluster cluster;
   private static Connection client;
 
   @BeforeAll
@@ -23,11 +23,6 @@ class TableCreationTest {
     client = cluster.connectToGateway();
     Jdbc.execute(client, "CREATE TABLE template (v text)");
     Jdbc.execute(client, "CREATE TYPE color AS ENUM ('red')");
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    cluster.close();
   }
 
   @ParameterizedTest

@@ -11,23 +11,18 @@ import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.testkit.TestCluster;
 import java.time.Duration;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Corrupts a shard directly, to show that {@code verify} and the write ledger can fail. */
 class VerificationTest {
-  private static TestCluster cluster;
+  @AutoClose private static TestCluster cluster;
 
   @BeforeAll
   static void startCluster() throws Exception {
     cluster = TestCluster.startMinimal(2);
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    cluster.close();
   }
 
   @ParameterizedTest

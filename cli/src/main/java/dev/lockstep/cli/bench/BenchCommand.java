@@ -1,9 +1,8 @@
 package dev.lockstep.cli.bench;
 
-import dev.lockstep.bench.MainJob;
+import dev.lockstep.bench.ChangeBenchmark;
 import dev.lockstep.bench.StandardChange;
 import dev.lockstep.bench.load.EventTable;
-import dev.lockstep.bench.load.LoadGenerator;
 import dev.lockstep.cli.ClusterOption;
 import dev.lockstep.cli.JsonOption;
 import dev.lockstep.cli.change.AlterCommand.StrategyConverter;
@@ -47,14 +46,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--rows", paramLabel = "N", description = "Initial rows per partition.")
   int rowsPerPartition = 50_000;
 
-  @Option(names = "--rate", paramLabel = "N", description = "Write statements per second.")
-  int writesPerSecond = 3000;
-
-  @Option(names = "--connections", paramLabel = "N", description = "Client connections.")
-  int connectionCount = 64;
-
-  @Option(names = "--rows-per-insert", paramLabel = "N", description = "Rows of each INSERT.")
-  int rowsPerInsert = 1;
+  @Mixin LoadOptions load = new LoadOptions();
 
   @Option(names = "--warmup", paramLabel = "SECONDS", description = "Traffic before the change.")
   int warmupSeconds = 15;
@@ -76,30 +68,30 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    MainJob.Result result =
+    ChangeBenchmark.Result result =
         runJob(
-            new MainJob(
+            new ChangeBenchmark(
                 new EventTable(tableName, partitionCount, rowsPerPartition),
-                new LoadGenerator.Settings(writesPerSecond, connectionCount, rowsPerInsert),
+                load.toSettings(),
                 Duration.ofSeconds(warmupSeconds),
                 change,
                 ChangeOptions.ofStrategy(strategy, maxRowsPerSecond),
                 coordinatorKillCount));
-    output.printReport(result.report(), JobConsole::printReport);
+    output.printReport(result.report(), BenchmarkConsole::printReport);
     if (chartFile != null) {
       Files.writeString(chartFile, result.chart().renderSvg());
     }
     return result.report().isSuccess() ? 0 : 1;
   }
 
-  private MainJob.Result runJob(MainJob job) throws Exception {
+  private ChangeBenchmark.Result runJob(ChangeBenchmark benchmark) throws Exception {
     if (!cluster.isPresent()) {
-      return new JobConsole()
+      return new BenchmarkConsole()
           .runOnTemporaryCluster(
-              job, ClusterLayout.ofLocalNodes(shardCount, 3, 5, 3, gatewayCount));
+              benchmark, ClusterLayout.ofLocalNodes(shardCount, 3, 5, 3, gatewayCount));
     }
     try (ClusterConnection connection = cluster.openConnection()) {
-      return new JobConsole().runOnCluster(job, connection);
+      return new BenchmarkConsole().runOnCluster(benchmark, connection);
     }
   }
 }

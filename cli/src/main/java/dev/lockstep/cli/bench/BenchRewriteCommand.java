@@ -5,7 +5,6 @@ import dev.lockstep.bench.RewriteComparison.Measurement;
 import dev.lockstep.bench.RewriteComparison.Method;
 import dev.lockstep.bench.RewriteComparison.Report;
 import dev.lockstep.bench.load.EventTable;
-import dev.lockstep.bench.load.LoadGenerator;
 import dev.lockstep.cli.JsonOption;
 import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.cluster.TemporaryCluster;
@@ -33,14 +32,7 @@ final class BenchRewriteCommand implements Callable<Integer> {
   @Option(names = "--rows", paramLabel = "N", description = "Initial rows per partition.")
   int rowsPerPartition = 300_000;
 
-  @Option(names = "--rate", paramLabel = "N", description = "Write statements per second.")
-  int writesPerSecond = 3000;
-
-  @Option(names = "--connections", paramLabel = "N", description = "Client connections.")
-  int connectionCount = 64;
-
-  @Option(names = "--rows-per-insert", paramLabel = "N", description = "Rows of each INSERT.")
-  int rowsPerInsert = 1;
+  @Mixin LoadOptions load = new LoadOptions();
 
   @Option(names = "--warmup", paramLabel = "SECONDS", description = "Traffic before each method.")
   int warmupSeconds = 15;
@@ -60,7 +52,7 @@ final class BenchRewriteCommand implements Callable<Integer> {
     var comparison =
         new RewriteComparison(
             new EventTable("bench_events", partitionCount, rowsPerPartition),
-            new LoadGenerator.Settings(writesPerSecond, connectionCount, rowsPerInsert),
+            load.toSettings(),
             Duration.ofSeconds(warmupSeconds),
             methods,
             maxRowsPerSecond);
@@ -68,7 +60,7 @@ final class BenchRewriteCommand implements Callable<Integer> {
         new TemporaryCluster(ClusterLayout.ofLocalNodes(1, 3, 5, 3, 2))) {
       temporary.getCluster().start();
       Report report =
-          comparison.run(temporary.getCluster().connection(), new JobConsole()::printLine);
+          comparison.run(temporary.getCluster().connection(), new BenchmarkConsole()::printLine);
       output.printReport(report, BenchRewriteCommand::printReport);
       return report.violations().isEmpty() ? 0 : 1;
     }

@@ -1,6 +1,6 @@
 package dev.lockstep.cli.bench;
 
-import dev.lockstep.bench.MainJob;
+import dev.lockstep.bench.ChangeBenchmark;
 import dev.lockstep.bench.load.EventTable;
 import dev.lockstep.bench.load.LoadGenerator;
 import dev.lockstep.cli.ClusterOption;
@@ -51,7 +51,7 @@ public final class BenchWritesCommand implements Callable<Integer> {
 
   record Report(
       int writesPerSecond,
-      MainJob.WriteLatency latency,
+      ChangeBenchmark.WriteLatency latency,
       List<String> errors,
       List<String> violations) {}
 
@@ -85,14 +85,14 @@ public final class BenchWritesCommand implements Callable<Integer> {
       List<String> violations = traffic.findViolations(connection);
       Jdbc.execute(gateway, "DROP TABLE " + table.name());
       var latency =
-          MainJob.WriteLatency.of(
+          ChangeBenchmark.WriteLatency.of(
               traffic.getWriteLatencies().getHistogram(startNanos, startNanos + half.toNanos()));
       return new Report(rate, latency, traffic.describeErrors(), violations);
     }
   }
 
   private static void printReport(Report report) {
-    JobConsole.printProblems(report.errors(), report.violations());
-    JobConsole.printLatency(report.writesPerSecond() + " writes/s", report.latency());
+    BenchmarkConsole.printProblems(report.errors(), report.violations());
+    BenchmarkConsole.printLatency(report.writesPerSecond() + " writes/s", report.latency());
   }
 }

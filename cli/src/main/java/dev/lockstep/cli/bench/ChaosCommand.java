@@ -79,7 +79,7 @@ public final class ChaosCommand implements Callable<Integer> {
             partitionCount == null ? 4 * shardCount : partitionCount);
     Path directory =
         outputDirectory == null ? Files.createTempDirectory("lockstep-chaos-") : outputDirectory;
-    JobConsole console = new JobConsole();
+    BenchmarkConsole console = new BenchmarkConsole();
     History history =
         ChaosRun.recordHistory(settings, directory.resolve("logs"), console::printLine);
     Json.MAPPER.writeValue(directory.resolve("history.json").toFile(), history);

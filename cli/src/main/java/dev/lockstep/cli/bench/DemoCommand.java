@@ -1,6 +1,6 @@
 package dev.lockstep.cli.bench;
 
-import dev.lockstep.bench.MainJob;
+import dev.lockstep.bench.ChangeBenchmark;
 import dev.lockstep.bench.StandardChange;
 import dev.lockstep.bench.load.EventTable;
 import dev.lockstep.bench.load.LoadGenerator;
@@ -37,7 +37,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    JobConsole console = new JobConsole();
+    BenchmarkConsole console = new BenchmarkConsole();
     int shardCount =
         requestedShardCount == null
             ? MachineCapacity.selectShardCount(console::printLine)
@@ -48,16 +48,16 @@ public final class DemoCommand implements Callable<Integer> {
             ? FULL_PARTITION_COUNT * shardCount / MachineCapacity.FULL_SHARD_COUNT
             : requestedPartitionCount;
     long rowsPerShard = (long) Math.ceilDiv(partitionCount, shardCount) * ROWS_PER_PARTITION;
-    MainJob job =
-        new MainJob(
+    ChangeBenchmark benchmark =
+        new ChangeBenchmark(
             new EventTable("shipment_events", partitionCount, ROWS_PER_PARTITION),
             new LoadGenerator.Settings(200, 16, 1),
             Duration.ofSeconds(9),
             StandardChange.A,
             ChangeOptions.ofStrategy(Strategy.COPY, rowsPerShard / COPY_SECONDS),
             COORDINATOR_KILL_COUNT);
-    MainJob.Report report = console.runOnTemporaryCluster(job, layout).report();
-    output.printReport(report, JobConsole::printReport);
+    ChangeBenchmark.Report report = console.runOnTemporaryCluster(benchmark, layout).report();
+    output.printReport(report, BenchmarkConsole::printReport);
     return report.isSuccess() ? 0 : 1;
   }
 }

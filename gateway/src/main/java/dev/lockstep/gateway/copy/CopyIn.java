@@ -2,6 +2,7 @@ package dev.lockstep.gateway.copy;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.gateway.routing.PlannedQuery;
 import dev.lockstep.gateway.session.CommandTags;
@@ -164,11 +165,12 @@ public final class CopyIn {
         }
         case FrontendType.COPY_FAIL ->
             throw new PostgresException(
-                "57014", "COPY from stdin failed: " + message.openPayload().readString());
+                SqlState.QUERY_CANCELED,
+                "COPY from stdin failed: " + message.openPayload().readString());
         case FrontendType.FLUSH, FrontendType.SYNC -> {}
         default ->
             throw new PostgresException(
-                "08P01",
+                SqlState.PROTOCOL_VIOLATION,
                 "unexpected message type 0x%02X during COPY from stdin".formatted(message.type()));
       }
     }

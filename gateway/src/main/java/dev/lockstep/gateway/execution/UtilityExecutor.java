@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.execution;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.routing.PlannedQuery;
@@ -75,7 +76,7 @@ record UtilityExecutor(Session session) {
     if ((definesCode || tokens.get(0).isWord("do"))
         && !session.getLogin().equals(Passwords.OPERATOR_LOGIN)) {
       throw new SqlException(
-          "42501",
+          SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: DO and the definition of routines, operators, casts, domains and"
               + " extensions require the login \""
               + Passwords.OPERATOR_LOGIN

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.query;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.sql.ParameterMapper;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.merge.ReadPlan;
@@ -41,7 +42,7 @@ final class CrossShardRead {
     this.fetchSize = fetchSize;
     if (!formats.isValidFor(prepared.fields().size())) {
       throw new SqlException(
-          "08P01",
+          SqlState.PROTOCOL_VIOLATION,
           "bind message has %d result formats but query has %d columns"
               .formatted(formats.binaryFlags().size(), prepared.fields().size()),
           null);

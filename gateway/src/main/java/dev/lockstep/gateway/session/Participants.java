@@ -2,6 +2,7 @@ package dev.lockstep.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.LinkException;
@@ -243,7 +244,7 @@ public final class Participants {
       pinned.endTransaction(action, "").awaitCompletion();
     } catch (LinkException failure) {
       throw new PostgresException(
-              "08006",
+              SqlState.CONNECTION_FAILURE,
               "terminating connection because its advisory locks were lost: "
                   + failure.getMessage())
           .withSeverity("FATAL");

@@ -3,6 +3,7 @@ package dev.lockstep.shard.data;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.wire.BackendType;
 import dev.lockstep.wire.DataRows;
@@ -323,7 +324,7 @@ final class BackendConnection implements AutoCloseable {
     // PostgreSQL skips every message between the error and Sync.
     unconfirmedStatements.forEach(statementNames::remove);
     unconfirmedStatements.clear();
-    if (error.getSqlState().equals("26000")) {
+    if (error.getSqlState().equals(SqlState.INVALID_SQL_STATEMENT_NAME)) {
       // A function has run DEALLOCATE.
       statementNames.clear();
     }

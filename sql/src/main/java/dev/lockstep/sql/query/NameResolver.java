@@ -1,6 +1,7 @@
 package dev.lockstep.sql.query;
 
 import dev.lockstep.core.Sql;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
@@ -41,7 +42,8 @@ public final class NameResolver {
   /** Throws 42P01 if the unmanaged relation {@code name} is in an internal namespace. */
   public static void checkNotInternal(QualifiedName name) {
     if (name.schema() != null && isInternalNamespace(name.schema())) {
-      throw new SqlException("42P01", "relation \"" + name + "\" does not exist", null);
+      throw new SqlException(
+          SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist", null);
     }
   }
 

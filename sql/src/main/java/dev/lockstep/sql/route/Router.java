@@ -49,11 +49,6 @@ public final class Router {
     return names.findRelation(name);
   }
 
-  /** Returns {@code sql} with {@code public} replaced by the live namespace in managed names. */
-  public String rewriteNames(String sql) {
-    return names.rewriteNames(TokenRange.tokenize(sql)).getSource();
-  }
-
   /**
    * Checks a statement that is to run unchanged on shard 0, such as a utility statement or DDL on
    * an unpartitioned table.

@@ -28,7 +28,7 @@ import org.HdrHistogram.Histogram;
  *
  * @param warmup the traffic before the change; its last third gives the reference latency
  */
-public record MainJob(
+public record ChangeBenchmark(
     EventTable table,
     LoadGenerator.Settings load,
     Duration warmup,

@@ -1,6 +1,6 @@
 package dev.lockstep.cli.bench;
 
-import dev.lockstep.bench.MainJob;
+import dev.lockstep.bench.ChangeBenchmark;
 import dev.lockstep.cli.change.ProgressDisplay;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.ClusterLayout;
@@ -11,14 +11,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 
-/** Runs a {@link MainJob} with progress on standard error, and prints its report. */
-final class JobConsole {
+/** Runs a {@link ChangeBenchmark} with progress on standard error, and prints its report. */
+final class BenchmarkConsole {
   private static final int MAX_PRINTED_VIOLATIONS = 20;
 
   private final long startNanos = System.nanoTime();
   private final ProgressDisplay display = new ProgressDisplay();
 
-  MainJob.Result runOnTemporaryCluster(MainJob job, ClusterLayout layout)
+  ChangeBenchmark.Result runOnTemporaryCluster(ChangeBenchmark benchmark, ClusterLayout layout)
       throws IOException, InterruptedException, SQLException {
     try (TemporaryCluster temporary = new TemporaryCluster(layout)) {
       ClusterConnection cluster = temporary.getCluster().connection();
@@ -33,13 +33,13 @@ final class JobConsole {
       printLine(
           "dashboard: %s (for the operator's password: lockstep cluster status --show-credentials --cluster %s)"
               .formatted(cluster.getDashboardUrls().getFirst(), cluster.directory()));
-      return runOnCluster(job, cluster);
+      return runOnCluster(benchmark, cluster);
     }
   }
 
-  MainJob.Result runOnCluster(MainJob job, ClusterConnection cluster)
+  ChangeBenchmark.Result runOnCluster(ChangeBenchmark benchmark, ClusterConnection cluster)
       throws IOException, InterruptedException, SQLException {
-    return job.run(cluster, this::printLine, display::showStatus);
+    return benchmark.run(cluster, this::printLine, display::showStatus);
   }
 
   void printLine(String text) {
@@ -54,7 +54,7 @@ final class JobConsole {
         .forEach(violation -> System.out.println("VIOLATION: " + violation));
   }
 
-  static void printReport(MainJob.Report report) {
+  static void printReport(ChangeBenchmark.Report report) {
     printProblems(report.errors(), report.violations());
     printLatency("before the change", report.before());
     printLatency("during the change", report.during());
@@ -78,7 +78,7 @@ final class JobConsole {
         report.during().p99Millis());
   }
 
-  static void printLatency(String period, MainJob.WriteLatency latency) {
+  static void printLatency(String period, ChangeBenchmark.WriteLatency latency) {
     System.out.printf(
         Locale.ROOT,
         "%-17s: %9d writes, p50 %.2f ms, p99 %.2f ms, max %.1f ms%n",
