@@ -24,6 +24,28 @@ which Ratis's heartbeats could not express. Followers serve reads, so a change o
 120 agents open new TLS connections at once. `MetadataGroupTest.deposedLeaderServesNoStaleRead` queues
 reads at a stopped leader, commits through its successor, and resumes it.
 
+## Making reads cheaper
+
+**Ask two peers, not four.** An idle 3-shard cluster spent 0.92 cores in its five metadata replicas.
+The leader now asks only the two peers that confirmed last, and the others after 20 ms. Together with
+standby coordinators polling at 250 ms instead of 100 ms, that gave 0.48 cores. The two were not
+measured separately, and the machine was shared.
+
+**Spread the shards over the replicas.** Every client started at the first replica. Median time from
+Submit to COMMITTED in `ControlPlaneScaleTest`, three alternating runs on an idle 32-core machine:
+
+| Shards | All at one replica (a0ef059) | Spread (714deeb) |
+|---|---|---|
+| 120 | 852, 864, 278 ms | 549, 585, 649 ms |
+| 1,000 | 1,253, 1,239, 1,173 ms | 933, 856, 989 ms |
+
+**Send the commit index on demand.** The outlier of 278 ms suggested that the first replica was the
+leader in that run, and that reads at followers were slow. They were: Ratis sends a new commit index
+only with the next entry or heartbeat, and every phase of a change is a write followed by reads.
+`CommitNotifier` triggers a heartbeat when a follower asks for a read index that it has not seen
+committed. A follower's read after a write, 60 samples each, run side by side on a loaded machine:
+median 206 ms before and 29 ms after; maximum 226 ms and 68 ms. The table above predates this change.
+
 ## Other defaults that were changed
 
 | Default | Effect |

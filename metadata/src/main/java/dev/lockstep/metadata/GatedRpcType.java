@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GatedRpcType implements RpcType {
   static final String GATE_PARAMETER = "lockstep.vote-gate";
+  static final String NOTIFIER_PARAMETER = "lockstep.commit-notifier";
 
   @Override
   public String name() {
@@ -38,11 +39,13 @@ public final class GatedRpcType implements RpcType {
 
   private static final class GatedFactory extends GrpcFactory {
     private final VoteGate gate;
+    private final CommitNotifier notifier;
     private volatile @Nullable GrpcServicesImpl services;
 
     GatedFactory(Parameters parameters) {
       super(parameters);
       gate = parameters.getNonNull(GATE_PARAMETER, VoteGate.class);
+      notifier = parameters.getNonNull(NOTIFIER_PARAMETER, CommitNotifier.class);
     }
 
     @Override
@@ -54,20 +57,22 @@ public final class GatedRpcType implements RpcType {
     @Override
     public LogAppender newLogAppender(
         RaftServer.Division division, LeaderState state, FollowerInfo follower) {
-      return new GrpcLogAppender(division, state, follower) {
-        @Override
-        public GrpcServicesImpl getServerRpc() {
-          return requireNonNull(services);
-        }
+      return notifier.registerAppender(
+          new GrpcLogAppender(division, state, follower) {
+            @Override
+            public GrpcServicesImpl getServerRpc() {
+              return requireNonNull(services);
+            }
 
-        // Ratis never resends below a follower's match index, which a lost disk invalidates.
-        @Override
-        protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
-          return Math.min(
-              replyNextIndex,
-              super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex));
-        }
-      };
+            // Ratis never resends below a follower's match index, which a lost disk invalidates.
+            @Override
+            protected long getNextIndexForInconsistency(
+                long requestFirstIndex, long replyNextIndex) {
+              return Math.min(
+                  replyNextIndex,
+                  super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex));
+            }
+          });
     }
 
     private <T> T applyGate(Class<T> type, T target) {

@@ -45,20 +45,21 @@ final class RaftReplica implements AutoCloseable {
   RaftReplica(NodeContext context, @Nullable RestoreRequest seed) throws IOException {
     RaftGroup group = RaftSettings.createGroup(context.cluster());
     stateMachine = new RaftStateMachine(seed);
+    CommitNotifier notifier = new CommitNotifier();
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(context.node().name()))
             .setGroup(group)
             .setStateMachine(stateMachine)
             .setProperties(RaftSettings.createProperties(context))
-            .setParameters(RaftSettings.createParameters(context.credentials(), gate))
+            .setParameters(RaftSettings.createParameters(context.credentials(), gate, notifier))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
     // Ratis keeps the first address of a peer, so those of the cluster file override the log's.
     server.getServerRpc().addRaftPeers(group.getPeers());
     server.start();
     division = server.getDivision(group.getGroupId());
-    readBarrier = new ReadBarrier(context, division, gate);
+    readBarrier = new ReadBarrier(context, division, gate, notifier);
     diskVerifier = new DiskVerifier(context, division, gate, readBarrier);
     if (seed != null) {
       diskVerifier.markAsMember();

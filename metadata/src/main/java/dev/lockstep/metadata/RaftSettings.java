@@ -44,9 +44,11 @@ final class RaftSettings {
             .toList());
   }
 
-  static Parameters createParameters(Credentials credentials, VoteGate gate) {
+  static Parameters createParameters(
+      Credentials credentials, VoteGate gate, CommitNotifier notifier) {
     Parameters parameters = new Parameters();
     parameters.put(GatedRpcType.GATE_PARAMETER, gate, VoteGate.class);
+    parameters.put(GatedRpcType.NOTIFIER_PARAMETER, notifier, CommitNotifier.class);
     GrpcConfigKeys.TLS.setConf(
         parameters,
         GrpcTlsConfig.newBuilder()

@@ -31,7 +31,8 @@ final class ReadBarrier {
   private final SharedRead<Long> leaderRead = new SharedRead<>(this::confirmCommitIndex);
   private final SharedRead<Long> followerRead = new SharedRead<>(this::requestReadIndex);
 
-  ReadBarrier(NodeContext context, RaftServer.Division division, VoteGate gate) {
+  ReadBarrier(
+      NodeContext context, RaftServer.Division division, VoteGate gate, CommitNotifier notifier) {
     this.context = context;
     this.division = division;
     this.termConfirmation = new TermConfirmation(context);
@@ -46,7 +47,15 @@ final class ReadBarrier {
               }
               return term;
             });
-    context.rpcServer().register(GET_READ_INDEX, _ -> leaderRead.read());
+    context
+        .rpcServer()
+        .register(
+            GET_READ_INDEX,
+            followerName -> {
+              long readIndex = leaderRead.read();
+              notifier.notifyFollower(followerName, readIndex);
+              return readIndex;
+            });
   }
 
   /**
