@@ -17,8 +17,13 @@ fixed finding has a test that failed before the fix, on PostgreSQL 15.
 | `COPY FROM` and `TRUNCATE` passed internal names through | A client could address a verified shadow table | 42P01, as for queries |
 | An unpartitioned table could have a column of a sharded table's row type | Such a dependency blocks every change of that table | Pass-through DDL runs without the live namespaces |
 | `UPDATE pg_settings` turned `standard_conforming_strings` off within a transaction | The shard split statements differently from the gateway that had checked them | The agent follows ParameterStatus and restores the setting |
+| `SELECT INTO` and `EXPLAIN ANALYZE CREATE MATERIALIZED VIEW` were routed as queries | They bypassed the checks on DDL and could create the same dependencies | Refused |
+| An index on an unpartitioned table could take a sharded table's name | It preceded that table on shard 0's search path | Refused |
+| Two sharded tables could have indexes of one name, because each has its own namespace | `DROP INDEX` was ambiguous | Submit rejects it with 42P07 |
+| A shard session's pipelined `BEGIN` can fail, for example by a cancel request | The next write autocommitted, although the client received an error | The agent ends the link |
 
-The tests are `ShardIsolationTest` and the identity cases of `CutoverHazardTest`.
+Most tests are in `ShardIsolationTest`; the others are in `CutoverHazardTest`, `SchemaStatementTest`
+and `SessionLinkTest`.
 
 ## Hiding sharded tables from routines
 
@@ -42,12 +47,12 @@ caught that. The setting is now restored only before client statements.
   reads an adopted table still sees one shard.
 - A merge that calls `nextval` cannot be READ ONLY, so a routine's write in it is still discarded.
 - A function in an inserted partition key runs in its own transaction, so a rollback keeps its writes.
-- `SELECT t INTO x FROM t` may still create a row type dependency. Between a vote and its swap, that or
-  direct DDL on an adopted server can make the swap fail until the object is dropped.
+- Between a vote and its swap, direct DDL on an adopted server can make the swap fail until that DDL
+  is undone.
 - The mirror trigger is SECURITY DEFINER with `public` on its path. On an adopted server, a role that
   can create functions there could overload a name that the conversion uses.
-- A cancel request that reaches the pipelined `BEGIN` of a shard session would let the next statement
-  autocommit, although the client receives an error.
+- Concurrent changes of two tables can still create indexes of one name, and an index name is not
+  compared with those of unpartitioned tables.
 
 ## Checked without a finding
 

@@ -81,6 +81,15 @@ class SchemaStatementTest {
   }
 
   @Test
+  void refusesAnIndexNameOfAnotherShardedTable() throws Exception {
+    try (Connection connection = GATEWAY.createTable("indexed")) {
+      Jdbc.execute(connection, GatewayFixture.getTableDdl("neighbor"));
+      assertSqlState(
+          "42P07", () -> Jdbc.execute(connection, "CREATE INDEX neighbor_pkey ON indexed (note)"));
+    }
+  }
+
+  @Test
   void reportsAnAbortedChange() throws Exception {
     try (Connection connection = GATEWAY.createTable("aborted")) {
       Jdbc.execute(connection, "INSERT INTO aborted VALUES (1, '1'), (2001, 'not a number')");

@@ -107,6 +107,10 @@ class ShardIsolationTest {
         "SELECT count_rows('items'::regclass::text)",
         "SELECT count_rows(oid::regclass::text) FROM pg_class WHERE relname = 'items'",
         "BEGIN; CREATE TABLE archive (item lockstep_t1.items)",
+        "BEGIN; CREATE INDEX items ON labels (id)",
+        "BEGIN; SELECT items INTO archive FROM items WHERE id = 1",
+        "BEGIN; EXPLAIN ANALYZE CREATE MATERIALIZED VIEW archive AS SELECT * FROM items WHERE id ="
+            + " 1",
         "BEGIN; ALTER ROLE CURRENT_USER SET synchronous_commit = off",
         "BEGIN; ALTER USER CURRENT_USER PASSWORD 'changed'"
       })
@@ -116,6 +120,7 @@ class ShardIsolationTest {
 
   @Test
   void unpartitionedTableCannotDependOnTheRowTypeOfAShardedTable() {
+
     assertSqlState(
         "42704", () -> Jdbc.execute(connection, "BEGIN; CREATE TABLE archive (item items)"));
   }

@@ -57,7 +57,7 @@ final class CatalogHandler {
         "change %s is running on table \"%s\"".formatted(change.changeId(), change.tableName()));
   }
 
-  private static Rejected rejectDuplicateName(String name) {
+  static Rejected rejectDuplicateName(String name) {
     return new Rejected(
         RejectionCode.DUPLICATE_RELATION, "relation \"" + name + "\" already exists");
   }
@@ -157,7 +157,7 @@ final class CatalogHandler {
   }
 
   /** Clients see all managed relations in one namespace, so their names must not collide. */
-  private Set<String> collectRelationNames() {
+  Set<String> collectRelationNames() {
     Set<String> names = new HashSet<>();
     for (Table table : state.catalog.tables()) {
       names.add(table.name());

@@ -10,9 +10,11 @@ import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Decision;
 import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.core.model.TimelineEvent;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Applies submissions, operator controls and completion. Runs on the state machine's thread. */
@@ -91,6 +93,14 @@ final class ChangeHandler {
           RejectionCode.STALE_SCHEMA_VERSION,
           "the change was planned for schema version %d, but table \"%s\" is at version %d"
               .formatted(command.sourceVersion(), table.name(), table.schemaVersion()));
+    }
+    // Each table has its own namespace on the shards, so PostgreSQL cannot detect this conflict.
+    Set<String> usedNames = new CatalogHandler(state).collectRelationNames();
+    table.schema().indexes().forEach(index -> usedNames.remove(index.name()));
+    for (TableSchema.Index index : command.plan().resultingSchema().indexes()) {
+      if (usedNames.contains(index.name())) {
+        return CatalogHandler.rejectDuplicateName(index.name());
+      }
     }
     ChangeOptions options = command.options();
     if (options.shardTimeoutMillis() <= 0) {

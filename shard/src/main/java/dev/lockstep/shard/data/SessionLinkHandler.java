@@ -46,6 +46,7 @@ final class SessionLinkHandler {
   private Map<String, String> settings = Map.of();
   private @Nullable LinkException terminalFailure;
   private boolean ddlExecuted;
+  private boolean beginPending;
 
   /** The transaction that this link may have prepared and has not finished. */
   private @Nullable GlobalTransactionId preparedId;
@@ -185,12 +186,21 @@ final class SessionLinkHandler {
       connection.sendSync();
     }
     relayResponse(connection);
+    if (beginPending && !session.isInTransaction()) {
+      // The statements that the gateway has pipelined behind it would otherwise autocommit.
+      throw new LinkException(
+          LinkException.Kind.ABORTED, "BEGIN failed on shard " + service.getShardId());
+    }
+    beginPending = false;
     service.getAdmission().checkReplicated(connection);
   }
 
   private StatementTemplate admitTemplate(PayloadReader payload)
       throws IOException, InterruptedException {
-    return session.admitStatement(StatementTemplate.decode(payload), settings, ddlExecuted);
+    StatementTemplate template =
+        session.admitStatement(StatementTemplate.decode(payload), settings, ddlExecuted);
+    beginPending = template.sql().startsWith("BEGIN");
+    return template;
   }
 
   private void sendExecute(

@@ -98,6 +98,18 @@ class SessionLinkTest {
   }
 
   @Test
+  void doesNotAutocommitAWriteThatFollowsAFailedBegin() throws Exception {
+    try (ShardSession session = SHARD.openSession()) {
+      // The syntax error stands for a cancel request that reaches BEGIN.
+      Response begin = session.executeSql("BEGIN ISOLATION LEVEL invalid");
+      Response write = session.executeStatement(SHARD.bindStatement(WRITE, "DELETE FROM items"));
+      assertThatThrownBy(begin::awaitCompletion);
+      assertFailure(Kind.ABORTED, write);
+    }
+    assertThat(SHARD.queryDirectly("SELECT count(*) FROM live.items")).isEqualTo(10);
+  }
+
+  @Test
   void discardsTheDataAfterACopyHasFailed() throws Exception {
     try (ShardSession session = SHARD.openSession()) {
       Response copy =

@@ -1,5 +1,6 @@
 package dev.lockstep.sql.query;
 
+import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.TokenCursor;
 import dev.lockstep.sql.TokenRange;
 import java.util.List;
@@ -15,6 +16,8 @@ import java.util.Set;
 public record ParsedQuery(TokenRange tokens, TokenRange body, List<RelationReference> relations) {
   private static final Set<String> EXPLAIN_OPTIONS = Set.of("analyze", "analyse", "verbose");
 
+  private static final Set<String> UTILITY_COMMANDS =
+      Set.of("create", "declare", "execute", "refresh");
   private static final Set<String> LOCK_STRENGTHS = Set.of("update", "share", "no", "key");
 
   /** Parses the tokens of a {@code Statement.Query}. */
@@ -27,6 +30,10 @@ public record ParsedQuery(TokenRange tokens, TokenRange body, List<RelationRefer
       }
       while (cursor.peekToken().isAnyWord(EXPLAIN_OPTIONS)) {
         cursor.readToken();
+      }
+      if (cursor.peekToken().isAnyWord(UTILITY_COMMANDS)) {
+        throw SqlException.createUnsupported(
+            "EXPLAIN of a utility statement is not supported", "Explain its query instead.");
       }
     }
     RelationScanner scanner = new RelationScanner();

@@ -1,6 +1,7 @@
 package dev.lockstep.sql.query;
 
 import dev.lockstep.sql.QualifiedName;
+import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.TokenCursor;
 import dev.lockstep.sql.TokenRange;
 import java.util.ArrayList;
@@ -105,7 +106,10 @@ final class RelationScanner {
     String targetClause = block.getCommand() == Command.DELETE ? "from" : "update";
     for (Map.Entry<String, TokenRange> clause : block.clauses().entrySet()) {
       String keyword = clause.getKey();
-      if (keyword.equals(targetClause) || keyword.equals("into")) {
+      if (keyword.equals("into")) {
+        throw SqlException.createUnsupported(
+            "SELECT INTO is not supported", "Use CREATE TABLE and INSERT ... SELECT.");
+      } else if (keyword.equals(targetClause)) {
         references.add(readReference(clause.getValue(), block, false, true));
       } else if (keyword.equals("from") || keyword.equals("using") || keyword.equals("table")) {
         scanFromList(clause.getValue(), block, false, scope);

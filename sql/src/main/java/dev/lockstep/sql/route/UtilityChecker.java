@@ -16,7 +16,9 @@ import java.util.regex.Pattern;
  */
 record UtilityChecker(NameResolver names) {
   private static final Set<String> TABLE_DDL_RELATION_PREFIXES =
-      Words.parseSet("table exists references like inherit of partition only on");
+      Words.parseSet(
+          "table exists references like inherit of partition only on index concurrently"
+              + " constraint");
   private static final Pattern IDENTIFIER =
       Pattern.compile("\"([^\"]++)\"|[\\w$\\x{80}-\\x{10FFFF}]++");
 
