@@ -51,3 +51,17 @@ reply. With the driver tests it found these, none of which psql or pgbench showe
 Reading the code against the promises found two more: `lockstep.changes` ran on shard 0 and so had no
 answer while that shard was down, and the application login could create functions in `public`, which
 is on the agent's search path.
+
+## Timing against one PostgreSQL
+
+Both runs of `bin/time-gateway` were on an oversubscribed machine (load average 60-80, then 170-290),
+so only the ratios mean anything, and one run each cannot separate a gain from noise.
+
+| Change between the runs | Case | Ratio before | Ratio after |
+|---|---|---|---|
+| Pipelined writes are flushed every 8 KiB instead of 48 KiB, so shards work while the gateway routes | Batch of 20,000 | 3.1 | 1.5 |
+| No metadata read for a query that already reads every shard | Cross-shard read of 3 rows | 10.6 | 8.3 |
+
+The worst remaining gap on the data path is a long transaction of single statements: 13 to 18 times
+PostgreSQL, about 3 ms a statement. Each crosses six sockets instead of two, and four of those reads
+wake a virtual thread through the JDK's poller. That cause is a guess; it has not been profiled.
