@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Replaces the data of a stopped server with that of a primary. Not thread-safe. */
@@ -17,6 +19,9 @@ public final class DataRebuilder {
   static final String REWIND_MARKER = "rewinding";
 
   private static final String DISCARDED = "discarded";
+
+  /** Captures the segment name without its timeline. */
+  private static final Pattern REDO_SEGMENT = Pattern.compile("\\(file \\w{8}(\\w{16})\\)");
 
   private final ServerDirectory directory;
   private final ServerConfiguration configuration;
@@ -70,6 +75,24 @@ public final class DataRebuilder {
             "");
     if (!Files.exists(directory.resolvePath(DATA + "/backup_label"))) {
       throw new IOException("pg_rewind found no divergence: " + output);
+    }
+    checkRedoSegment();
+  }
+
+  /**
+   * pg_rewind removes the segment with the redo point of the last common checkpoint if the source
+   * has recycled it. Recovery would wait for that segment forever.
+   */
+  private void checkRedoSegment() throws IOException {
+    Matcher label =
+        REDO_SEGMENT.matcher(Files.readString(directory.resolvePath(DATA + "/backup_label")));
+    try (Stream<Path> segments = Files.list(directory.resolvePath(DATA + "/pg_wal"))) {
+      if (label.find() && segments.noneMatch(file -> file.toString().endsWith(label.group(1)))) {
+        throw new IOException(
+            "the primary no longer has the WAL segment "
+                + label.group(1)
+                + ", at which recovery starts");
+      }
     }
   }
 

@@ -79,6 +79,11 @@ public final class PostgresServer implements AutoCloseable {
         authority, certificate, key, passwords.apply(PostgresRole.REPLICATION));
   }
 
+  /** Returns the title of the recovery process, which names its current WAL segment, or "". */
+  public String readStartupTitle() {
+    return postmaster.readStartupTitle();
+  }
+
   public boolean isRunning() {
     return postmaster.isRunning();
   }

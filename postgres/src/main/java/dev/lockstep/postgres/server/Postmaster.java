@@ -42,6 +42,22 @@ final class Postmaster {
     return current != null && current.isAlive();
   }
 
+  String readStartupTitle() {
+    Process current = process;
+    for (ProcessHandle child :
+        current == null ? List.<ProcessHandle>of() : current.children().toList()) {
+      try {
+        String title = Files.readString(Path.of("/proc", Long.toString(child.pid()), "cmdline"));
+        if (title.contains(": startup")) {
+          return title.trim();
+        }
+      } catch (IOException _) {
+        // The child has exited.
+      }
+    }
+    return "";
+  }
+
   /** Returns once the postmaster handles signals. */
   void start() throws IOException {
     List<String> arguments =

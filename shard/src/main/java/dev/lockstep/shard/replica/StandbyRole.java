@@ -10,8 +10,10 @@ import dev.lockstep.postgres.server.DataRebuilder;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -124,6 +126,7 @@ final class StandbyRole extends ReplicaRole {
     try (AdminSession session = new AdminSession(server, QUERY_TIMEOUT)) {
       long progressNanos = System.nanoTime();
       long replayedLsn = 0;
+      Set<String> startupTitles = new HashSet<>();
       while (server.isRunning()) {
         sleepUnlessStopped(
             state == ReplicaState.STREAMING && caughtUp ? POLL_MILLIS : CATCH_UP_POLL_MILLIS);
@@ -133,7 +136,7 @@ final class StandbyRole extends ReplicaRole {
           progressNanos = System.nanoTime();
         } else if (System.nanoTime() - progressNanos > TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS)) {
           // Neither an unreachable primary nor a long crash recovery is cured by a restart.
-          if (!confirmWalAvailable() || state == ReplicaState.REBUILDING) {
+          if (!confirmWalAvailable() || isRecovering(plan, startupTitles)) {
             progressNanos = System.nanoTime();
           } else if (System.nanoTime() - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
             server.stopImmediately();
@@ -144,6 +147,17 @@ final class StandbyRole extends ReplicaRole {
       }
     }
     throw new IOException("the standby's PostgreSQL exited; see postgres.log");
+  }
+
+  /**
+   * A rewound server waits forever for WAL that neither it nor the primary has. It accepts no
+   * connection then, so only the title of its recovery process shows progress. Once stopped, it
+   * counts as having no data and is cloned.
+   */
+  private boolean isRecovering(StandbyPlan plan, Set<String> startupTitles) {
+    return state == ReplicaState.REBUILDING
+        && (plan.action() != StandbyPlan.Action.REWIND
+            || startupTitles.add(server.readStartupTitle()));
   }
 
   /** Updates the state from the server and returns its replayed LSN, or zero if it is unknown. */

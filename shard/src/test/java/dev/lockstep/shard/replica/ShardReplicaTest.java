@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.PostgresRole;
+import dev.lockstep.rpc.Parallel;
 import dev.lockstep.shard.PrimaryContext;
 import dev.lockstep.shard.Replication;
 import java.io.IOException;
@@ -14,9 +15,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class ShardReplicaTest {
@@ -100,6 +103,51 @@ class ShardReplicaTest {
     shard.startNodes(FIRST);
     assertAllReplicasContain(1);
     assertThat(readDataInode(FIRST)).isEqualTo(inode);
+  }
+
+  @Test
+  @Timeout(300)
+  void clonesADivergedPrimaryWhoseRedoSegmentIsRecycled() throws Exception {
+    String redoSegment = runCheckpointAcrossSegments();
+    executeOnPrimary("INSERT INTO events VALUES (1)");
+    assertAllReplicasContain(1);
+    shard.stopNodes(SECOND, THIRD);
+    commitLocally(FIRST, "INSERT INTO events VALUES (-1)");
+    shard.stopNodes(FIRST);
+    shard.startNodes(SECOND, THIRD);
+    String elected = shard.runElection().orElseThrow();
+    executeOnPrimary("CHECKPOINT");
+    Files.deleteIfExists(
+        shard.getServer(elected).getDataDirectory().resolve("pg_wal", redoSegment));
+
+    shard.startNodes(FIRST);
+
+    assertAllReplicasContain(1);
+  }
+
+  /** Returns the segment of the redo point of a checkpoint whose record is in a later segment. */
+  private String runCheckpointAcrossSegments() throws Exception {
+    var admin = shard.getServer(FIRST).getLogin(PostgresRole.ADMIN);
+    String switchSegments =
+        "SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal(), pg_sleep(0.005) FROM"
+            + " generate_series(1, 3)";
+    try (Connection first = admin.openConnection();
+        Connection second = admin.openConnection()) {
+      Optional<String> segment = Optional.empty();
+      while (segment.isEmpty()) {
+        Parallel.forEach(
+            List.of(true, false),
+            isFirst ->
+                Jdbc.execute(isFirst ? first : second, isFirst ? "CHECKPOINT" : switchSegments));
+        segment =
+            Jdbc.queryOptional(
+                first,
+                "SELECT redo_wal_file FROM pg_control_checkpoint() WHERE redo_wal_file <>"
+                    + " pg_walfile_name(checkpoint_lsn)",
+                row -> row.getString(1));
+      }
+      return segment.get();
+    }
   }
 
   @Test

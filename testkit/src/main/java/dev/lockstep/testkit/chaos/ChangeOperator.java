@@ -52,6 +52,7 @@ final class ChangeOperator {
   private final List<Submission> accepted = new ArrayList<>();
   private long nextNumber;
   private long committedNumber;
+  private boolean timedOut;
 
   private record Submission(long number, Scenario scenario) {
     String getId() {
@@ -193,8 +194,9 @@ final class ChangeOperator {
       throws InterruptedException {
     long startNanos = System.nanoTime();
     ChangeReply reply = recordReply(change, request);
-    while (!isExpected.test(reply) && recorder.livenessFailures().isEmpty()) {
-      if (System.nanoTime() - startNanos > CHANGE_TIMEOUT.toNanos()) {
+    while (!isExpected.test(reply) && !timedOut) {
+      timedOut = System.nanoTime() - startNanos > CHANGE_TIMEOUT.toNanos();
+      if (timedOut) {
         recorder
             .livenessFailures()
             .add("no outcome after " + CHANGE_TIMEOUT + ": " + client.getStatus(change.getId()));

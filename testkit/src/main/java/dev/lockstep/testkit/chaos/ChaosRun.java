@@ -18,6 +18,7 @@ import dev.lockstep.testkit.history.ShardContents;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -94,7 +95,22 @@ public final class ChaosRun {
           directory.resolve("logs"), Files.createDirectories(logDirectory.toAbsolutePath()));
       log.accept("starting " + settings.shardCount() + " shards in " + directory);
       cluster.start();
-      return new ChaosRun(settings, new FaultInjector(cluster, network), log).runPhases();
+      History history =
+          new ChaosRun(settings, new FaultInjector(cluster, network), log).runPhases();
+      copyPostgresLogs(cluster, logDirectory);
+      return history;
+    }
+  }
+
+  private static void copyPostgresLogs(LocalCluster cluster, Path logDirectory) throws IOException {
+    for (LocalNode node : cluster.getNodes()) {
+      for (int shardId : node.config().shardIds()) {
+        Path file = node.getDataDirectory().resolve("shard-" + shardId, "postgres.log");
+        if (Files.exists(file)) {
+          String name = node.config().name() + ".postgres-" + shardId + ".log";
+          Files.copy(file, logDirectory.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+        }
+      }
     }
   }
 
