@@ -15,7 +15,7 @@ final class WriteQueue {
   private static final int MAX_BATCH_BYTES = 96 << 10;
 
   /** A backlog that amortizes the commit of an additional concurrent batch. */
-  private static final int BACKLOG_BYTES = 12 << 10;
+  private static final int BACKLOG_BYTES = 32 << 10;
 
   private final int baseConcurrency;
   private final int maxConcurrency;
