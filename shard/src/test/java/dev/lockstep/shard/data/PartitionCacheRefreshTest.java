@@ -44,14 +44,18 @@ class PartitionCacheRefreshTest {
 
   @Test
   void repairsABackendThatLostTheInvalidation() throws Exception {
-    try (ShardSession session = SHARD.openSession("BEGIN");
+    try (ShardSession session = SHARD.openSession();
         Connection admin = SHARD.openAdminConnection()) {
+      // The agent reads pg_class before the first statement; a transaction would keep that lock.
+      SHARD.queryValue(session, READ, COUNT_EVENTS);
+      session.executeSql("BEGIN").awaitCompletion();
       assertThat(SHARD.queryValue(session, READ, COUNT_EVENTS)).isEqualTo("1");
       SHARD.executeDirectly(formatAttachment(2));
       SHARD.queryValue(session, READ, "SELECT count(*) FROM ONLY events");
 
       // The backend lists partitions 1 and 2, and then waits for the catalog row of partition 2.
-      Jdbc.execute(admin, "BEGIN; " + formatAttachment(3) + "; LOCK pg_class");
+      Jdbc.execute(
+          admin, "BEGIN; SET lock_timeout = '60s'; " + formatAttachment(3) + "; LOCK pg_class");
       Future<String> racingCount =
           DataPathFixture.startTask(() -> SHARD.queryValue(session, READ, COUNT_EVENTS));
       Awaitility.await()
