@@ -25,13 +25,23 @@ a new index may collide with another table's name, which would fail the swap aft
 checked when planning, at Begin and at the vote.
 
 A partition that a cron job attached between the vote and the swap had no shadow, so it would have
-been retired and dropped with its rows. The swap now copies such a partition under its own lock.
+been retired and dropped with its rows. Such a partition is now copied just before the swap.
 
-One gap is open. A direct REPEATABLE READ transaction whose snapshot predates the vote holds no lock
-until it first uses the table, and then misses rows of the copy. PostgreSQL shows neither another
-session's isolation level nor the tables that it will use, so closing the gap means terminating every
-old snapshot in the database, reports and dumps included. The swap waits 1 s for them instead.
-PostgreSQL's own table rewrite has the same anomaly.
+## Snapshots that predate the vote
+
+A direct REPEATABLE READ transaction holds no lock until it first uses the table. The swap used to
+wait 1 s for it and then proceed, after which it missed rows of the copy.
+
+| Option | Against it |
+|---|---|
+| A row security policy that raises 40001 | Superusers bypass it, and it alters the table's definition |
+| Wait without a bound | One idle transaction blocks a committed change, and gateways with it |
+| Wait 3 s, then terminate | PostgreSQL does not show which tables a session will use, so unrelated reports end too. Chosen: an error can be retried, and missing rows go unnoticed. |
+
+`backend_xmin` alone cannot identify these snapshots, because one long writer holds back the xmin of
+every new one; the start time of the transaction bounds the set. The fix exposed a second case: a
+partition attached after the vote was copied in the swap's own transaction, so even a snapshot newer
+than the vote missed its rows. That copy now commits before the wait. See `AdoptedCutoverTest`.
 
 ## Lost state
 

@@ -82,6 +82,13 @@ public final class WriterLocks {
     this.connections = connections;
   }
 
+  /** Locks {@code table} and its partitions against ALTER TABLE. Blocks no reader or writer. */
+  public static void lockDefinition(Connection connection, String table) throws SQLException {
+    Jdbc.execute(
+        connection,
+        SET_LONG_LOCK_TIMEOUT + "; LOCK TABLE " + table + " IN SHARE UPDATE EXCLUSIVE MODE");
+  }
+
   /** Describes a lock that a caller is waiting for. */
   public Optional<String> findWait() {
     return waitsByTable.values().stream().findFirst();
@@ -162,12 +169,7 @@ public final class WriterLocks {
         transaction.durability(),
         connection -> {
           transaction.hook().run(connection);
-          Jdbc.execute(
-              connection,
-              SET_LONG_LOCK_TIMEOUT
-                  + "; LOCK TABLE "
-                  + transaction.table()
-                  + " IN SHARE UPDATE EXCLUSIVE MODE");
+          lockDefinition(connection, transaction.table());
           transaction.beforeLock().run(connection);
           lockedSection.run(connection);
         });

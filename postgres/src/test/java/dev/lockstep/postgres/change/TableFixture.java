@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A managed table, and a control table of the same name in another namespace. The engine changes
@@ -41,6 +42,7 @@ public final class TableFixture implements AutoCloseable {
   private final ChangeEngine engine;
   private final long tableId = NEXT_TABLE_ID.getAndIncrement();
   private final String tableName;
+  private final @Nullable String adoptedNamespace;
   private final Connection connection;
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
   private long version = 1;
@@ -50,6 +52,12 @@ public final class TableFixture implements AutoCloseable {
   /** Runs {@code script}, which creates table {@code tableName}, in both namespaces. */
   public TableFixture(TemporaryPostgres postgres, String tableName, String script)
       throws SQLException {
+    this(postgres, tableName, script, false);
+  }
+
+  private TableFixture(TemporaryPostgres postgres, String tableName, String script, boolean adopted)
+      throws SQLException {
+    this.adoptedNamespace = adopted ? "adopted_" + tableId : null;
     this.postgres = postgres;
     this.environment = new LocalShardEnvironment(postgres.getAgentLogin());
     this.engine = new ChangeEngine(environment);
@@ -72,6 +80,17 @@ public final class TableFixture implements AutoCloseable {
   /** Creates table t (day, id, v, n) with partitions p0 to p2. Row i has day = i % 3 and v = i. */
   public static TableFixture createStandardTable(TemporaryPostgres postgres, int rowCount)
       throws SQLException {
+    return createTable(postgres, rowCount, false);
+  }
+
+  /** Creates the standard table in a shared namespace, as on an adopted server. */
+  public static TableFixture createAdoptedTable(TemporaryPostgres postgres, int rowCount)
+      throws SQLException {
+    return createTable(postgres, rowCount, true);
+  }
+
+  private static TableFixture createTable(TemporaryPostgres postgres, int rowCount, boolean adopted)
+      throws SQLException {
     return new TableFixture(
         postgres,
         "t",
@@ -83,7 +102,8 @@ public final class TableFixture implements AutoCloseable {
         CREATE TABLE p2 PARTITION OF t FOR VALUES FROM (2) TO (3);
         INSERT INTO t SELECT i %% 3, i, i FROM generate_series(1, %d) i
         """
-            .formatted(rowCount));
+            .formatted(rowCount),
+        adopted);
   }
 
   public static void waitUntil(Callable<Boolean> condition) {
@@ -111,7 +131,7 @@ public final class TableFixture implements AutoCloseable {
   }
 
   public String getLiveNamespace() {
-    return Namespaces.getLive(tableId);
+    return Namespaces.getLive(tableId, adoptedNamespace);
   }
 
   public String getControlNamespace() {
@@ -119,7 +139,8 @@ public final class TableFixture implements AutoCloseable {
   }
 
   public TableLayout getLayout() {
-    return TableLayout.ofManagedTable(tableId, tableName, version);
+    return TableLayout.ofManagedTable(tableId, tableName, version)
+        .withLiveNamespace(getLiveNamespace());
   }
 
   public LocalShardEnvironment getEnvironment() {
@@ -173,7 +194,7 @@ public final class TableFixture implements AutoCloseable {
 
   /** Opens the newest change again, as a restarted agent does. */
   public ChangeExecution reopenChange() {
-    return registerResource(engine.openChange(intent));
+    return registerResource(engine.openChange(intent, adoptedNamespace));
   }
 
   /** Begins a change and waits until it is ready. */
@@ -245,7 +266,7 @@ public final class TableFixture implements AutoCloseable {
                   UNION SELECT relname FROM pg_class UNION SELECT conname FROM pg_constraint) names(name)
                 WHERE starts_with(name, '%s_') OR starts_with(name, 'lockstep_plan')
                 """
-                    .formatted(getLiveNamespace())))
+                    .formatted(Namespaces.getLive(tableId))))
         .isEmpty();
   }
 

@@ -140,18 +140,26 @@ public final class CopyAndSwapChange implements ChangeExecution {
   @Override
   public synchronized void swap(TransactionHook hook, SwapGate gate)
       throws SQLException, InterruptedException {
+    if (layout.sharesNamespace()) {
+      // Rows that the swap's own transaction copied would be invisible to concurrent snapshots.
+      connections.runInTransaction(Durability.LOCAL, hierarchy::followLivePartitions);
+    }
     List<String> swapStatements =
         connections.callWithConnection(checkpoints::readDefinition).swapStatements();
     AtomicBoolean gateClosed = new AtomicBoolean();
     Action beforeLock =
         connection -> {
-          if (layout.sharesNamespace()) {
-            hierarchy.followLivePartitions(connection);
+          if (layout.sharesNamespace() && hierarchy.followLivePartitions(connection)) {
+            throw new SQLException(
+                "a partition was attached during the swap", SqlState.SERIALIZATION_FAILURE);
+          }
+          if (!gateClosed.get()) {
+            // This reads the vote's transaction id from the row that advanceStage updates.
+            swapMethod.awaitUngatedClients(connection, layout);
           }
           checkpoints.advanceStage(connection, Set.of(Stage.PREPARED), Stage.SWAPPED);
           CaptureTriggers.retireFunctions(connection, layout);
           if (!gateClosed.get()) {
-            swapMethod.awaitUngatedClients(connection);
             gate.closeGate();
             gateClosed.set(true);
           }

@@ -18,18 +18,6 @@ import java.util.List;
 public final class RenameSwap implements SwapMethod {
   private static final Duration READER_GRACE = Duration.ofSeconds(3);
 
-  /** A snapshot that predates the vote lacks rows of the copy, as after any table rewrite. */
-  private static final String AWAIT_SNAPSHOTS =
-      """
-      DO $$ BEGIN
-        WHILE clock_timestamp() < now() + interval '1 second' AND EXISTS (
-            SELECT FROM pg_stat_activity WHERE datname = current_database() AND xact_start < now()
-              AND backend_type = 'client backend' AND backend_xmin IS NOT NULL) LOOP
-          PERFORM pg_sleep(0.005), pg_stat_clear_snapshot();
-        END LOOP;
-      END $$
-      """;
-
   @Override
   public String getLockMode() {
     return "ACCESS EXCLUSIVE";
@@ -41,8 +29,9 @@ public final class RenameSwap implements SwapMethod {
   }
 
   @Override
-  public void awaitUngatedClients(Connection connection) throws SQLException {
-    Jdbc.execute(connection, AWAIT_SNAPSHOTS);
+  public void awaitUngatedClients(Connection connection, TableLayout layout)
+      throws SQLException, InterruptedException {
+    new StaleSnapshots(connection, layout).drainSnapshots(READER_GRACE);
   }
 
   @Override

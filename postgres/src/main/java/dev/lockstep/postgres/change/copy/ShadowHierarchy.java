@@ -119,9 +119,11 @@ final class ShadowHierarchy {
 
   /**
    * Follows the partitions that direct clients have created or dropped since the vote, which can no
-   * longer abort the change. The caller's lock must exclude further ones.
+   * longer abort the change. Returns whether it added a partition.
    */
-  void followLivePartitions(Connection connection) throws SQLException {
+  boolean followLivePartitions(Connection connection) throws SQLException {
+    WriterLocks.lockDefinition(connection, layout.getLiveTable());
+    checkpoints.lockStage(connection, Set.of(Stage.PREPARED));
     Map<Long, String> newPartitions = new HashMap<>();
     RelationDefinition.readRelations(connection, layout, layout.tableName()).stream()
         .skip(1)
@@ -134,6 +136,7 @@ final class ShadowHierarchy {
     for (String name : newPartitions.values()) {
       addPartition(connection, name);
     }
+    return !newPartitions.isEmpty();
   }
 
   /** Drops the objects of a partition that the same transaction dropped or detached. */

@@ -15,8 +15,11 @@ public interface SwapMethod {
   /** Returns how long a swap retries before it terminates the sessions that block its lock. */
   Duration getBlockerGrace();
 
-  /** Waits a bounded time for clients that the gate cannot protect, before it closes. */
-  default void awaitUngatedClients(Connection connection) throws SQLException {}
+  /**
+   * Returns once no client that bypasses the gate has a snapshot in which the shadow lacks rows.
+   */
+  default void awaitUngatedClients(Connection connection, TableLayout layout)
+      throws SQLException, InterruptedException {}
 
   /**
    * Moves the live hierarchy to the retired namespace and the shadow hierarchy to the live one. It
