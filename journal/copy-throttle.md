@@ -44,3 +44,21 @@ converged, and Prepare blocked writers for 59 ms and Swap for 1 ms; write p99 ro
 **Third design.** The limit is 1.5 times the baseline, because clients saw more than the shard did.
 Three partitions copy at once, and index builds that queue together share the free workers; before,
 the first of them ran serially.
+
+Commit d4a9819, with each method run in turn on the same table ([figures](../docs/strategies.md#speed)):
+
+| Variant | Time | Speed against pg_repack | Against the roofline | Write p99 ratio |
+|---|--:|--:|--:|--:|
+| Adaptive, three runs | 51.3, 28.6, 32.4 s | 0.41, 0.62, 0.63 | 20, 19, 16% | 2.03, 2.25, 0.95 |
+| Unlimited, one run | 9.5 s | 1.8 | 55% | 5.1 |
+| Adaptive without traffic, one run | 9.8 s | | 66% | |
+
+The ratio of 0.95 comes from a noisy baseline; p99 during the change was 15 ms in all three runs.
+pg_repack raised it 68 to 112 times. The unlimited copy improved from 12.0 s and 545 ms in the first
+design to 9.5 s and 34 ms, but the write path changed between those commits too.
+
+**Missed.** Twice pg_repack's speed, 80% of the roofline, and narrowly the latency limit. The last factor
+of two in p99 costs a factor of three in time. The likely bottleneck is the WAL flush and replication
+that client commits share with the copy, here with three copies on one disk; it was not profiled on an
+idle machine. Verification adds 27% of CPU that the roofline does not spend. A 467 ms write in the run
+with the most host contention is unexplained.
