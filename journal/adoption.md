@@ -43,6 +43,15 @@ every new one; the start time of the transaction bounds the set. The fix exposed
 partition attached after the vote was copied in the swap's own transaction, so even a snapshot newer
 than the vote missed its rows. That copy now commits before the wait. See `AdoptedCutoverTest`.
 
+## The mirror function's search path
+
+The mirror function is SECURITY DEFINER and searched `public`, where a client could overload a name
+in the conversion. Removing `public` alone would break conversions that use its types and functions,
+and keys such as `ltree`, whose `=` is there. So PostgreSQL parses each query as a view and deparses it
+under `pg_catalog`, as `pg_dump` does. A routine's string body cannot be bound this way and could fail
+client writes only after the vote, so Begin refuses it unless it sets its own path. The agent's own
+sessions still use the client's path, which the DDL needs.
+
 ## Lost state
 
 An asynchronous standby can lack a yes vote, or whole committed changes. The catalog keeps every

@@ -20,6 +20,7 @@ fixed finding has a test that failed before the fix, on PostgreSQL 15.
 | `SELECT INTO` and `EXPLAIN ANALYZE CREATE MATERIALIZED VIEW` were routed as queries | They bypassed the checks on DDL and could create the same dependencies | Refused |
 | An index on an unpartitioned table could take a sharded table's name | It preceded that table on shard 0's search path | Refused |
 | Two sharded tables could have indexes of one name, because each has its own namespace | `DROP INDEX` was ambiguous | Submit rejects it with 42P07 |
+| The SECURITY DEFINER mirror function of an adopted table searched `public` | A client's overload ran as the agent | Names are bound at Begin; see [adoption](adoption.md). Its test was not run before the fix. |
 | A shard session's pipelined `BEGIN` can fail, for example by a cancel request | The next write autocommitted, although the client received an error | The agent ends the link |
 
 Most tests are in `ShardIsolationTest`; the others are in `CutoverHazardTest`, `SchemaStatementTest`
@@ -49,8 +50,8 @@ caught that. The setting is now restored only before client statements.
 - A function in an inserted partition key runs in its own transaction, so a rollback keeps its writes.
 - Between a vote and its swap, direct DDL on an adopted server can make the swap fail until that DDL
   is undone.
-- The mirror trigger is SECURITY DEFINER with `public` on its path. On an adopted server, a role that
-  can create functions there could overload a name that the conversion uses.
+- The sessions of a change have `public` on their path. On an adopted server, a role that can create
+  functions there could overload a name that a catalog query or, before Begin, the conversion uses.
 - Concurrent changes of two tables can still create indexes of one name, and an index name is not
   compared with those of unpartitioned tables.
 

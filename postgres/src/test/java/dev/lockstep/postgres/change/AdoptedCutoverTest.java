@@ -67,6 +67,57 @@ class AdoptedCutoverTest {
     assertThat(countRows(reader)).isEqualTo(ROW_COUNT + 1);
   }
 
+  @Test
+  void mirrorIgnoresAnOverloadInPublic() throws Exception {
+    ChangeExecution change =
+        table.buildChange("ALTER TABLE t ALTER v TYPE text USING quote_literal(id)");
+    change.prepare(NO_HOOK);
+    Jdbc.execute(
+        table.openClient(),
+        """
+        CREATE FUNCTION public.quote_literal(int) RETURNS text RETURN 'overloaded';
+        UPDATE t SET n = 1;
+        DROP FUNCTION public.quote_literal(int)
+        """);
+    table.executeIn(table.getControlNamespace(), "UPDATE t SET n = 1");
+    table.swapAndCompare(change);
+  }
+
+  @Test
+  void mirrorUsesFunctionsTypesAndKeyOperatorsInPublic() throws Exception {
+    table.executeIn(
+        "public",
+        "CREATE EXTENSION ltree; CREATE FUNCTION double_value(int) RETURNS int IMMUTABLE RETURN $1"
+            + " * 2");
+    table.executeOnBoth(
+        "ALTER TABLE t ADD path ltree DEFAULT 'a.b', DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (day,"
+            + " id, path)");
+    ChangeExecution change =
+        table.buildChange(
+            """
+            ALTER TABLE t ALTER n TYPE bigint USING double_value(n) + nlevel(path),
+              ALTER v TYPE varchar(10), ADD created_on date DEFAULT '2020-01-02';
+            ALTER TABLE t RENAME v TO "Value"
+            """);
+    table.executeOnBoth("UPDATE t SET n = 1");
+    change.prepare(NO_HOOK);
+    table.executeOnBoth("UPDATE t SET n = id; DELETE FROM t WHERE id = 1");
+    table.swapAndCompare(change);
+  }
+
+  @Test
+  void refusesARoutineThatDependsOnTheSearchPath() throws Exception {
+    table.executeIn(
+        "public",
+        "CREATE FUNCTION check_value(int) RETURNS boolean LANGUAGE sql AS 'SELECT $1 >= 0'");
+    String ddl = DDL + ", ADD CHECK (check_value(id))";
+    assertThatThrownBy(() -> table.beginChange(ddl))
+        .hasFieldOrPropertyWithValue("SQLState", "0A000")
+        .hasMessageContaining("public.check_value(integer)");
+    table.executeIn("public", "ALTER FUNCTION check_value SET search_path = pg_catalog");
+    table.commitAndCompare(table.beginChange(ddl));
+  }
+
   private void waitForOlderTransactions() throws SQLException {
     long transactionId = table.queryNumber("SELECT pg_current_xact_id()");
     TableFixture.waitUntil(

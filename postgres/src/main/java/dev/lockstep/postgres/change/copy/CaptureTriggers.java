@@ -121,17 +121,20 @@ final class CaptureTriggers {
             logSegment, listFields("OLD", mapping), listFields("NEW", mapping), REFUSE_TRUNCATE));
   }
 
-  static String buildMirrorFunction(PartitionTables partition, RowMapping mapping) {
+  /** {@code keyMatch} is the result of {@link NameBinder#bindKeyMatch}. */
+  static String buildMirrorFunction(
+      PartitionTables partition, RowMapping mapping, String keyMatch) {
     String delete =
         "DELETE FROM %s shadow USING (%s) locator WHERE %s"
             .formatted(
-                partition.getShadowTable(),
-                mapping.locator().applyTo("SELECT OLD.*"),
-                ReplayStatements.buildKeyMatch("shadow", "locator", mapping.locator().columns()));
+                partition.getShadowTable(), mapping.locator().applyTo("SELECT OLD.*"), keyMatch);
     return buildFunction(
         partition.getTriggerFunction(),
         "SECURITY DEFINER SET enable_seqscan = off SET jit = off "
-            + SessionSettings.buildFunctionClauses(),
+            + SessionSettings.buildFunctionClauses()
+            + (partition.layout().sharesNamespace()
+                ? " SET search_path = " + NameBinder.SEARCH_PATH
+                : ""),
         MIRROR_BODY.formatted(
             delete,
             mapping.buildInsert(partition.getShadowTable(), "SELECT NEW.*"),

@@ -68,12 +68,15 @@ final class PrepareStep {
         .advanceStage(connection, Set.of(Stage.BUILDING, Stage.PREPARED), Stage.PREPARED);
     try {
       hierarchy.checkLiveDefinition(connection);
+      String keyMatch =
+          new NameBinder(connection, context.layout()).bindKeyMatch(context.mapping());
       VerbatimSql.executeAll(
           connection,
           scheduler.getReadyBuilds().stream()
               .map(
                   build ->
-                      CaptureTriggers.buildMirrorFunction(build.getTables(), context.mapping()))
+                      CaptureTriggers.buildMirrorFunction(
+                          build.getTables(), context.mapping(), keyMatch))
               .toList());
       long previousEntryCount = Long.MAX_VALUE;
       for (int round = 0; round < MAX_CATCH_UP_ROUNDS; round++) {

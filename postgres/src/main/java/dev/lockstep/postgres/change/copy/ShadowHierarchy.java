@@ -77,7 +77,9 @@ final class ShadowHierarchy {
     checkpoints.createTables(
         connection,
         new ChangeDefinition(
-            mapping, requireNonNull(fingerprints.get(layout.tableName())), swapStatements));
+            new NameBinder(connection, layout).bindMapping(mapping),
+            requireNonNull(fingerprints.get(layout.tableName())),
+            swapStatements));
     checkpoints.addPartitions(
         connection, live.getPartitions(), fingerprints, PartitionPhase.PENDING);
   }
@@ -106,7 +108,8 @@ final class ShadowHierarchy {
     ShadowIndexes.buildLocatorIndex(partition, mapping).ifPresent(statements::add);
     statements.addAll(CaptureTriggers.buildLogStatements(partition, mapping));
     if (stage == Stage.PREPARED) {
-      statements.add(CaptureTriggers.buildMirrorFunction(partition, mapping));
+      String keyMatch = new NameBinder(connection, layout).bindKeyMatch(mapping);
+      statements.add(CaptureTriggers.buildMirrorFunction(partition, mapping, keyMatch));
     }
     statements.addAll(CaptureTriggers.buildTriggerStatements(partition));
     statements.add(

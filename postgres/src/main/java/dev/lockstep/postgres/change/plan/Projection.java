@@ -8,7 +8,7 @@ import java.util.List;
  * @param query reads the old rows from a relation named {@value #SOURCE}
  */
 public record Projection(List<String> columns, String query) {
-  static final String SOURCE = "lockstep_source";
+  public static final String SOURCE = "lockstep_source";
 
   /** Returns the query for the rows of {@code sourceQuery}. */
   public String applyTo(String sourceQuery) {

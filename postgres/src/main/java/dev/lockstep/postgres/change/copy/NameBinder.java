@@ -1,0 +1,108 @@
+package dev.lockstep.postgres.change.copy;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.plan.Projection;
+import dev.lockstep.postgres.change.plan.RowMapping;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.util.List;
+
+/**
+ * Qualifies the names in the SQL that mirrors an adopted table, so that it runs under {@value
+ * #SEARCH_PATH} and no client can overload them. PostgreSQL parses each query as a view and
+ * deparses it. Every method runs in the caller's transaction and leaves no object behind.
+ */
+record NameBinder(Connection connection, TableLayout layout) {
+  static final String SEARCH_PATH = "pg_catalog, pg_temp";
+
+  /** Finds routines that shadow objects call and that resolve names by the caller's search_path. */
+  private static final String QUERY_UNBOUND_ROUTINES =
+      """
+      WITH RECURSIVE relation AS (SELECT oid FROM pg_class WHERE relnamespace = ?::regnamespace),
+      dependency(classid, objid) AS (
+        SELECT tableoid, oid FROM pg_rewrite WHERE ev_class IN (TABLE relation)
+        UNION SELECT tableoid, oid FROM pg_constraint WHERE conrelid IN (TABLE relation)
+        UNION SELECT 'pg_class'::regclass::oid, indexrelid FROM pg_index
+          WHERE indrelid IN (TABLE relation)
+        UNION SELECT referenced.* FROM dependency parent, LATERAL (
+          SELECT refclassid, refobjid FROM pg_depend
+          WHERE classid = parent.classid AND objid = parent.objid
+            AND refclassid = ANY ('{pg_proc,pg_operator,pg_type}'::regclass[])
+          UNION ALL SELECT tableoid, oid FROM pg_constraint
+          WHERE parent.classid = 'pg_type'::regclass AND contypid = parent.objid) referenced)
+      SELECT p.oid::regprocedure::text
+      FROM dependency JOIN pg_proc p ON p.tableoid = classid AND p.oid = objid
+        JOIN pg_language l ON l.oid = prolang
+      WHERE lanname NOT IN ('c', 'internal') AND prosqlbody IS NULL
+        AND NOT EXISTS (SELECT FROM unnest(proconfig) setting WHERE setting ^@ 'search_path=')
+      ORDER BY 1 LIMIT 10
+      """;
+
+  /** Throws 0A000 if a write to the shadow calls a routine that depends on the search_path. */
+  RowMapping bindMapping(RowMapping mapping) throws SQLException {
+    if (!layout.sharesNamespace()) {
+      return mapping;
+    }
+    return new RowMapping(
+        bindProjection(mapping.row()),
+        bindProjection(mapping.locator()),
+        bindProjection(mapping.verified()),
+        mapping.rowHash(),
+        mapping.sourceKey(),
+        mapping.loggedColumns(),
+        mapping.requiresLocatorIndex());
+  }
+
+  /** Returns the condition that compares the locator columns of aliases shadow and locator. */
+  String bindKeyMatch(RowMapping mapping) throws SQLException {
+    String match = ReplayStatements.buildKeyMatch("shadow", "locator", mapping.locator().columns());
+    if (!layout.sharesNamespace()) {
+      return match;
+    }
+    return bindQuery(
+            "SELECT FROM %1$s shadow, %1$s locator WHERE %2$s"
+                .formatted(layout.getShadowTable(), match))
+        .split(" locator\\s+WHERE ", 2)[1];
+  }
+
+  private Projection bindProjection(Projection projection) throws SQLException {
+    String source = layout.shadowNamespace() + "." + Projection.SOURCE;
+    Jdbc.execute(connection, "CREATE VIEW " + source + " AS TABLE " + layout.getLiveTable());
+    String query =
+        bindQuery(projection.query().replace("FROM " + Projection.SOURCE, "FROM " + source));
+    Jdbc.execute(connection, "DROP VIEW " + source);
+    return new Projection(projection.columns(), query.replace(source, Projection.SOURCE));
+  }
+
+  private String bindQuery(String query) throws SQLException {
+    String view = layout.qualifyShadow(layout.getTemporaryName("query"));
+    Savepoint savepoint = connection.setSavepoint();
+    Jdbc.execute(connection, "CREATE VIEW " + view + " AS " + query);
+    Jdbc.execute(
+        connection, "SET LOCAL extra_float_digits = 3; SET LOCAL search_path = " + SEARCH_PATH);
+    checkRoutines();
+    String definition =
+        Jdbc.queryOne(
+            connection,
+            "SELECT rtrim(pg_get_viewdef(?::regclass), ';')",
+            row -> row.getString(1),
+            view);
+    connection.rollback(savepoint);
+    connection.releaseSavepoint(savepoint);
+    return definition;
+  }
+
+  private void checkRoutines() throws SQLException {
+    List<String> routines =
+        Jdbc.queryList(
+            connection, QUERY_UNBOUND_ROUTINES, row -> row.getString(1), layout.shadowNamespace());
+    if (!routines.isEmpty()) {
+      throw SqlFailures.createRefusal(
+          "a copy of adopted table \"%s\" requires ALTER FUNCTION ... SET search_path for: %s"
+              .formatted(layout.tableName(), String.join(", ", routines)));
+    }
+  }
+}
