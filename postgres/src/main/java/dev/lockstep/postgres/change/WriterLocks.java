@@ -56,6 +56,9 @@ public final class WriterLocks {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
   private static final int ATTEMPTS_PER_TIMEOUT = 4;
 
+  /** A younger transaction may be an ordinary write on a saturated server. Below MAX_TIMEOUT. */
+  private static final Duration MIN_BLOCKER_AGE = Duration.ofMillis(500);
+
   private static final String FIND_WRITERS =
       """
       SELECT DISTINCT virtualtransaction, coalesce(pid, 0) FROM pg_locks
@@ -71,6 +74,7 @@ public final class WriterLocks {
       WHERE pid = ANY (pg_blocking_pids(?)) AND backend_type = 'client backend'
         AND wait_event IS DISTINCT FROM 'SyncRep'
         AND (? OR state <> 'active' AND state_change < clock_timestamp() - interval '40 ms')
+        AND coalesce(xact_start <= clock_timestamp() - ? * interval '1 ms', true)
       """;
 
   private record Writer(String transactionId, int pid) {}
@@ -130,7 +134,12 @@ public final class WriterLocks {
         awaitWriters(transaction.table(), expired);
         Thread.sleep(SHORT_TIMEOUT.multipliedBy(2));
       }
-      runTerminatingBlockers(transaction, Duration.ZERO);
+      // Without a grace period, the caller's gate has already waited for ordinary writes.
+      Duration minTransactionAge = grace.isZero() ? Duration.ZERO : MIN_BLOCKER_AGE;
+      runTransaction(
+          transaction,
+          connection ->
+              lockAndTerminateBlockers(connection, transaction, Duration.ZERO, minTransactionAge));
     } finally {
       waitsByTable.remove(transaction.table());
     }
@@ -146,7 +155,8 @@ public final class WriterLocks {
       throws SQLException, InterruptedException {
     runTransaction(
         transaction,
-        connection -> lockAndTerminateBlockers(connection, transaction, statementGrace));
+        connection ->
+            lockAndTerminateBlockers(connection, transaction, statementGrace, Duration.ZERO));
   }
 
   private boolean tryTransaction(LockedTransaction transaction, Duration timeout)
@@ -193,7 +203,10 @@ public final class WriterLocks {
 
   /** Stays in the lock queue while it terminates blockers, so that no new blocker is admitted. */
   private void lockAndTerminateBlockers(
-      Connection connection, LockedTransaction transaction, Duration statementGrace)
+      Connection connection,
+      LockedTransaction transaction,
+      Duration statementGrace,
+      Duration minTransactionAge)
       throws SQLException, InterruptedException {
     long graceEndNanos = System.nanoTime() + statementGrace.toNanos();
     int pid = connection.unwrap(PGConnection.class).getBackendPID();
@@ -212,7 +225,8 @@ public final class WriterLocks {
                                   TERMINATE_BLOCKERS,
                                   row -> row.getInt(1),
                                   pid,
-                                  System.nanoTime() - graceEndNanos >= 0))
+                                  System.nanoTime() - graceEndNanos >= 0,
+                                  minTransactionAge.toMillis()))
                       .forEach(
                           blocker ->
                               LOG.warn(
