@@ -31,6 +31,19 @@ still in `pg_rewind` from that primary. That is the loss of two of three replica
 correct, and the vote timed out. The test now waits for both standbys before it kills. The case also
 shows a real window: a replica has no usable data while it rewinds.
 
+**Independent review of that edit (6ff7bab).** A model that wrote neither the test nor the edit read
+both. It did not rerun the matrix or see the failed run's logs.
+
+- The test was wrong. It required COMMITTED while the victim stayed dead, which holds only for the loss
+  of one replica, and it never established that precondition. ABORTED is a safe outcome of a double fault.
+- It is as strict in what it asserts: the edit changes no crash point, expected outcome, assertion or
+  timeout. It adds one check, that every standby rejoins within 3 minutes before the next kill.
+- It no longer kills a primary during a rewind, which it had done only by accident. The failed case
+  stopped at the outcome assertion, so it did not check the acknowledged rows after that double fault.
+- The wait is between the breakpoint and the kill. The coordinator stays blocked, but shards keep copying
+  and can apply a recorded decision from their own metadata reads, so a kill is less likely to interrupt
+  that work. Waiting before the submission would avoid this delay; that variant has not been run.
+
 ## Crash points without hooks in the product
 
 Polling the status and killing when a phase appears cannot hit a window of 20 ms, and cannot show

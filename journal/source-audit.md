@@ -42,18 +42,37 @@ unqualified relation. The cost was not measured.
 `set_config` call from the gateway, which reads the value back in order to refuse it. An existing test
 caught that. The setting is now restored only before client statements.
 
+## Fixed in a second pass
+
+The tests are in `ShardIsolationTest`, `StatementTraitsTest` and `CatalogHandlerTest`. Only the two
+cases of coalesced writes were also run before their fix.
+
+| Finding | Fix | Rejected option |
+|---|---|---|
+| A cast, a domain or the notation `row.routine` ran a routine that saw one shard | The `pg_depend` closure continues to types, whose names count in any position | Refusing domains, which are common |
+| An operator did the same | `CREATE OPERATOR` is refused | Matching symbols: `IN`, `LIKE` and `USING` call operators without one |
+| A routine's argument named an internal namespace | Such a constant is refused | Reading `pg_locks` afterwards: rows have already been streamed |
+| A merge with `nextval` discarded a routine's write | The final query is described first, and refused if the agent reports a routine | READ ONLY forbids `nextval` |
+| A routine in an inserted key kept its writes after a rollback | It runs in an explicit transaction, and is refused if it holds a write lock on a table. A non-constant key costs one more round trip, not measured. | Testing for a transaction id: `nextval` sometimes assigns one |
+| Concurrent changes created indexes of one name | A running change reserves its index names | Checking at the decision, after the whole copy |
+
+**Wrong guess.** The closure seemed sufficient for domains, but `UPDATE items SET amount = 1::item_limit`
+still saw one shard, because coalesced writes bypass the search path selection. A cast to a type that
+the gateway does not know now excludes a write from coalescing.
+
 ## Open, found by reading and not reproduced
 
-- A routine that runs through a user-defined operator, cast or domain, names an internal namespace, or
-  reads an adopted table still sees one shard.
-- A merge that calls `nextval` cannot be READ ONLY, so a routine's write in it is still discarded.
-- A function in an inserted partition key runs in its own transaction, so a rollback keeps its writes.
+- A routine still sees one shard if it computes an internal namespace's name or receives it as a
+  parameter, runs through an operator that procedural code or an extension created, is called as
+  `table.routine` in a coalesced write, or reads an adopted table.
+- A routine in an inserted partition key does not see the writes of the client's transaction. A write
+  that releases its lock early, as some writes to system catalogs do, is not detected in it.
 - Between a vote and its swap, direct DDL on an adopted server can make the swap fail until that DDL
   is undone.
 - The sessions of a change have `public` on their path. On an adopted server, a role that can create
   functions there could overload a name that a catalog query or, before Begin, the conversion uses.
-- Concurrent changes of two tables can still create indexes of one name, and an index name is not
-  compared with those of unpartitioned tables.
+- An index name is not compared with those of unpartitioned tables, and `CREATE TABLE` does not check
+  the index names of its constraints.
 
 ## Checked without a finding
 

@@ -38,6 +38,15 @@ class ShardIsolationTest {
             'BEGIN DELETE FROM items; RETURN NULL; END';
           CREATE VIEW item_count AS SELECT count_rows('items');
           CREATE TABLE labels AS SELECT 1 AS id;
+          CREATE DOMAIN item_limit AS int CHECK (VALUE <= count_rows('items'));
+          CREATE TABLE limits (maximum item_limit);
+          CREATE TYPE source AS ENUM ('items');
+          CREATE FUNCTION count_source(source) RETURNS bigint LANGUAGE sql AS 'SELECT count_rows($1::text)';
+          CREATE CAST (source AS bigint) WITH FUNCTION count_source AS IMPLICIT;
+          CREATE TABLE sources AS SELECT 'items'::source AS origin;
+          CREATE TABLE targets AS SELECT 'items'::text AS target;
+          CREATE FUNCTION count_target(anyelement) RETURNS bigint LANGUAGE plpgsql AS
+            'BEGIN RETURN count_rows($1.target); END';
           CREATE TABLE resets (id int);
           CREATE CONSTRAINT TRIGGER clear AFTER INSERT ON resets INITIALLY DEFERRED
             FOR EACH ROW EXECUTE FUNCTION clear_items()
@@ -63,6 +72,14 @@ class ShardIsolationTest {
         "SELECT count_rows('items')",
         "SELECT count_rows('items') FROM items WHERE id = 1",
         "TABLE item_count",
+        "SELECT 1::item_limit",
+        "SELECT '{1}'::item_limit[]",
+        "INSERT INTO limits VALUES (1)",
+        "INSERT INTO items (id, amount) VALUES (1, 1::item_limit)",
+        "UPDATE items SET amount = 1::item_limit WHERE id = 1",
+        "SELECT 'items'::source::bigint",
+        "SELECT int8abs(origin) FROM sources",
+        "SELECT targets.count_target FROM targets",
         "SELECT * FROM items, item_count",
         "SELECT count_rows(tablename) FROM pg_tables WHERE tablename = 'items'",
         "SELECT query_to_xml('TABLE items', true, true, '')",
@@ -105,6 +122,9 @@ class ShardIsolationTest {
   @ValueSource(
       strings = {
         "SELECT count_rows('items'::regclass::text)",
+        "SELECT count_rows('lockstep_t1.items')",
+        "SELECT query_to_xml('TABLE LOCKSTEP_T1.items', true, true, '')",
+        "BEGIN; CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = count_rows)",
         "SELECT count_rows(oid::regclass::text) FROM pg_class WHERE relname = 'items'",
         "BEGIN; CREATE TABLE archive (item lockstep_t1.items)",
         "BEGIN; CREATE INDEX items ON labels (id)",
@@ -174,6 +194,32 @@ class ShardIsolationTest {
         () ->
             Jdbc.execute(
                 connection, "SELECT add_total(sum(merged.id + amount)) FROM merged, labels"));
+    Jdbc.execute(connection, "CREATE SEQUENCE merge_ids");
+    String query = "SELECT nextval('merge_ids'), %s(sum(merged.id + amount)) FROM merged, labels";
+    assertSqlState("0A000", () -> Jdbc.execute(connection, query.formatted("add_total")));
+    assertThat(queryText(connection, query.formatted("abs"))).isEqualTo("1");
+  }
+
+  @Test
+  void routineInAPartitionKeyCanUseASequenceButCannotWrite() throws SQLException {
+    Jdbc.execute(connection, GatewayFixture.getTableDdl("keyed"));
+    Jdbc.execute(
+        connection,
+        """
+        CREATE TABLE issued (id int);
+        CREATE SEQUENCE key_ids START 1000;
+        CREATE FUNCTION issue_id() RETURNS int LANGUAGE sql AS 'INSERT INTO issued VALUES (1) RETURNING id';
+        CREATE FUNCTION generate_id() RETURNS bigint LANGUAGE sql AS
+          'SELECT nextval(''key_ids'') + count(*) FROM labels'
+        """);
+    assertThat(queryText(connection, "INSERT INTO keyed VALUES (nextval('key_ids')) RETURNING id"))
+        .isEqualTo("1000");
+    assertThat(queryText(connection, "INSERT INTO keyed VALUES (generate_id()) RETURNING id"))
+        .isEqualTo("1002");
+    assertSqlState(
+        "0A000", () -> Jdbc.execute(connection, "BEGIN; INSERT INTO keyed VALUES (issue_id())"));
+    Jdbc.execute(connection, "ROLLBACK");
+    assertThat(queryText(connection, "SELECT count(*) FROM issued")).isEqualTo("0");
   }
 
   @Test

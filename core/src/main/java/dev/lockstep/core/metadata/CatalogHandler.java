@@ -4,6 +4,7 @@ import dev.lockstep.core.metadata.CatalogCommand.NewPartition;
 import dev.lockstep.core.metadata.CommandResult.Rejected;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangePhase;
+import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import java.util.HashSet;
@@ -156,13 +157,22 @@ final class CatalogHandler {
     return state.acceptCommand();
   }
 
-  /** Clients see all managed relations in one namespace, so their names must not collide. */
+  /**
+   * Clients see all managed relations in one namespace, so their names must not collide. A running
+   * change reserves the names of its indexes.
+   */
   Set<String> collectRelationNames() {
     Set<String> names = new HashSet<>();
     for (Table table : state.catalog.tables()) {
       names.add(table.name());
       table.partitions().forEach(partition -> names.add(partition.name()));
       table.schema().indexes().forEach(index -> names.add(index.name()));
+    }
+    for (ActiveChange active : state.activeChanges.values()) {
+      Change change = active.change();
+      if (change.state() == ChangeState.RUNNING) {
+        change.plan().resultingSchema().indexes().forEach(index -> names.add(index.name()));
+      }
     }
     return names;
   }

@@ -4,9 +4,16 @@ import static dev.lockstep.core.metadata.MetadataFixture.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.metadata.CatalogCommand.NewPartition;
+import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.TableDefinition;
+import dev.lockstep.core.model.TableSchema;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class CatalogHandlerTest {
@@ -18,6 +25,31 @@ class CatalogHandlerTest {
 
   private static NewPartition createRange(long lowerBound, long upperBound) {
     return new NewPartition("p" + lowerBound, lowerBound, upperBound, null);
+  }
+
+  private static Command createIndexChange(String changeId, long tableId, String indexName) {
+    TableSchema schema =
+        new TableSchema(List.of(), List.of(new TableSchema.Index(indexName, "DDL")));
+    ChangePlan plan = new ChangePlan(List.of("DDL"), Map.of(), Strategy.COPY, "", Map.of(), schema);
+    return new ChangeCommand.Submit(
+        changeId, tableId, Table.INITIAL_VERSION, plan, ChangeOptions.DEFAULT, 0);
+  }
+
+  @Test
+  void changeReservesItsIndexNamesUntilItAborts() {
+    metadata.apply(
+        new CatalogCommand.CreateTable(
+            "create-orders",
+            new TableDefinition("orders", "CREATE TABLE orders", Map.of(), "day", KeyType.DATE),
+            TableSchema.EMPTY));
+    metadata.apply(createIndexChange("first", TABLE_ID, "by_day"));
+    Command second = createIndexChange("second", TABLE_ID + 1, "by_day");
+    metadata.assertRejected(second, RejectionCode.DUPLICATE_RELATION);
+    metadata.assertRejected(
+        createPartitions("r", new NewPartition("by_day", 0, 1, null)),
+        RejectionCode.DUPLICATE_RELATION);
+    metadata.apply(new ChangeCommand.Cancel("first", "test", 0));
+    assertThat(metadata.apply(second)).isInstanceOf(CommandResult.ChangeResult.class);
   }
 
   @Test

@@ -205,6 +205,7 @@ final class QueryExecutor {
             || execution.describedCatalogVersion() == query.versions().catalogVersion();
     return hasKnownColumns
         && !execution.getTraits().callsUnknownFunction()
+        && !execution.getTraits().castsToUnknownType()
         && getSize(statement) <= MAX_BATCHED_WRITE_BYTES;
   }
 

@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
  * The lexical properties of a query that select its execution path. Each errs on the side of true.
  *
  * @param callsUnknownFunction whether it calls a function that may write or change session state
+ * @param castsToUnknownType whether it has a cast that may run a routine
  * @param locksExistingRows whether it has FOR UPDATE, FOR SHARE, ON CONFLICT, UPDATE or DELETE
  * @param takesSessionLock whether it takes an advisory lock that outlives the transaction
  * @param readsSequenceState whether it calls lastval or currval
@@ -19,13 +20,14 @@ import java.util.regex.Pattern;
  */
 public record StatementTraits(
     boolean callsUnknownFunction,
+    boolean castsToUnknownType,
     boolean locksExistingRows,
     boolean returnsRows,
     boolean takesSessionLock,
     boolean readsSequenceState,
     List<TokenRange> setConfigCalls) {
   static final StatementTraits NONE =
-      new StatementTraits(false, false, false, false, false, List.of());
+      new StatementTraits(false, false, false, false, false, false, List.of());
 
   /** Keywords, type names and side-effect-free functions that can precede a parenthesis. */
   private static final Set<String> INERT_WORDS =
@@ -41,6 +43,17 @@ public record StatementTraits(
       power random repeat replace right round string_agg substr substring sum to_char to_date to_json
       to_jsonb to_timestamp trim unnest upper
 """);
+
+  /**
+   * Built-in type names that are not in {@link #INERT_WORDS}, and keywords that precede a string.
+   */
+  private static final Set<String> INERT_TYPE_WORDS =
+      Words.parseSet(
+          """
+          bigint bool boolean bpchar bytea cidr double float float4 float8 inet int int2 int4 int8
+          integer json jsonb name oid real regclass regtype smallint text timetz uuid
+          both escape leading to trailing zone
+          """);
 
   private static final Set<String> WRITE_COMMANDS = Words.parseSet("insert update delete");
   private static final Set<String> LOCKING_WORDS =
@@ -66,11 +79,33 @@ public record StatementTraits(
     }
     return new StatementTraits(
         callsUnknownFunction,
+        tokens.containsIndex(index -> isUnknownCast(tokens, index)),
         tokens.containsIndex(index -> tokens.get(index).isAnyWord(LOCKING_WORDS)),
         !tokens.get(0).isAnyWord(WRITE_COMMANDS) || tokens.containsKeywords("returning"),
         takesSessionLock,
         readsSequenceState,
         List.copyOf(setConfigCalls));
+  }
+
+  /** A cast to a user-defined type can run a cast function or a domain's constraint. */
+  private static boolean isUnknownCast(TokenRange tokens, int index) {
+    Token token = tokens.get(index);
+    if (token.isSymbol("::")) {
+      return isUnknownType(tokens, index + 1);
+    } else if (token.isWord("cast") && tokens.get(index + 1).isSymbol("(")) {
+      TokenRange content = tokens.getGroupContent(index + 1);
+      return isUnknownType(content, content.findKeywords("as") + 1);
+    }
+    return token.isIdentifier()
+        && tokens.get(index + 1).kind() == Token.Kind.STRING
+        && isUnknownType(tokens, index);
+  }
+
+  private static boolean isUnknownType(TokenRange tokens, int index) {
+    Token name = tokens.get(index);
+    return tokens.get(index + 1).isSymbol(".")
+        ? !name.isWord("pg_catalog")
+        : !name.isAnyWord(INERT_WORDS) && !name.isAnyWord(INERT_TYPE_WORDS);
   }
 
   private static boolean isUnknownCall(TokenRange tokens, int index) {

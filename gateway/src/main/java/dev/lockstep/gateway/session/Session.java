@@ -6,19 +6,16 @@ import dev.lockstep.gateway.routing.PlannedQuery;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.key.EvaluationContext;
 import dev.lockstep.sql.route.Router;
-import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.LinkException;
-import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.SessionOwner;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -187,12 +184,9 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
       try (ShardSession shardSession =
           openShardSession(
               requiresShardZero ? HOME_SHARD_ID : attempt % services.shards().getShardCount())) {
-        Response response = shardSession.executeStatement(new BoundStatement(template, bindings));
-        List<@Nullable String> values = new ArrayList<>();
-        for (Message row = response.readRow(); row != null; row = response.readRow()) {
-          values.add(DataRows.decodeText(row, 0));
-        }
-        return values;
+        EvaluationQuery query =
+            new EvaluationQuery(shardSession, new BoundStatement(template, bindings));
+        return requiresShardZero ? query.readValuesWithoutWrites() : query.readValues();
       } catch (LinkException failure) {
         awaitRetry(backoff, failure);
       }

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Decides whether the live namespaces are on the search path of a session's statement. They are off
@@ -25,6 +26,11 @@ import java.util.Set;
 final class SearchPathSelector {
   private static final Set<String> QUERY_COMMANDS =
       Words.parseSet("select values table with insert update delete merge explain");
+
+  private static final Set<String> SEQUENCE_FUNCTIONS =
+      Words.parseSet("nextval currval setval pg_get_serial_sequence");
+  private static final Pattern INTERNAL_NAMESPACE =
+      Pattern.compile("\\blockstep_t[0-9]\\w*+\"?\\s*+\\.", Pattern.CASE_INSENSITIVE);
 
   private final DataService service;
   private boolean ranRoutine;
@@ -54,6 +60,7 @@ final class SearchPathSelector {
     } else if (routines.mayOccurIn(template.sql())) {
       ParsedQuery query = ParsedQuery.parseQuery(tokenizeStatement(template));
       if (routines.isUsedBy(query)) {
+        checkNoInternalNamespace(query.tokens());
         isolatedSql =
             usesManagedTables ? qualifyNames(connection, query, settings) : template.sql();
       }
@@ -95,6 +102,20 @@ final class SearchPathSelector {
   static boolean isQuery(StatementTemplate template) {
     Token first = Lexer.readFirstToken(template.sql());
     return first.isAnyWord(QUERY_COMMANDS) || first.isSymbol("(");
+  }
+
+  /** A routine could resolve a qualified name in its arguments without the search path. */
+  private static void checkNoInternalNamespace(TokenRange tokens) {
+    if (tokens.containsIndex(
+        index ->
+            tokens.get(index).kind() == Token.Kind.STRING
+                && !tokens.get(index - 2).isAnyWord(SEQUENCE_FUNCTIONS)
+                && INTERNAL_NAMESPACE.matcher(tokens.get(index).value()).find())) {
+      throw SqlException.createUnsupported(
+          "a query that runs a user-defined routine cannot name the internal namespace of a sharded"
+              + " table",
+          "A routine sees only one shard. Query the table in a separate statement.");
+    }
   }
 
   private String qualifyNames(

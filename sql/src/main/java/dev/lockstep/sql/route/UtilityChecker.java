@@ -23,6 +23,11 @@ record UtilityChecker(NameResolver names) {
       Pattern.compile("\"([^\"]++)\"|[\\w$\\x{80}-\\x{10FFFF}]++");
 
   void checkStatement(TokenRange tokens) {
+    if (tokens.matchesWords(0, "create", "operator")) {
+      // IN, LIKE and joins call operators without naming them, so a shard cannot isolate the call.
+      throw SqlException.createUnsupported(
+          "CREATE OPERATOR is not supported", "Call the operator's function by name.");
+    }
     boolean hasCode =
         tokens.get(0).isWord("do")
             || (tokens.get(0).isWord("create")
