@@ -102,6 +102,27 @@ class CutoverHazardTest {
   }
 
   @Test
+  void prepareTerminatesNoWriteTransactionYoungerThan500Milliseconds() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    ThreadLocal<Long> startNanos = new ThreadLocal<>();
+    ConcurrentWriters writers =
+        new ConcurrentWriters(
+            table,
+            8,
+            random -> {
+              startNanos.set(System.nanoTime());
+              return "DELETE FROM t WHERE id = 0; SELECT pg_sleep("
+                  + random.nextDouble(0.1, 0.2)
+                  + ")";
+            },
+            _ -> System.nanoTime() - startNanos.get() >= Duration.ofMillis(500).toNanos());
+    writers.waitForCommits(16);
+    change.prepare(NO_HOOK);
+    writers.close();
+    table.swapAndCompare(change);
+  }
+
+  @Test
   void idleBlockersOfPrepareAndSwapAreTerminated() throws Exception {
     ChangeExecution change = table.buildChange(DDL);
     Connection writer = table.openTransaction("DELETE FROM t WHERE id = 2");
