@@ -94,6 +94,14 @@ rewound server's recovery process shows no new segment for 60 s. That second pat
 The run also reported a false violation of P1: it stopped without waiting for the last change, whose
 schema clients had seen. It now waits for that outcome.
 
+## After the fixes
+
+Seed 7 (commit 6d5ebe6, with the fix of bug 1) ran 102 changes on 3 shards through 163 faults. Seed 121
+(the same, plus the 60 s fallback of bug 2) ran 43 changes on 120 shards and 2,000 partitions through 190
+faults in 17 minutes; the target was 30. Neither had a violation. Every abort was intended, except for two
+submissions that received UNKNOWN and then `never submitted`. So no run reached the shard timeout or the
+vote timeout.
+
 ## Observed and not changed
 
 - A statement can take longer than a minute to fail when faults on different nodes follow each other;
