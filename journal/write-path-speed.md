@@ -50,6 +50,11 @@ At 60,000/s the clients use 6.5 cores, gateways 4.7, backends 3.4, replication 3
 43% of it is kernel time. At a quarter of the rate the total is still 12 cores, because batches shrink
 and the number of commits stays at about the same level. Gateways pause 6 ms on average per collection.
 
+The rate held only after a warm-up at 30,000/s and on a host with little steal time. A cluster that got
+60,000/s from its start, with 25 s of steal time, fell 5 s behind, and a copy at that rate had not
+finished after 55 s. Why it had not was not investigated. The targets of 10 ms at p99, 60,000/s through
+a change and 100 ms for the longest write (164 ms at 30,000/s) are all missed on one machine.
+
 Not tried: an event loop in the gateway instead of a virtual thread per client, COMMIT in the same round
 trip as the batch, a minimum interval between the commits of a lightly loaded shard, and point reads on
 the multiplexed link. A point read cost a backend about 140 µs, and 220 µs with the session reset.
