@@ -95,7 +95,7 @@ final class CatalogView {
   }
 
   private String renderJsonQuery(List<String> names) {
-    String defaultFilter = viewName.endsWith("schemata\"") ? "schema_name !~ '^lockstep_'" : "true";
+
     String nameList = names.stream().map(Sql::quoteLiteral).collect(Collectors.joining(", "));
     return """
     SELECT document FROM (SELECT %s FROM %s AS v WHERE %s OFFSET 0) AS renamed (document)
@@ -105,6 +105,20 @@ final class CatalogView {
             CatalogTables.renameNamespaces(
                 "pg_catalog.json_strip_nulls(pg_catalog.to_json(v))::text"),
             viewName,
-            names.isEmpty() ? defaultFilter : tableColumn + " IN (" + nameList + ")");
+            renderVisibilityFilter()
+                + (names.isEmpty() ? "" : " AND " + tableColumn + " IN (" + nameList + ")"));
+  }
+
+  /**
+   * Excludes internal objects before their definitions are computed, which fails for one that a
+   * cleanup is dropping.
+   */
+  private String renderVisibilityFilter() {
+    if (tableColumn == null) {
+      return viewName.endsWith("schemata\"") ? "schema_name !~ '^lockstep_'" : "true";
+    }
+    return (tableColumn.equals("table_name") ? "table_schema" : "schemaname")
+        + " !~ '^lockstep_t[0-9]+_'"
+        + (viewName.endsWith("pg_indexes\"") ? " AND indexname !~ '^lockstep_'" : "");
   }
 }

@@ -1,0 +1,46 @@
+# Runs on 120 separate shard machines
+
+## Problem
+
+On one 32-core machine a change of 2,000 empty partitions took 8 to 9 s against a target of 3 s, and an
+idle cluster used 7 cores. With 120 shards doing the same catalog work at the same instant, that measures
+the machine, not the protocol. The figures in `docs/benchmarks.md` therefore come from separate machines.
+This entry has the runs that led to them.
+
+## Sizing
+
+A rehearsal with three 8-core shard machines at 30,000 writes/s left the busy primary 22% idle, with
+almost one core spent on the network tunnel. So only shard 0's three hosts got 8 cores, and the other 117
+got 2. That required today's partition to land on shard 0: the loader used to create partitions from 24
+connections, in no fixed order, and now sends one script.
+
+## Runs
+
+All with change B and the adaptive throttle. Every run committed with no violation.
+
+| Commit | Partitions | Writes/s | p99 before | p99 during | Finding |
+|---|--:|--:|--:|--:|---|
+| `28b2952` | 2,000 | 30,000 | 424 ms | 36 s | Fell behind once the copy began |
+| `28b2952` | 120 | 20,000 | 184 ms | 410 ms | Sampled wait events, below |
+| `e5ae12c` | 2,000 | 30,000 | 5.4 s | 15 s | Still draining its start-up backlog at the submit; 3,759 writes got 40003 |
+| `e5ae12c` | 2,000 | 15,000 | 59 ms | 146 ms | Held |
+
+- The guess for the first overload was the capture trigger. Sampling `pg_stat_activity` showed something
+  else: the workload's own cross-shard read used more PostgreSQL CPU than all inserts together. Its range
+  on the first key column scanned today's whole index, which grows during the run. It is now an IN list.
+  Benchmarks at `baseline` have the slower read.
+- The largest wait was the synchronous standby (about half of all samples), then WAL writes.
+- In the third run Prepare found no 40 ms gap on the saturated primary, and its last attempt terminated
+  ordinary write batches. No write was lost, but their clients could not know the outcome.
+- An agent with a 768 MB G1 heap reached 654 MB of RSS. With the 384 MB serial heap of local clusters its
+  peak was 324 MB at the same offered load.
+- 60,000 writes/s was not attempted on these machines, since 30,000 did not hold.
+
+## A partition larger than memory
+
+Each of three 4-core machines ran its node in a control group of 1.25 GiB, page cache included. The first
+attempt never reached the change. An unthrottled `VACUUM FREEZE` after the load stalled commits for 3 s,
+which is the failover threshold. The promoted standby then waited 57 s for the other standby, which was
+2.5 GiB of WAL behind, before it could confirm a write. Nothing was lost, but a failover is only as fast as
+the *second* standby, and the throttle watches only the first. The change itself, on the recovered
+cluster, had no such stall.
