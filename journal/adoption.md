@@ -52,6 +52,21 @@ under `pg_catalog`, as `pg_dump` does. A routine's string body cannot be bound t
 client writes only after the vote, so Begin refuses it unless it sets its own path. The agent's own
 sessions still use the client's path, which the DDL needs.
 
+## Direct DDL after the vote
+
+The swap used to undo it silently, including an added column and its values.
+
+| Option | Against it |
+|---|---|
+| Refuse it with an event trigger | Needs a superuser |
+| Hold a lock from the vote to the swap | Ends with the agent's session, and does not block GRANT |
+| Run the change natively in the swap | Blocks all clients for a table rewrite |
+| Compare fingerprints and copy again | Gateways wait for a whole copy, even after a GRANT, and direct writes can violate the new schema meanwhile. Chosen: it reuses the build and loses nothing. |
+
+The old checkpoints are dropped in the transaction that creates the new ones, because their existence
+is the only record that an in-place change fell back to a copy. Dependent objects and conflicting DDL
+still block the swap. In-place changes have no such check.
+
 ## Lost state
 
 An asynchronous standby can lack a yes vote, or whole committed changes. The catalog keeps every

@@ -67,8 +67,8 @@ the gateway does not know now excludes a write from coalescing.
   `table.routine` in a coalesced write, or reads an adopted table.
 - A routine in an inserted partition key does not see the writes of the client's transaction. A write
   that releases its lock early, as some writes to system catalogs do, is not detected in it.
-- Between a vote and its swap, direct DDL on an adopted server can make the swap fail until that DDL
-  is undone.
+- Between a vote and its swap, a new dependent object or conflicting DDL on an adopted server makes
+  the swap fail until it is undone.
 - The sessions of a change have `public` on their path. On an adopted server, a role that can create
   functions there could overload a name that a catalog query or, before Begin, the conversion uses.
 - An index name is not compared with those of unpartitioned tables, and `CREATE TABLE` does not check

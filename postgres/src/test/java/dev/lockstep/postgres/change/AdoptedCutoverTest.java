@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change;
 import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;
@@ -12,6 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cutover of an adopted table, whose clients bypass the gate. */
 class AdoptedCutoverTest {
@@ -63,7 +66,17 @@ class AdoptedCutoverTest {
     table.executeOnBoth(
         "CREATE TABLE p3 PARTITION OF t FOR VALUES FROM (3) TO (4); INSERT INTO t VALUES (3, 0)");
     Connection reader = table.openClient();
-    change.swap(_ -> takeSnapshot(reader), SwapGate.NONE);
+    change.swap(
+        NO_HOOK,
+        new SwapGate() {
+          @Override
+          public void closeGate() throws SQLException {
+            takeSnapshot(reader);
+          }
+
+          @Override
+          public void reopenGate() {}
+        });
     assertThat(countRows(reader)).isEqualTo(ROW_COUNT + 1);
   }
 
@@ -116,6 +129,65 @@ class AdoptedCutoverTest {
         .hasMessageContaining("public.check_value(integer)");
     table.executeIn("public", "ALTER FUNCTION check_value SET search_path = pg_catalog");
     table.commitAndCompare(table.beginChange(ddl));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t ADD note text; UPDATE t SET note = id",
+        "CREATE UNIQUE INDEX ON t (day, v)",
+        "REVOKE DELETE ON t FROM lockstep_app",
+        "ALTER TABLE t DETACH PARTITION p1"
+      })
+  void preservesDirectDdlAfterTheVote(String directDdl) throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+    table.executeOnBoth(directDdl);
+    retrySwapAndCompare(change);
+  }
+
+  @Test
+  void secondCopySurvivesARestartAndFurtherDdl() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+    table.executeOnBoth("ALTER TABLE t RENAME n TO renamed");
+    assertThatThrownBy(() -> retrySwap(change)).hasFieldOrPropertyWithValue("SQLState", "42703");
+    change.close();
+    table.executeOnBoth("ALTER TABLE t RENAME renamed TO n");
+    ChangeExecution resumed = table.reopenChange();
+    resumed.startBuild();
+    assertThatThrownBy(() -> resumed.swap(NO_HOOK, SwapGate.NONE))
+        .hasMessageContaining("copied again");
+    table.executeOnBoth("ALTER TABLE t ADD note text; UPDATE t SET note = id");
+    retrySwapAndCompare(resumed);
+  }
+
+  @Test
+  void refusesToLeaveAViewOnTheRetiredTable() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+    table.executeOnBoth("CREATE VIEW ids AS SELECT id FROM t");
+    assertThatThrownBy(() -> change.swap(NO_HOOK, SwapGate.NONE)).hasMessageContaining("view ids");
+    table.executeOnBoth("DROP VIEW ids");
+    table.swapAndCompare(change);
+  }
+
+  private void retrySwapAndCompare(ChangeExecution change) throws Exception {
+    retrySwap(change);
+    table.cleanUpChange(change);
+    table.executeIn(table.getControlNamespace(), DDL);
+    table.assertEqualToControl();
+  }
+
+  private static void retrySwap(ChangeExecution change) {
+    await()
+        .atMost(TableFixture.TIMEOUT)
+        .pollInSameThread()
+        .ignoreExceptionsMatching(
+            failure ->
+                failure instanceof SQLException cause
+                    && SqlFailures.getState(cause).startsWith("55"))
+        .untilAsserted(() -> change.swap(NO_HOOK, SwapGate.NONE));
   }
 
   private void waitForOlderTransactions() throws SQLException {

@@ -4,6 +4,7 @@ import static dev.lockstep.core.Sql.quoteIdentifier;
 
 import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.TableLayout;
@@ -57,7 +58,8 @@ final class ChangeCleanup {
     this.checkpoints = checkpoints;
   }
 
-  void dropObjects() throws SQLException, InterruptedException {
+  /** Runs {@code afterDrop} in the transaction that drops the work namespace. */
+  void dropObjects(TransactionHook afterDrop) throws SQLException, InterruptedException {
     if (connections.callWithConnection(checkpoints::findStage).isEmpty()) {
       return;
     }
@@ -65,14 +67,14 @@ final class ChangeCleanup {
         connections.callWithConnection(
             connection -> checkpoints.lockStage(connection, Set.of(Stage.SWAPPED, Stage.ABORTED)));
     // The copy goes first, because it holds the disk space and no reader delays it.
-    dropNamespace(layout.shadowNamespace());
+    dropNamespace(layout.shadowNamespace(), _ -> {});
     if (stage == Stage.ABORTED) {
       dropTriggers();
     } else {
-      dropNamespace(layout.retiredNamespace());
+      dropNamespace(layout.retiredNamespace(), _ -> {});
       dropLocatorIndexes();
     }
-    dropNamespace(layout.workNamespace());
+    dropNamespace(layout.workNamespace(), afterDrop);
   }
 
   private void dropTriggers() throws SQLException, InterruptedException {
@@ -123,7 +125,8 @@ final class ChangeCleanup {
         });
   }
 
-  private void dropNamespace(String namespace) throws SQLException, InterruptedException {
+  private void dropNamespace(String namespace, TransactionHook afterDrop)
+      throws SQLException, InterruptedException {
     connections.runInTransaction(
         Durability.LOCAL,
         connection -> {
@@ -140,6 +143,7 @@ final class ChangeCleanup {
           }
           statements.add("DROP SCHEMA IF EXISTS " + quoteIdentifier(namespace));
           VerbatimSql.executeAll(connection, statements);
+          afterDrop.run(connection);
         });
   }
 }

@@ -46,8 +46,8 @@ public final class CopyAndSwapChange implements ChangeExecution {
   private final ShadowHierarchy hierarchy;
   private final WriterLocks locks;
   private final Throttle throttle;
-  private final BuildFailures failures;
-  private final Thread buildThread;
+  private volatile BuildFailures failures;
+  private volatile Thread buildThread;
   private final AtomicBoolean buildStarted = new AtomicBoolean();
   private volatile @Nullable BuildScheduler scheduler;
 
@@ -64,10 +64,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
     this.locks = new WriterLocks(connections);
     this.throttle = new Throttle(environment, connections);
     this.failures = new BuildFailures(intent);
-    this.buildThread =
-        Thread.ofVirtual()
-            .name("build-" + layout.workNamespace())
-            .unstarted(() -> failures.runWithRetries(this::runBuild));
+    this.buildThread = createBuildThread();
   }
 
   @Override
@@ -76,12 +73,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
         Durability.LOCAL,
         connection -> {
           hook.run(connection);
-          try {
-            Jdbc.execute(connection, WriterLocks.SET_LONG_LOCK_TIMEOUT);
-            hierarchy.createShadow(connection, intent.plan(), environment);
-          } catch (SQLException failure) {
-            throw failures.recordIfPermanent(failure);
-          }
+          createShadow(connection);
         });
   }
 
@@ -141,8 +133,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
   public synchronized void swap(TransactionHook hook, SwapGate gate)
       throws SQLException, InterruptedException {
     if (layout.sharesNamespace()) {
-      // Rows that the swap's own transaction copied would be invisible to concurrent snapshots.
-      connections.runInTransaction(Durability.LOCAL, hierarchy::followLivePartitions);
+      synchronizeShadow(hook);
     }
     List<String> swapStatements =
         connections.callWithConnection(checkpoints::readDefinition).swapStatements();
@@ -166,6 +157,9 @@ public final class CopyAndSwapChange implements ChangeExecution {
         };
     Action underLock =
         connection -> {
+          if (layout.sharesNamespace()) {
+            hierarchy.checkLiveDefinition(connection);
+          }
           VerbatimSql.executeAll(connection, swapStatements);
           swapMethod.exchangeTables(connection, layout);
         };
@@ -233,13 +227,81 @@ public final class CopyAndSwapChange implements ChangeExecution {
 
   @Override
   public synchronized void cleanUp() throws SQLException, InterruptedException {
-    new ChangeCleanup(layout, connections, checkpoints).dropObjects();
+    new ChangeCleanup(layout, connections, checkpoints).dropObjects(_ -> {});
   }
 
   @Override
   public void close() {
     stopBuild();
     connections.close();
+  }
+
+  /**
+   * Follows the direct DDL on an adopted table since the vote, which can no longer abort the
+   * change. A modified definition restarts the copy; the stage records the progress of that
+   * restart.
+   *
+   * @throws SQLException with state 55000 while the new copy is not ready; the caller retries
+   */
+  private void synchronizeShadow(TransactionHook hook) throws SQLException, InterruptedException {
+    Stage stage =
+        connections.callInTransaction(
+            Durability.LOCAL,
+            connection -> {
+              // Only an accepted step may discard the copy, and it must not be recorded yet.
+              hook.run(connection);
+              connection.rollback();
+              return checkpoints.lockStage(
+                  connection, Set.of(Stage.BUILDING, Stage.PREPARED, Stage.ABORTED));
+            });
+    if (stage == Stage.PREPARED) {
+      // Rows that the swap's own transaction copied would be invisible to concurrent snapshots.
+      connections.runInTransaction(Durability.LOCAL, hierarchy::followLivePartitions);
+    }
+    Failure failure = null;
+    if (stage == Stage.ABORTED
+        || !connections.callWithConnection(hierarchy::findModifiedTables).isEmpty()) {
+      abort(_ -> {});
+      new ChangeCleanup(layout, connections, checkpoints).dropObjects(this::createShadow);
+    } else if (stage == Stage.PREPARED) {
+      return;
+    } else {
+      failure = failures.getPermanentFailure();
+    }
+    if (failure != null || !buildThread.isAlive()) {
+      restartBuild();
+    }
+    if (!getProgress().ready()) {
+      throw new SQLException(
+          "table \"%s\" is being copied again after direct DDL%s"
+              .formatted(layout.tableName(), failure == null ? "" : ": " + failure.message()),
+          SqlState.NOT_IN_PREREQUISITE_STATE);
+    }
+    prepare(_ -> {});
+  }
+
+  private void createShadow(Connection connection) throws SQLException {
+    try {
+      Jdbc.execute(connection, WriterLocks.SET_LONG_LOCK_TIMEOUT);
+      hierarchy.createShadow(connection, intent.plan(), environment);
+    } catch (SQLException failure) {
+      throw failures.recordIfPermanent(failure);
+    }
+  }
+
+  private Thread createBuildThread() {
+    return Thread.ofVirtual()
+        .name("build-" + layout.workNamespace())
+        .unstarted(() -> failures.runWithRetries(this::runBuild));
+  }
+
+  /** Discards the in-memory state of the build and resumes it from its checkpoints. */
+  private void restartBuild() {
+    stopBuild();
+    scheduler = null;
+    failures = new BuildFailures(intent);
+    buildThread = createBuildThread();
+    buildThread.start();
   }
 
   private void modifyPartition(String partitionName, Action transaction)

@@ -152,7 +152,8 @@ final class ShadowHierarchy {
           connection,
           List.of(
               "DROP TABLE " + partition.getShadowTable(),
-              "DROP FUNCTION IF EXISTS " + partition.getTriggerFunction(),
+              // A detached partition still has its capture triggers.
+              "DROP FUNCTION IF EXISTS " + partition.getTriggerFunction() + " CASCADE",
               "DROP TABLE IF EXISTS "
                   + partition.getAlternateLogTable()
                   + ", "
@@ -166,6 +167,16 @@ final class ShadowHierarchy {
    * undo it.
    */
   void checkLiveDefinition(Connection connection) throws SQLException {
+    List<String> modified = findModifiedTables(connection);
+    if (!modified.isEmpty()) {
+      throw SqlFailures.createRefusal(
+          "a session outside Lockstep modified these tables during the change: "
+              + String.join(", ", modified));
+    }
+  }
+
+  /** Returns up to ten tables modified since Begin. Throws if the table has a swap obstacle. */
+  List<String> findModifiedTables(Connection connection) throws SQLException {
     SwapObstacles.checkTable(connection, layout);
     SwapObstacles.checkNames(connection, layout);
     Map<String, String> expected = new HashMap<>();
@@ -175,17 +186,11 @@ final class ShadowHierarchy {
         .forEach(partition -> expected.put(partition.tables().name(), partition.fingerprint()));
     Map<String, String> actual =
         HierarchyDefinition.readHierarchy(connection, layout).computeFingerprints();
-    List<String> modified =
-        Stream.concat(expected.keySet().stream(), actual.keySet().stream())
-            .distinct()
-            .filter(name -> !Objects.equals(expected.get(name), actual.get(name)))
-            .sorted()
-            .limit(10)
-            .toList();
-    if (!modified.isEmpty()) {
-      throw SqlFailures.createRefusal(
-          "a session outside Lockstep modified these tables during the change: "
-              + String.join(", ", modified));
-    }
+    return Stream.concat(expected.keySet().stream(), actual.keySet().stream())
+        .distinct()
+        .filter(name -> !Objects.equals(expected.get(name), actual.get(name)))
+        .sorted()
+        .limit(10)
+        .toList();
   }
 }
