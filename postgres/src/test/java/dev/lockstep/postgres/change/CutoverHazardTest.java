@@ -250,6 +250,24 @@ class CutoverHazardTest {
     }
   }
 
+  private static SwapGate createAdvisoryLockGate(Connection connection) {
+    return new SwapGate() {
+      @Override
+      public void closeGate() throws SQLException {
+        Jdbc.execute(connection, "SELECT pg_advisory_lock(0)");
+      }
+
+      @Override
+      public void reopenGate() {
+        try {
+          Jdbc.execute(connection, "SELECT pg_advisory_unlock(0)");
+        } catch (SQLException failure) {
+          throw new IllegalStateException(failure);
+        }
+      }
+    };
+  }
+
   private static TableFixture createIdentityTable() throws SQLException {
     return new TableFixture(
         POSTGRES,
@@ -261,8 +279,19 @@ class CutoverHazardTest {
         """);
   }
 
-  @Test
-  void noInsertReachesOnlyARetiredTable() throws Exception {
+  /**
+   * Behind a gate no insert fails. Without one, an insert that resolved the retired table gets
+   * 40001.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noInsertReachesOnlyARetiredTable(boolean gated) throws Exception {
+    // Like the agent, a gated writer sets its search path again once it is admitted.
+    String admission =
+        "SELECT pg_advisory_xact_lock_shared(0); SET search_path = public, "
+            + table.getLiveNamespace()
+            + ";";
+    SwapGate gate = gated ? createAdvisoryLockGate(table.openClient()) : SwapGate.NONE;
     AtomicInteger nextId = new AtomicInteger();
     ThreadLocal<Boolean> prepared = ThreadLocal.withInitial(() -> false);
     ConcurrentWriters writers =
@@ -277,14 +306,15 @@ class CutoverHazardTest {
                       : "PREPARE put AS INSERT INTO t (day, id) VALUES ($1 % 3, -$1);";
               prepared.set(true);
               int id = nextId.incrementAndGet();
-              return prepare
+              return (gated ? admission : "")
+                  + prepare
                   + (random.nextBoolean()
                       ? "EXECUTE put(" + id + ")"
                       : "INSERT INTO p0 (day, id) VALUES (0, -" + id + ")");
             },
-            _ -> false);
+            state -> !gated && "40001".equals(state));
     for (int swap = 0; swap < 100; swap++) {
-      table.commitChange(table.beginChange("ALTER TABLE t ALTER n SET DEFAULT " + swap));
+      table.commitChange(table.beginChange("ALTER TABLE t ALTER n SET DEFAULT " + swap), gate);
     }
     writers.close();
     assertThat(table.queryNumber("SELECT count(*) FROM t WHERE id < 0"))

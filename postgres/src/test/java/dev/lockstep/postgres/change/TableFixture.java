@@ -237,8 +237,12 @@ public final class TableFixture implements AutoCloseable {
 
   /** Commits a change whose result is not reproducible on the control table. */
   public void commitChange(ChangeExecution change) throws Exception {
+    commitChange(change, SwapGate.NONE);
+  }
+
+  public void commitChange(ChangeExecution change, SwapGate gate) throws Exception {
     prepareChange(change);
-    change.swap(NO_HOOK, SwapGate.NONE);
+    change.swap(NO_HOOK, gate);
     cleanUpChange(change);
   }
 

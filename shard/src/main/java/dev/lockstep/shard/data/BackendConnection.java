@@ -110,9 +110,9 @@ final class BackendConnection implements AutoCloseable {
     return cancelled;
   }
 
-  void applySettings(Map<String, String> clientSettings, List<String> namespaces)
+  void applySettings(Map<String, String> clientSettings, List<String> namespaces, long swapCount)
       throws IOException {
-
+    settings.recordSwapCount(swapCount);
     String script =
         isTransactionFailed() ? "" : settings.buildUpdateScript(clientSettings, namespaces);
     if (!script.isEmpty()) {

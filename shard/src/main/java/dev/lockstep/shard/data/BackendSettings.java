@@ -25,6 +25,20 @@ final class BackendSettings {
   private @Nullable Map<String, String> clientSettings;
   private List<String> namespaces = List.of();
   private boolean rolledBack;
+  private long lastSwapCount;
+
+  /**
+   * Makes the next update assign the search path again if a swap has ended since the last one. A
+   * backend that was resolving its path while the namespaces were renamed can keep the retired one.
+   */
+  void recordSwapCount(long swapCount) {
+    if (swapCount != lastSwapCount) {
+      lastSwapCount = swapCount;
+      clientSettings = null;
+      appliedValues = new HashMap<>(appliedValues);
+      appliedValues.remove(SEARCH_PATH);
+    }
+  }
 
   /** Returns the SET statements that establish the given state; empty if it is in effect. */
   String buildUpdateScript(Map<String, String> newSettings, List<String> newNamespaces) {

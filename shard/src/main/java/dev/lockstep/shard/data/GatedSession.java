@@ -130,7 +130,8 @@ final class GatedSession implements AutoCloseable {
     if (!service.hostsUserObjects()
         || !versions.dependsOnCatalog()
         || connection.isTransactionFailed()) {
-      connection.applySettings(settings, admission.getLiveNamespaces());
+      connection.applySettings(
+          settings, admission.getLiveNamespaces(), service.getGate().getSwapCount());
       return template;
     }
     RoutineNames routines = service.getRoutineNames();

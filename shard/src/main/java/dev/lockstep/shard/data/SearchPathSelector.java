@@ -65,7 +65,8 @@ final class SearchPathSelector {
             usesManagedTables ? qualifyNames(connection, query, settings) : template.sql();
       }
     }
-    connection.applySettings(settings, isolatedSql == null ? namespaces : List.of());
+    connection.applySettings(
+        settings, isolatedSql == null ? namespaces : List.of(), service.getGate().getSwapCount());
     ranRoutine |= isolatedSql != null;
     return isolatedSql == null
         ? template
@@ -81,7 +82,7 @@ final class SearchPathSelector {
   void restoreIsolation(BackendConnection connection, Map<String, String> settings)
       throws IOException {
     if (ranRoutine) {
-      connection.applySettings(settings, List.of());
+      connection.applySettings(settings, List.of(), service.getGate().getSwapCount());
     }
   }
 
@@ -129,7 +130,7 @@ final class SearchPathSelector {
           "A routine sees only one shard. Call it in a separate statement.");
     }
     List<String> namespaces = service.getAdmission().getLiveNamespaces();
-    connection.applySettings(settings, namespaces);
+    connection.applySettings(settings, namespaces, service.getGate().getSwapCount());
     SqlEditor editor = new SqlEditor(tokens);
     for (RelationReference relation : query.relations()) {
       QualifiedName name = relation.name();

@@ -107,7 +107,10 @@ final class WriteBatch {
    */
   private int runTransaction(ConnectionLease lease, int writeCount) throws IOException {
     BackendConnection connection = lease.getConnection();
-    connection.applySettings(Map.copyOf(settings), service.getAdmission().getLiveNamespaces());
+    connection.applySettings(
+        Map.copyOf(settings),
+        service.getAdmission().getLiveNamespaces(),
+        service.getGate().getSwapCount());
     WritePipeline.Responses responses =
         executeWrites(connection, unanswered.subList(0, writeCount));
     if (responses.failure() != null) {

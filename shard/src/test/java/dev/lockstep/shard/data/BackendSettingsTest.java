@@ -1,0 +1,22 @@
+package dev.lockstep.shard.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class BackendSettingsTest {
+  @Test
+  void assignsTheSearchPathOnceAfterEachSwap() {
+    var settings = new BackendSettings();
+    var namespaces = List.of("lockstep_t1");
+    String expected = settings.buildUpdateScript(Map.of(), namespaces);
+    assertThat(expected).contains("search_path");
+
+    settings.recordSwapCount(1);
+    assertThat(settings.buildUpdateScript(Map.of(), namespaces)).isEqualTo(expected);
+    settings.recordSwapCount(1);
+    assertThat(settings.buildUpdateScript(Map.of(), namespaces)).isEmpty();
+  }
+}
