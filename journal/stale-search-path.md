@@ -19,9 +19,11 @@ have returned the retired rows.
 ## Decision
 
 After every swap, the agent assigns `search_path` again on each connection, once its next statement has
-passed the gate. That costs one round trip per connection and swap. A transaction that was open across the
-swap might still process the invalidation during that recomputation; qualifying every table name in the
-gateway would remove the dependency altogether.
+passed the gate. It first takes a new lock, because an open transaction would otherwise process the
+invalidation during that very recomputation; a model's independent review found that gap in the first
+version. The cost is one round trip per connection and swap.
 
 The test now has two forms. Gated writers do what the agent does, and may see no error, as before. Ungated
-writers, which no managed table has, may see only 40001. Both compare the row count with the commits.
+writers, which no managed table has, may see only 40001. Both compare the row count with the commits. The review
+judged this weaker than the old test: the ungated form tolerates 40001, and the gated form repeats the
+agent's statements instead of running the agent. The same race through a real agent has no test.

@@ -286,9 +286,10 @@ class CutoverHazardTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void noInsertReachesOnlyARetiredTable(boolean gated) throws Exception {
-    // Like the agent, a gated writer sets its search path again once it is admitted.
+    // Like the agent, an admitted writer processes invalidations and sets its search path again.
     String admission =
-        "SELECT pg_advisory_xact_lock_shared(0); SET search_path = public, "
+        "SELECT pg_advisory_xact_lock_shared(0); LOCK pg_ts_template IN ACCESS SHARE MODE;"
+            + "SET search_path = public, "
             + table.getLiveNamespace()
             + ";";
     SwapGate gate = gated ? createAdvisoryLockGate(table.openClient()) : SwapGate.NONE;
@@ -306,11 +307,12 @@ class CutoverHazardTest {
                       : "PREPARE put AS INSERT INTO t (day, id) VALUES ($1 % 3, -$1);";
               prepared.set(true);
               int id = nextId.incrementAndGet();
-              return (gated ? admission : "")
+              return (gated ? "BEGIN;" + admission : "")
                   + prepare
                   + (random.nextBoolean()
                       ? "EXECUTE put(" + id + ")"
-                      : "INSERT INTO p0 (day, id) VALUES (0, -" + id + ")");
+                      : "INSERT INTO p0 (day, id) VALUES (0, -" + id + ")")
+                  + (gated ? "; COMMIT" : "");
             },
             state -> !gated && "40001".equals(state));
     for (int swap = 0; swap < 100; swap++) {

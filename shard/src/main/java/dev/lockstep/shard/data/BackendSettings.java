@@ -18,6 +18,12 @@ final class BackendSettings {
   private static final String SEARCH_PATH = "search_path";
   private static final String DEFAULT_SEARCH_PATH = "\"$user\", public";
 
+  /**
+   * A new lock makes an open transaction process its pending invalidations, and takes no snapshot.
+   */
+  private static final String LOCK_UNUSED_CATALOG =
+      "LOCK TABLE pg_catalog.pg_ts_template IN ACCESS SHARE MODE;";
+
   /** Maps each name to the SQL text of its value. */
   private Map<String, String> appliedValues = Map.of();
 
@@ -26,6 +32,7 @@ final class BackendSettings {
   private List<String> namespaces = List.of();
   private boolean rolledBack;
   private long lastSwapCount;
+  private boolean swapped;
 
   /**
    * Makes the next update assign the search path again if a swap has ended since the last one. A
@@ -34,6 +41,7 @@ final class BackendSettings {
   void recordSwapCount(long swapCount) {
     if (swapCount != lastSwapCount) {
       lastSwapCount = swapCount;
+      swapped = true;
       clientSettings = null;
       appliedValues = new HashMap<>(appliedValues);
       appliedValues.remove(SEARCH_PATH);
@@ -58,7 +66,10 @@ final class BackendSettings {
     appliedValues = values;
     clientSettings = newSettings;
     namespaces = newNamespaces;
-    String script = formatAssignments(rolledBack ? modifiedNames : names);
+    String script =
+        (swapped ? LOCK_UNUSED_CATALOG : "")
+            + formatAssignments(rolledBack ? modifiedNames : names);
+    swapped = false;
     rolledBack = false;
     return script;
   }

@@ -15,7 +15,9 @@ class BackendSettingsTest {
     assertThat(expected).contains("search_path");
 
     settings.recordSwapCount(1);
-    assertThat(settings.buildUpdateScript(Map.of(), namespaces)).isEqualTo(expected);
+    assertThat(settings.buildUpdateScript(Map.of(), namespaces))
+        .startsWith("LOCK TABLE")
+        .endsWith(expected);
     settings.recordSwapCount(1);
     assertThat(settings.buildUpdateScript(Map.of(), namespaces)).isEmpty();
   }
