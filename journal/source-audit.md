@@ -23,7 +23,7 @@ fixed finding has a test that failed before the fix, on PostgreSQL 15.
 | The SECURITY DEFINER mirror function of an adopted table searched `public` | A client's overload ran as the agent | Names are bound at Begin; see [adoption](adoption.md). Its test was not run before the fix. |
 | A shard session's pipelined `BEGIN` can fail, for example by a cancel request | The next write autocommitted, although the client received an error | The agent ends the link |
 
-Most tests are in `ShardIsolationTest`; the others are in `CutoverHazardTest`, `SchemaStatementTest`
+Most tests are in `ShardIsolationTest`; the others are in `CutoverLockTest`, `SchemaStatementTest`
 and `SessionLinkTest`.
 
 ## Hiding sharded tables from routines

@@ -20,34 +20,13 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
-/** The known ways in which prepare, swap, abort and cleanup lose rows or stall clients. */
-class CutoverHazardTest {
-  @RegisterExtension
-  static final TemporaryPostgres POSTGRES = new TemporaryPostgres(Map.of("max_connections", "150"));
-
-  private static final String DDL =
-      "ALTER TABLE t ALTER v TYPE int USING v::int; CREATE INDEX ON t (v)";
-
-  private TableFixture table;
-
-  @BeforeEach
-  void createTable() throws SQLException {
-    table = TableFixture.createStandardTable(POSTGRES, 300);
-  }
-
-  @AfterEach
-  void closeTable() {
-    table.close();
-  }
-
+/** Prepare, swap, abort and cleanup against the locks and snapshots of other sessions. */
+class CutoverLockTest extends CutoverTestBase {
   @ParameterizedTest
   @ValueSource(strings = {"t", "p1"})
   void writeThatCommitsDuringTheLockWaitIsReplayed(String relation) throws Exception {
@@ -201,55 +180,6 @@ class CutoverHazardTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"serial", "int GENERATED ALWAYS AS IDENTITY"})
-  void sequenceContinuesAboveEveryIssuedValue(String type) throws Exception {
-    try (TableFixture numbered =
-        new TableFixture(
-            POSTGRES,
-            "t",
-            """
-            CREATE TABLE t (day int, id %s, PRIMARY KEY (day, id)) PARTITION BY RANGE (day);
-            CREATE TABLE p0 PARTITION OF t FOR VALUES FROM (0) TO (1)
-            """
-                .formatted(type))) {
-      ChangeExecution change = numbered.buildChange("ALTER TABLE t ALTER id TYPE bigint");
-      change.prepare(NO_HOOK);
-      numbered.executeOnBoth(
-          "INSERT INTO t SELECT 0 FROM generate_series(1, 50); DELETE FROM t WHERE id > 5");
-      // This open transaction locks only the sequence.
-      numbered.openTransaction("SELECT nextval('t_id_seq')");
-      numbered.swapAndCompare(change);
-      assertThat(
-              Jdbc.queryList(
-                  numbered.openClient(),
-                  "INSERT INTO t VALUES (0) RETURNING id",
-                  row -> row.getLong(1)))
-          .containsExactly(52L);
-    }
-  }
-
-  @Test
-  void swapSucceedsAfterAnIdentitySequenceHasExceededItsNewType() throws Exception {
-    try (TableFixture numbered = createIdentityTable()) {
-      ChangeExecution change = numbered.buildChange("ALTER TABLE t ALTER id TYPE smallint");
-      change.prepare(NO_HOOK);
-      numbered.queryNumber("SELECT setval('t_id_seq', 40000)");
-      change.swap(NO_HOOK, SwapGate.NONE);
-      assertThatThrownBy(() -> Jdbc.execute(numbered.openClient(), "INSERT INTO t VALUES (0)"))
-          .hasMessageContaining("reached maximum value");
-    }
-  }
-
-  @Test
-  void refusesATypeThatAnIdentitySequenceHasExceeded() throws Exception {
-    try (TableFixture numbered = createIdentityTable()) {
-      numbered.queryNumber("SELECT setval('t_id_seq', 40000)");
-      assertThatThrownBy(() -> numbered.beginChange("ALTER TABLE t ALTER id TYPE smallint"))
-          .hasMessageContaining("40000 is out of bounds");
-    }
-  }
-
   private static SwapGate createAdvisoryLockGate(Connection connection) {
     return new SwapGate() {
       @Override
@@ -266,17 +196,6 @@ class CutoverHazardTest {
         }
       }
     };
-  }
-
-  private static TableFixture createIdentityTable() throws SQLException {
-    return new TableFixture(
-        POSTGRES,
-        "t",
-        """
-        CREATE TABLE t (day int, id int GENERATED ALWAYS AS IDENTITY, PRIMARY KEY (day, id))
-          PARTITION BY RANGE (day);
-        CREATE TABLE p0 PARTITION OF t FOR VALUES FROM (0) TO (1)
-        """);
   }
 
   /**
@@ -406,119 +325,6 @@ class CutoverHazardTest {
         });
     assertThat(transactionIds).hasSizeGreaterThan(1).doesNotHaveDuplicates();
     table.swapAndCompare(change);
-  }
-
-  @Test
-  void replayContinuesAfterAPrepareThatFailedAtItsCommit() throws Exception {
-    ChangeExecution change = table.buildChange(DDL);
-    assertThatThrownBy(() -> change.prepare(CutoverHazardTest::failAtCommit))
-        .hasFieldOrPropertyWithValue("SQLState", "23505");
-    table.executeOnBoth("UPDATE t SET n = 7");
-    waitUntil(
-        () -> table.queryNumber("SELECT min(n) FROM " + table.getLayout().getShadowTable()) == 7);
-    table.commitAndCompare(change);
-  }
-
-  @Test
-  void failedSwapKeepsBothTablesAndReopensTheGate() throws Exception {
-    ChangeExecution change = table.buildChange(DDL);
-    ConcurrentWriters writers = ConcurrentWriters.startMixedWrites(table, 300);
-    change.prepare(NO_HOOK);
-    List<String> gateEvents = new ArrayList<>();
-    SwapGate gate =
-        new SwapGate() {
-          @Override
-          public void closeGate() {
-            gateEvents.add("close");
-          }
-
-          @Override
-          public void reopenGate() {
-            gateEvents.add("reopen");
-          }
-        };
-    writers.waitForCommits(50);
-    writers.close();
-    table.executeIn("public", "CREATE SCHEMA " + table.getLayout().retiredNamespace());
-    assertThatThrownBy(() -> change.swap(NO_HOOK, gate))
-        .hasFieldOrPropertyWithValue("SQLState", "42P06");
-    table.executeIn("public", "DROP SCHEMA " + table.getLayout().retiredNamespace());
-    assertThatThrownBy(() -> change.swap(CutoverHazardTest::failAtCommit, gate))
-        .hasFieldOrPropertyWithValue("SQLState", "23505");
-    assertThat(gateEvents).containsExactly("close", "reopen", "close", "reopen");
-    assertThatThrownBy(change::cleanUp).hasFieldOrPropertyWithValue("SQLState", "55000");
-    table.executeOnBoth("UPDATE t SET n = n + 1");
-    table.swapAndCompare(change);
-  }
-
-  @Test
-  void swapWhoseReplyWasLostIsNeitherRepeatedNorAborted() throws Exception {
-    ChangeExecution change = table.buildChange(DDL);
-    change.prepare(NO_HOOK);
-    change.swap(NO_HOOK, SwapGate.NONE);
-    ChangeExecution reopened = table.reopenChange();
-    assertThatThrownBy(() -> reopened.swap(NO_HOOK, SwapGate.NONE))
-        .hasFieldOrPropertyWithValue("SQLState", "55000");
-    assertThatThrownBy(() -> reopened.abort(NO_HOOK))
-        .hasFieldOrPropertyWithValue("SQLState", "55000");
-    table.cleanUpChange(reopened);
-    assertThat(table.queryNumber("SELECT sum(v) FROM t")).isEqualTo(300 * 301 / 2);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "CREATE VIEW late AS TABLE t",
-        "GRANT SELECT ON p1 TO PUBLIC",
-        "CREATE INDEX ON p2 (n)",
-        "ALTER TABLE t ADD late int",
-        "CREATE TABLE p3 PARTITION OF t DEFAULT"
-      })
-  void ddlOutsideTheChangeFailsPrepare(String ddl) throws Exception {
-    ChangeExecution change = table.buildChange(DDL);
-    table.executeOnBoth(ddl);
-    assertThatThrownBy(() -> change.prepare(NO_HOOK))
-        .hasFieldOrPropertyWithValue("SQLState", "0A000");
-    assertThat(change.getProgress().failure()).isNotNull();
-    table.abortAndCompare(change);
-  }
-
-  @Test
-  void swapRequiresPrepare() throws Exception {
-    ChangeExecution change = table.buildChange(DDL);
-    assertThatThrownBy(() -> change.swap(NO_HOOK, SwapGate.NONE))
-        .hasFieldOrPropertyWithValue("SQLState", "55000");
-  }
-
-  @Test
-  void abortThatItsHookRejectsDoesNotStopTheBuild() throws Exception {
-    ChangeExecution change = table.startThrottledChange(DDL, 100);
-    assertThatThrownBy(
-            () ->
-                change.abort(
-                    _ -> {
-                      throw new SQLException("fenced");
-                    }))
-        .hasMessage("fenced");
-    table.commitAndCompare(change);
-  }
-
-  @Test
-  void abortedChangeCannotBeRevivedByItsBuild() throws Exception {
-    table.beginChange(DDL).abort(NO_HOOK);
-    ChangeExecution late = table.reopenChange();
-    late.startBuild();
-    waitUntil(() -> !late.getProgress().partitions().isEmpty());
-    assertThatThrownBy(() -> late.prepare(NO_HOOK))
-        .hasFieldOrPropertyWithValue("SQLState", "55000");
-    table.abortAndCompare(late);
-  }
-
-  private static void failAtCommit(Connection connection) throws SQLException {
-    Jdbc.execute(
-        connection,
-        "CREATE TABLE public.duplicates (id int UNIQUE INITIALLY DEFERRED); INSERT INTO duplicates"
-            + " VALUES (1), (1)");
   }
 
   private static Future<Boolean> startTask(Callable<Boolean> body) {
