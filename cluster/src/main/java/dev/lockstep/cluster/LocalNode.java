@@ -1,5 +1,6 @@
 package dev.lockstep.cluster;
 
+import dev.lockstep.postgres.server.SharedMemory;
 import dev.lockstep.rpc.NodeConfig;
 import dev.lockstep.rpc.Polling;
 import java.io.File;
@@ -62,14 +63,16 @@ public record LocalNode(Path clusterDirectory, NodeConfig config) {
     kill();
   }
 
-  /** Sends SIGKILL to every process of the node and waits for them to exit. */
+  /** Sends SIGKILL to every process of the node, waits for their exit and frees shared memory. */
   public void kill() throws InterruptedException {
+    SharedMemory memory = new SharedMemory();
     // The second pass covers a process that was forked during the first.
     for (int pass = 0; pass < 2; pass++) {
       List<ProcessHandle> processes = listProcesses();
-      processes.forEach(ProcessHandle::destroyForcibly);
+      memory.killProcesses(processes);
       waitForExit(processes);
     }
+    memory.removeSegments();
   }
 
   /** Sends SIGSTOP to every process of the node. */

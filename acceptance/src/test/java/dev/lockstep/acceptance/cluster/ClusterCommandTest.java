@@ -18,6 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,29 @@ class ClusterCommandTest {
     assertThat(readGatewayStatus().get("pid").isNull()).isTrue();
     runSuccessfully("cluster", "start", "gateway-1");
     assertThat(readGatewayStatus().get("pid").asLong()).isPositive().isNotEqualTo(firstPid);
+  }
+
+  @Test
+  void killFreesTheSharedMemoryOfPostgres() throws Exception {
+    long pid = cluster.getNode("shard-1").listPostmasters().getFirst().pid();
+    List<Path> files =
+        Pattern.compile("/dev/shm/\\S+")
+            .matcher(Files.readString(Path.of("/proc/" + pid + "/maps")))
+            .results()
+            .map(match -> Path.of(match.group()))
+            .toList();
+    Path segmentTable = Path.of("/proc/sysvipc/shm");
+    // The fifth column is the pid of the creator.
+    String segmentPattern = "(?m)^ *(\\S+ +){4}" + pid + " ";
+    assertThat(files).isNotEmpty().allMatch(Files::exists);
+    assertThat(Files.readString(segmentTable)).containsPattern(segmentPattern);
+    try {
+      runSuccessfully("cluster", "kill", "shard-1");
+      assertThat(files).noneMatch(Files::exists);
+      assertThat(Files.readString(segmentTable)).doesNotContainPattern(segmentPattern);
+    } finally {
+      runSuccessfully("cluster", "up");
+    }
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -121,18 +122,21 @@ final class Postmaster {
       return;
     }
     requestStop("QUIT", IMMEDIATE_STOP_TIMEOUT);
+    SharedMemory memory = new SharedMemory();
     Process current = process;
-    if (current != null) {
-      current.descendants().forEach(ProcessHandle::destroyForcibly);
-      current.destroyForcibly().onExit().join();
+    if (current != null && current.isAlive()) {
+      memory.killProcesses(
+          Stream.concat(Stream.of(current.toHandle()), current.descendants()).toList());
+      current.onExit().join();
     }
     // Backends outlive a killed postmaster, and their shared memory blocks the next start.
     List<ProcessHandle> survivors = findServerProcesses();
     while (!survivors.isEmpty()) {
-      survivors.forEach(ProcessHandle::destroyForcibly);
+      memory.killProcesses(survivors);
       sleepPollInterval();
       survivors = findServerProcesses();
     }
+    memory.removeSegments();
     // The recorded pid may now be a zombie or another process, which would also block the start.
     Files.deleteIfExists(directory.resolvePath(PID_FILE));
     process = null;
