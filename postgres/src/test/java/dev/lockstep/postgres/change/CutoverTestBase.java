@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.change;
 
-
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.SQLException;
 import java.util.Map;
