@@ -38,15 +38,21 @@ record ChangePreflight(CatalogCache cache, ShardClient shards) {
     }
     List<ShardEstimate> estimates = new ArrayList<>();
     List<Integer> unreachableShardIds = new ArrayList<>();
+    Map<String, Long> freeBytes = new HashMap<>();
     for (int shardId : shardIds) {
       switch (results.get(shardId).orElse(null)) {
-        case ShardMethods.Estimated(ShardEstimate estimate) -> estimates.add(estimate);
+        case ShardMethods.Estimated(ShardEstimate estimate, Map<String, Long> standbyFreeBytes) -> {
+          estimates.add(estimate);
+          Optional.ofNullable(topology.getShard(shardId).primary())
+              .ifPresent(primary -> freeBytes.put(primary, estimate.freeDiskBytes()));
+          standbyFreeBytes.forEach(freeBytes::putIfAbsent);
+        }
         case ShardMethods.Refusal refusal -> throw createException(refusal);
         case null -> unreachableShardIds.add(shardId);
       }
     }
     return new ChangePreview(
-        table, plan, estimates, unreachableShardIds, sumDiskByNode(topology, estimates));
+        table, plan, estimates, unreachableShardIds, sumDiskByNode(topology, estimates, freeBytes));
   }
 
   /** The candidates are spread over the shard ids, because adjacent shards share their nodes. */
@@ -86,23 +92,21 @@ record ChangePreflight(CatalogCache cache, ShardClient shards) {
     }
   }
 
-  /** Free space is known only for the nodes that host a primary. */
-  private static List<NodeDisk> sumDiskByNode(Topology topology, List<ShardEstimate> estimates) {
-    Map<String, Long> extraBytes = new HashMap<>();
+  private static List<NodeDisk> sumDiskByNode(
+      Topology topology, List<ShardEstimate> estimates, Map<String, Long> freeBytes) {
+    Map<String, Long> extraBytes = new LinkedHashMap<>();
     for (ShardEstimate estimate : estimates) {
       for (String node : topology.getShard(estimate.shardId()).replicas()) {
         extraBytes.merge(node, estimate.extraBytes(), Long::sum);
       }
     }
-    Map<String, NodeDisk> nodes = new LinkedHashMap<>();
-    for (ShardEstimate estimate : estimates) {
-      String node = topology.getShard(estimate.shardId()).primary();
-      if (node != null) {
-        nodes.put(
-            node, new NodeDisk(node, extraBytes.getOrDefault(node, 0L), estimate.freeDiskBytes()));
-      }
-    }
-    return List.copyOf(nodes.values());
+    return extraBytes.entrySet().stream()
+        .flatMap(
+            extra ->
+                Optional.ofNullable(freeBytes.get(extra.getKey()))
+                    .map(free -> new NodeDisk(extra.getKey(), extra.getValue(), free))
+                    .stream())
+        .toList();
   }
 
   private static SqlException createException(ShardMethods.Refusal refusal) {

@@ -13,6 +13,7 @@ import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.rpc.RpcMethod;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The control methods of a shard's primary. Any other replica declines them. */
@@ -74,7 +75,14 @@ public final class ShardMethods {
 
   public sealed interface EstimateResult {}
 
-  public record Estimated(ShardEstimate estimate) implements EstimateResult {}
+  /** {@code standbyFreeBytes} is by node name; {@code estimate} has the primary's free space. */
+  public record Estimated(ShardEstimate estimate, Map<String, Long> standbyFreeBytes)
+      implements EstimateResult {
+    public Estimated {
+      // An agent of an earlier release omits the property.
+      standbyFreeBytes = Objects.requireNonNullElse(standbyFreeBytes, Map.of());
+    }
+  }
 
   /** {@code createStatement} is the client's text, with or without the qualifier {@code public}. */
   public record ValidateRequest(

@@ -1,6 +1,7 @@
 package dev.lockstep.shard;
 
 import java.time.Duration;
+import java.util.Map;
 
 /** A primary's view of its standbys. Thread-safe. */
 public interface Replication {
@@ -16,4 +17,9 @@ public interface Replication {
    * shard, {@link Long#MAX_VALUE} if no standby is streaming. Runs one local query.
    */
   long getStandbyLagBytes();
+
+  /** Returns the free disk space of each standby whose node answers, by node name. */
+  default Map<String, Long> readStandbyFreeBytes() {
+    return Map.of();
+  }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param queryDelayMillis how long a primary's PostgreSQL has left a trivial query unanswered
  * @param commitDelayMillis how long a primary has waited for a commit to replicate
  * @param problem why the replica makes no progress
+ * @param disk null for an external server
  */
 public record ReplicaStatus(
     int shardId,
@@ -24,4 +25,56 @@ public record ReplicaStatus(
     boolean caughtUp,
     long queryDelayMillis,
     long commitDelayMillis,
-    @Nullable String problem) {}
+    @Nullable String problem,
+    @Nullable Disk disk) {
+
+  /**
+   * The volume of a replica.
+   *
+   * @param verified whether evidence outside the data shows that it was not rolled back
+   */
+  public record Disk(long freeBytes, boolean verified) {}
+
+  /** Creates a status without information on the disk. */
+  public ReplicaStatus(
+      int shardId,
+      long term,
+      ReplicaState state,
+      boolean hasData,
+      @Nullable WalPosition position,
+      boolean caughtUp,
+      long queryDelayMillis,
+      long commitDelayMillis,
+      @Nullable String problem) {
+    this(
+        shardId,
+        term,
+        state,
+        hasData,
+        position,
+        caughtUp,
+        queryDelayMillis,
+        commitDelayMillis,
+        problem,
+        null);
+  }
+
+  public ReplicaStatus withDisk(Disk newDisk) {
+    return new ReplicaStatus(
+        shardId,
+        term,
+        state,
+        hasData,
+        position,
+        caughtUp,
+        queryDelayMillis,
+        commitDelayMillis,
+        problem,
+        newDisk);
+  }
+
+  /** Returns whether the replica provably still has every write that it acknowledged. */
+  public boolean isVerified() {
+    return caughtUp || (disk != null && disk.verified());
+  }
+}

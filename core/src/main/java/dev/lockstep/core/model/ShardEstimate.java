@@ -14,4 +14,8 @@ public record ShardEstimate(
     long tableBytes,
     long extraBytes,
     long freeDiskBytes,
-    List<String> blockers) {}
+    List<String> blockers) {
+  public ShardEstimate withFreeDiskBytes(long freeBytes) {
+    return new ShardEstimate(shardId, rowCount, tableBytes, extraBytes, freeBytes, blockers);
+  }
+}

@@ -57,6 +57,11 @@ public record ShardPlacement(
     return replicatedBy != null;
   }
 
+  /** Returns the replicas other than the primary. */
+  public List<String> listStandbys() {
+    return replicas.stream().filter(nodeName -> !nodeName.equals(primary)).toList();
+  }
+
   public int getMajoritySize() {
     return replicas.size() / 2 + 1;
   }

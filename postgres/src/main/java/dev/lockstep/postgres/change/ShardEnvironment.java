@@ -3,11 +3,28 @@ package dev.lockstep.postgres.change;
 import dev.lockstep.postgres.ConnectionSource;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Optional;
 
 /** What a change requires from the shard on which it runs. Implementations are thread-safe. */
 public interface ShardEnvironment extends ConnectionSource {
-  /** Returns the free space of the data volume, or {@link Long#MAX_VALUE} if it is unknown. */
+  /**
+   * Returns the least free space among the shard's replicas, or {@link Long#MAX_VALUE} if it is
+   * unknown.
+   */
   long getFreeDiskBytes();
+
+  /** Names the node that determines {@link #getFreeDiskBytes}, for messages. */
+  default String getFullestNodeName() {
+    return "the primary";
+  }
+
+  /**
+   * Describes the standby lag for which bulk work must wait. The caller repeats the call several
+   * times per second while it has such work.
+   */
+  default Optional<String> findReplicationDelay(Connection connection) throws SQLException {
+    return Optional.empty();
+  }
 
   /** Returns the latencies of recent client writes. The same instance outlives every change. */
   WriteLatencyMonitor getWriteLatencyMonitor();

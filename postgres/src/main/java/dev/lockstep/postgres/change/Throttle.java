@@ -2,7 +2,6 @@ package dev.lockstep.postgres.change;
 
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
-import dev.lockstep.postgres.Jdbc;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
@@ -27,15 +26,9 @@ public final class Throttle {
   /** The free space that a change leaves to client writes and WAL. */
   public static final long DISK_RESERVE_BYTES = 512L << 20;
 
-  private static final long MAX_STANDBY_LAG_BYTES = 256L << 20;
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(2);
-
-  /** Commits and failover depend on the most advanced standby only. */
-  private static final String QUERY_STANDBY_LAG =
-      "SELECT coalesce(min(pg_current_wal_lsn() - replay_lsn), 0)::bigint FROM pg_stat_replication"
-          + " WHERE state = 'streaming'";
 
   private final ShardEnvironment environment;
   private final ChangeConnections connections;
@@ -55,7 +48,7 @@ public final class Throttle {
   private long idleUntilNanos = System.nanoTime();
 
   private final AtomicLong lastSampleNanos = new AtomicLong(System.nanoTime());
-  private volatile long standbyLagBytes;
+  private volatile Optional<String> replicationDelay = Optional.empty();
 
   // Guarded by rateQueue.
   private double rowCredit;
@@ -98,8 +91,12 @@ public final class Throttle {
     long freeBytes = environment.getFreeDiskBytes();
     if (freeBytes - requiredBytes < DISK_RESERVE_BYTES) {
       throw new SQLException(
-          "not enough disk space: %d MiB are free, the change requires %d MiB more, and %d MiB are reserved for client writes"
-              .formatted(freeBytes >> 20, requiredBytes >> 20, DISK_RESERVE_BYTES >> 20),
+          "not enough disk space: %d MiB are free on %s, the change requires %d MiB more, and %d MiB are reserved for client writes"
+              .formatted(
+                  freeBytes >> 20,
+                  environment.getFullestNodeName(),
+                  requiredBytes >> 20,
+                  DISK_RESERVE_BYTES >> 20),
           SqlState.DISK_FULL);
     }
   }
@@ -231,8 +228,9 @@ public final class Throttle {
     if (controls.paused()) {
       return "the operator to resume the change";
     }
-    if (standbyLagBytes > MAX_STANDBY_LAG_BYTES) {
-      return "a standby to replay " + (standbyLagBytes >> 20) + " MiB of WAL";
+    Optional<String> delay = replicationDelay;
+    if (delay.isPresent()) {
+      return delay.get();
     }
     return isAdaptive() && System.nanoTime() - idleUntilNanos < 0
         ? "client write latency to decrease"
@@ -246,9 +244,7 @@ public final class Throttle {
         || !lastSampleNanos.compareAndSet(previousNanos, previousNanos + elapsed.toNanos())) {
       return;
     }
-    standbyLagBytes =
-        connections.callWithConnection(
-            connection -> Jdbc.queryOne(connection, QUERY_STANDBY_LAG, row -> row.getLong(1)));
+    replicationDelay = connections.callWithConnection(environment::findReplicationDelay);
     stateLock.lock();
     try {
       allowance.recordLatency(environment.getWriteLatencyMonitor().getP99Micros(elapsed));

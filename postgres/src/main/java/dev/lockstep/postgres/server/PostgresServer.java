@@ -49,6 +49,12 @@ public final class PostgresServer implements AutoCloseable {
     return directory.resolvePath(DATA);
   }
 
+  /** Returns the free space of the volume, also while there is no data directory. */
+  public long getFreeDiskBytes() {
+    Path data = getDataDirectory();
+    return (Files.exists(data) ? data : data.resolveSibling(".")).toFile().getUsableSpace();
+  }
+
   public PostgresLogin getLogin(PostgresRole role) {
     return new PostgresLogin(
         ServerConfiguration.LOOPBACK, port, DATABASE, role.getRoleName(), passwords.apply(role));

@@ -11,6 +11,7 @@ import dev.lockstep.rpc.RpcServer;
 import dev.lockstep.shard.PrimaryContext;
 import dev.lockstep.shard.PrimaryLifecycle;
 import dev.lockstep.shard.data.DataServer;
+import dev.lockstep.shard.replica.StandbyLagMonitor;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Map;
@@ -57,7 +58,8 @@ public final class ControlService implements PrimaryLifecycle {
         new PrimaryEnvironment(
             primaryContext,
             new SequenceStride(shardId, context.cluster().shardCount()),
-            new WriteLatencyMonitor());
+            new WriteLatencyMonitor(),
+            new StandbyLagMonitor());
     StateStore store = new StateStore(environment);
     try {
       ShardPrimary primary = new ShardPrimary(environment, store, metadata, dataServer);

@@ -48,7 +48,11 @@ record PreflightHandler(
   EstimateResult estimateChange(EstimateRequest request) throws SQLException, InterruptedException {
     try {
       TableLayout layout = getLayout(resolveTable(request.tableId(), 0));
-      return new Estimated(engine.estimateChange(request.shardId(), layout, request.plan()));
+      return new Estimated(
+          engine
+              .estimateChange(request.shardId(), layout, request.plan())
+              .withFreeDiskBytes(environment.getLocalFreeBytes()),
+          environment.primary().replication().readStandbyFreeBytes());
     } catch (SQLException failure) {
       return convertToRefusal(failure);
     }

@@ -5,13 +5,19 @@ import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.postgres.table.SequenceStride;
 import dev.lockstep.postgres.table.TableDdl;
 import dev.lockstep.shard.PrimaryContext;
+import dev.lockstep.shard.replica.StandbyLagMonitor;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Map;
+import java.util.Optional;
 
 /** The services of a local primary that a change requires. */
 record PrimaryEnvironment(
-    PrimaryContext primary, SequenceStride stride, WriteLatencyMonitor latencyMonitor)
+    PrimaryContext primary,
+    SequenceStride stride,
+    WriteLatencyMonitor latencyMonitor,
+    StandbyLagMonitor lagMonitor)
     implements ShardEnvironment {
   @Override
   public Connection openConnection() throws SQLException {
@@ -19,7 +25,29 @@ record PrimaryEnvironment(
   }
 
   @Override
+  public Optional<String> findReplicationDelay(Connection connection) throws SQLException {
+    return lagMonitor.findDelay(connection);
+  }
+
+  @Override
   public long getFreeDiskBytes() {
+    return findFullerStandby().map(Map.Entry::getValue).orElseGet(this::getLocalFreeBytes);
+  }
+
+  @Override
+  public String getFullestNodeName() {
+    return findFullerStandby()
+        .map(Map.Entry::getKey)
+        .orElseGet(ShardEnvironment.super::getFullestNodeName);
+  }
+
+  private Optional<Map.Entry<String, Long>> findFullerStandby() {
+    return primary.replication().readStandbyFreeBytes().entrySet().stream()
+        .min(Map.Entry.comparingByValue())
+        .filter(standby -> standby.getValue() < getLocalFreeBytes());
+  }
+
+  long getLocalFreeBytes() {
     Path directory = primary.dataDirectory();
     return directory == null ? Long.MAX_VALUE : directory.toFile().getUsableSpace();
   }

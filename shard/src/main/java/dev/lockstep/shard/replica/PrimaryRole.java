@@ -77,7 +77,7 @@ final class PrimaryRole extends ReplicaRole {
     try (session) {
       startServer();
       standbys = new StandbyRegistry(environment, placement, session);
-      ReplicationMonitor replication = new ReplicationMonitor(server, hasStandbys());
+      ReplicationMonitor replication = new ReplicationMonitor(environment, placement);
       monitor = replication;
       recordFirstCommit(replication);
       if (elected) {

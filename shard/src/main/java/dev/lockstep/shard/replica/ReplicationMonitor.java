@@ -2,12 +2,14 @@ package dev.lockstep.shard.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.postgres.server.PostgresServer;
 import dev.lockstep.shard.Replication;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -37,6 +39,7 @@ final class ReplicationMonitor implements Replication, AutoCloseable {
 
   private final PostgresServer server;
   private final boolean hasStandbys;
+  private final StandbyDiskMonitor diskMonitor;
   private final AdminSession lagSession;
   private final Semaphore requests = new Semaphore(0);
   private final AtomicReference<CompletableFuture<Boolean>> nextResult =
@@ -46,9 +49,10 @@ final class ReplicationMonitor implements Replication, AutoCloseable {
   private volatile Heartbeat lastHeartbeat = new Heartbeat(0, 0);
   private volatile boolean closed;
 
-  ReplicationMonitor(PostgresServer server, boolean hasStandbys) {
-    this.server = server;
-    this.hasStandbys = hasStandbys;
+  ReplicationMonitor(ReplicaEnvironment environment, ShardPlacement placement) {
+    this.server = environment.server();
+    this.hasStandbys = !placement.listStandbys().isEmpty();
+    this.diskMonitor = new StandbyDiskMonitor(environment, placement);
     this.lagSession = new AdminSession(server, LAG_QUERY_TIMEOUT);
     this.writeSession = new AdminSession(server, Duration.ZERO);
     this.writer = Thread.ofVirtual().name("replication-heartbeat").start(this::serveRequests);
@@ -80,6 +84,11 @@ final class ReplicationMonitor implements Replication, AutoCloseable {
     } catch (SQLException failure) {
       return Long.MAX_VALUE;
     }
+  }
+
+  @Override
+  public Map<String, Long> readStandbyFreeBytes() {
+    return diskMonitor.readFreeBytes();
   }
 
   void requestHeartbeat() {

@@ -66,6 +66,11 @@ public final class ShardReplica implements AutoCloseable {
   }
 
   public ReplicaStatus getStatus() {
+    return getRoleStatus()
+        .withDisk(new ReplicaStatus.Disk(environment.server().getFreeDiskBytes(), false));
+  }
+
+  private ReplicaStatus getRoleStatus() {
     ReplicaRole current = role;
     return current != null
         ? current.getStatus()
