@@ -8,11 +8,14 @@ import dev.lockstep.bench.StandardChange;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.Sql;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.ShardReport;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.testkit.CommandOutput;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -56,6 +59,36 @@ class ChangeFailoverTest extends LoadedClusterTestBase {
   void commitsAfterAFailoverOfAReadyShard() throws Exception {
     submitAndAwaitReady();
     primary.kill();
+    runCli("cutover", changeId);
+    assertCommitted();
+  }
+
+  @Test
+  void promotedStandbyReplaysTheWritesThatTheOldPrimaryHadOnlyLogged() throws Exception {
+    submitAndAwaitReady();
+    Change change =
+        cluster
+            .getConnection()
+            .metadata()
+            .query(new Query.GetChange(changeId))
+            .findFirst()
+            .orElseThrow();
+    TableLayout layout =
+        TableLayout.ofManagedTable(change.tableId(), change.tableName(), change.targetVersion());
+    String countMissingRows =
+        "SELECT (SELECT count(*) FROM %s) - (SELECT count(*) FROM %s)"
+            .formatted(layout.getLiveTable(), layout.getShadowTable());
+    try (Connection replayBlocker = cluster.connectToShard(shardId)) {
+      replayBlocker.setAutoCommit(false);
+      Jdbc.execute(replayBlocker, "LOCK TABLE " + layout.getShadowTable() + " IN SHARE MODE");
+      await()
+          .atMost(LoadedCluster.TIMEOUT)
+          .until(
+              () -> Jdbc.queryOne(replayBlocker, countMissingRows, row -> row.getLong(1)),
+              missingCount -> missingCount >= 1_000);
+      primary.kill();
+    }
+    loaded.awaitFailover(shardId, term);
     runCli("cutover", changeId);
     assertCommitted();
   }

@@ -122,13 +122,13 @@ class CrashMatrixTest {
         String.join("_", victimRole, mode.name(), transition.getSimpleName())
             .toLowerCase(Locale.ROOT);
     boolean commits = COMMIT_TRANSITIONS.contains(transition);
+    protocol.waitForFullReplication();
     CompletableFuture<String> hit =
         protocol.setBreakpoint(
             protocol.getCoordinators(),
             new Breakpoint(changeId, transition.getSimpleName(), mode, SHARD_ID));
     submitChange(changeId, commits);
     String leaseHolder = hit.get();
-    protocol.waitForFullReplication();
     String victim = selectVictim.apply(leaseHolder);
     ProcessHandle process = protocol.getCluster().getNode(victim).findProcess().orElseThrow();
     Change change;

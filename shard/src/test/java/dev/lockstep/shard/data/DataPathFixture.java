@@ -8,6 +8,7 @@ import dev.lockstep.cluster.ClusterInitializer;
 import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.cluster.PortReservation;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.postgres.server.TemporaryPostgres;
@@ -124,17 +125,25 @@ final class DataPathFixture
 
   /** Replaces the table by a copy with one more column, under the gate and the lock of a swap. */
   void swapTable() throws SQLException, InterruptedException {
+    swapTable(_ -> {});
+  }
+
+  /** Swaps the table, and runs {@code beforeCommit} as a superuser in the swap's transaction. */
+  void swapTable(TransactionHook beforeCommit) throws SQLException, InterruptedException {
     SwapGate gate = getSwapGate();
     gate.closeGate();
-    try {
-      executeDirectly(
+    try (Connection connection = openAdminConnection()) {
+      Jdbc.execute(
+          connection,
           """
-          BEGIN; LOCK live.items IN EXCLUSIVE MODE; CREATE SCHEMA shadow;
+          BEGIN; SET ROLE lockstep_app; LOCK live.items IN EXCLUSIVE MODE; CREATE SCHEMA shadow;
           CREATE TABLE shadow.items (LIKE live.items INCLUDING ALL, added_%1$d int);
           INSERT INTO shadow.items SELECT * FROM live.items;
-          ALTER SCHEMA live RENAME TO retired_%1$d; ALTER SCHEMA shadow RENAME TO live; COMMIT
+          ALTER SCHEMA live RENAME TO retired_%1$d; ALTER SCHEMA shadow RENAME TO live; RESET ROLE
           """
               .formatted(schemaVersion));
+      beforeCommit.run(connection);
+      Jdbc.execute(connection, "COMMIT");
       schemaVersion = Math.incrementExact(schemaVersion);
     } finally {
       gate.reopenGate();

@@ -7,7 +7,10 @@ import static dev.lockstep.wire.link.Access.APPEND;
 import static dev.lockstep.wire.link.Access.READ;
 import static dev.lockstep.wire.link.Access.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.Message;
@@ -17,6 +20,8 @@ import dev.lockstep.wire.link.LinkException.Kind;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.TransactionAction;
+import java.sql.Connection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -103,6 +108,65 @@ class SwapGateTest {
           session.executeStatement(SHARD.bindStatement(READ, "SELECT * FROM items")).readRow();
       assertThat(DataRows.decodeValues(row)).hasSize(3);
     }
+  }
+
+  /**
+   * PostgreSQL marks a search path as valid even if an invalidation arrived while it was resolved.
+   * The direct connection shows that defect; the agent's connection is exposed to the same race.
+   */
+  @Test
+  void repairsABackendThatResolvedItsSearchPathDuringTheSwap() throws Exception {
+    String queryPath = "SELECT current_schemas(false)::text";
+    // LOCK processes the invalidation of late. The backend then finds live in its cache, and waits
+    // for pg_namespace to look up late.
+    String resolvePath =
+        """
+        DO 'BEGIN PERFORM pg_catalog.pg_advisory_xact_lock_shared(1);
+          LOCK pg_ts_parser IN ACCESS SHARE MODE; PERFORM current_schemas(false); END'
+        """;
+    try (ShardSession session = SHARD.openSession(Map.of("search_path", "public, late"));
+        Connection direct = SHARD.openAdminConnection();
+        Connection blocker = SHARD.openAdminConnection()) {
+      session.pinConnection();
+      SHARD.queryValue(session, READ, COUNT);
+      Jdbc.execute(direct, "SET search_path = public, live, late");
+      Jdbc.execute(blocker, "SELECT pg_advisory_lock(1)");
+      List<Future<String>> statements =
+          List.of(
+              startTask(() -> session.executeSql(resolvePath).awaitCompletion()),
+              startTask(
+                  () -> {
+                    Jdbc.execute(direct, resolvePath);
+                    return "DO";
+                  }));
+      waitForLockWaits(blocker, "advisory", statements.size());
+      SHARD.executeDirectly("CREATE SCHEMA late");
+      SHARD.swapTable(
+          swap -> {
+            // The blocker resolves its own path first, so that it does not wait for pg_namespace.
+            Jdbc.execute(blocker, queryPath);
+            Jdbc.execute(swap, "LOCK pg_namespace");
+            Jdbc.execute(blocker, "SELECT pg_advisory_unlock(1)");
+            waitForLockWaits(swap, "relation", statements.size());
+          });
+      for (Future<String> statement : statements) {
+        statement.get();
+      }
+      assumeThat(Jdbc.<String>queryOne(direct, queryPath, row -> row.getString(1)))
+          .as("this PostgreSQL release has the defect")
+          .contains("retired_");
+
+      SHARD.executeDirectly("INSERT INTO live.items VALUES (11)");
+      assertThat(SHARD.queryValue(session, READ, COUNT)).isEqualTo("11");
+    }
+  }
+
+  private static void waitForLockWaits(Connection connection, String lockType, int expectedCount) {
+    String sql = "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = ?";
+    await()
+        .forever()
+        .until(
+            () -> Jdbc.queryOne(connection, sql, row -> row.getLong(1), lockType) >= expectedCount);
   }
 
   @Test
