@@ -47,6 +47,14 @@ public final class ChaosCommand implements Callable<Integer> {
   Duration duration = Duration.ZERO;
 
   @Option(
+      names = "--outage-interval",
+      paramLabel = "D",
+      defaultValue = "3m",
+      converter = DurationConverter.class,
+      description = "The time between two changes that lose a shard until they time out.")
+  Duration outageInterval = Duration.ZERO;
+
+  @Option(
       names = "--changes",
       paramLabel = "N",
       description = "The minimum number of changes under faults.")
@@ -74,6 +82,7 @@ public final class ChaosCommand implements Callable<Integer> {
         new ChaosSettings(
             seed,
             duration,
+            outageInterval,
             minChangeCount,
             shardCount,
             partitionCount == null ? 4 * shardCount : partitionCount);
@@ -96,6 +105,7 @@ public final class ChaosCommand implements Callable<Integer> {
         .forEach(violation -> System.out.println("VIOLATION " + violation));
     System.out.println("faults      " + report.faultCounts());
     System.out.println("changes     " + report.changeCounts());
+    System.out.println("timeouts    " + report.timeoutCounts());
     System.out.println("operations  " + report.operationCounts());
     System.out.println("errors      " + report.errorCounts());
     System.out.println(report.violations().size() + " violations");

@@ -16,6 +16,8 @@ import dev.lockstep.testkit.history.ChangeReply;
 import dev.lockstep.testkit.history.ChangeReply.Scenario;
 import dev.lockstep.testkit.history.ChangeReply.State;
 import dev.lockstep.testkit.history.Interval;
+import dev.lockstep.testkit.history.ShardOutage;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -53,6 +56,7 @@ final class ChangeOperator {
   private long nextNumber;
   private long committedNumber;
   private boolean timedOut;
+  private Scenario outageScenario = Scenario.VOTE_LOST;
 
   private record Submission(long number, Scenario scenario) {
     String getId() {
@@ -114,7 +118,53 @@ final class ChangeOperator {
       }
       sendControl(change, new ChangeCommand.Cutover(change.getId(), System.currentTimeMillis()));
     }
-    return finishChange(change);
+    return finishChange(change).state();
+  }
+
+  /**
+   * Runs a change that loses a shard. The scenarios alternate, each until it reaches its timeout.
+   */
+  void runChangeWithOutage(FaultSchedule schedule) throws IOException, InterruptedException {
+    Submission change = new Submission(nextNumber++, outageScenario);
+    if (!submitChange(change)) {
+      return;
+    }
+    boolean opensVote = change.scenario() == Scenario.VOTE_LOST;
+    if (opensVote) {
+      waitUntilReadyForCutover(change);
+    }
+    // A coordinator notices a refused connection at once, and then opens no vote.
+    schedule.injectShardOutage(
+        opensVote
+            ? List.of(FaultKind.PAUSE, FaultKind.ISOLATE, FaultKind.ISOLATE_EXCEPT_GATEWAYS)
+            : List.of(FaultKind.KILL, FaultKind.PAUSE, FaultKind.ISOLATE_WITH_ONE_GATEWAY),
+        () -> {
+          long startNanos = System.nanoTime();
+          if (opensVote) {
+            sendControl(
+                change, new ChangeCommand.Cutover(change.getId(), System.currentTimeMillis()));
+          }
+          waitForOutcome(change);
+          recorder
+              .shardOutages()
+              .add(new ShardOutage(change.number(), Interval.ofElapsed(startNanos)));
+        });
+    ChangeReply outcome = finishChange(change);
+    if (opensVote ? outcome.isVoteTimeout() : outcome.isShardTimeout()) {
+      outageScenario = opensVote ? Scenario.SHARD_LOST : Scenario.VOTE_LOST;
+    }
+  }
+
+  private void waitUntilReadyForCutover(Submission change) throws InterruptedException {
+    AtomicBoolean ready = new AtomicBoolean();
+    repeatRequest(
+        change,
+        () -> {
+          ChangeStatus status = client.getStatus(change.getId());
+          ready.set("the cutover command".equals(status.waitingFor()));
+          return status;
+        },
+        reply -> reply.isFinal() || ready.get());
   }
 
   /** Returns false if the change was refused. */
@@ -124,7 +174,7 @@ final class ChangeOperator {
         new ChangeControls(
             false,
             scenario == Scenario.REWRITE ? rewriteRowsPerSecond.getAsLong() : 0,
-            scenario == Scenario.POSTPONED);
+            scenario == Scenario.POSTPONED || scenario.losesShard());
     var options =
         new ChangeOptions(
             Strategy.AUTO,
@@ -169,7 +219,7 @@ final class ChangeOperator {
     }
   }
 
-  private State finishChange(Submission change) throws InterruptedException {
+  private ChangeReply finishChange(Submission change) throws InterruptedException {
     ChangeReply outcome = waitForOutcome(change);
     if (outcome.state() == State.COMMITTED) {
       committedNumber = change.number();
@@ -182,7 +232,7 @@ final class ChangeOperator {
                 outcome.state(),
                 outcome.strategy(),
                 outcome.reason()));
-    return outcome.state();
+    return outcome;
   }
 
   private ChangeReply waitForOutcome(Submission change) throws InterruptedException {

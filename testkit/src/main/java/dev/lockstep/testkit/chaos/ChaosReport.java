@@ -14,11 +14,13 @@ import java.util.stream.Stream;
 /**
  * The violations in a history, and counts that show what it exercised.
  *
+ * @param timeoutCounts the changes that the shard timeout and the vote timeout aborted
  * @param errorCounts by SQLSTATE
  */
 public record ChaosReport(
     Map<String, Long> faultCounts,
     Map<String, Long> changeCounts,
+    Map<String, Long> timeoutCounts,
     Map<String, Long> operationCounts,
     Map<String, Long> errorCounts,
     List<Violation> violations) {
@@ -28,6 +30,10 @@ public record ChaosReport(
         countValues(
             history.listOutcomes().stream()
                 .map(reply -> (reply.state() + " " + reply.strategy()).strip())),
+        countValues(
+            history.listOutcomes().stream()
+                .filter(reply -> reply.isShardTimeout() || reply.isVoteTimeout())
+                .map(reply -> reply.isShardTimeout() ? "shard" : "vote")),
         countValues(history.operations().stream().map(operation -> operation.outcome().name())),
         countValues(
             history.operations().stream()

@@ -30,6 +30,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -52,10 +53,6 @@ public final class ChaosRun {
   private final HistoryRecorder recorder = new HistoryRecorder();
   private final CountDownLatch faultStopSignal = new CountDownLatch(1);
   private volatile boolean clientsStopped;
-
-  private interface Task {
-    void run() throws Exception;
-  }
 
   private ChaosRun(ChaosSettings settings, FaultInjector injector, Consumer<String> log) {
     this.settings = settings;
@@ -117,14 +114,14 @@ public final class ChaosRun {
   private History runPhases() throws IOException, InterruptedException, SQLException {
     long startNanos = System.nanoTime();
     loadTable();
-    List<Task> tasks = new ArrayList<>(List.of(this::runChangesUnderFaults));
+    List<ChaosTask> tasks = new ArrayList<>(List.of(this::runChangesUnderFaults));
     for (SqlClient client :
         SqlClient.createClients(table, cluster.getApplicationEndpoints(), recorder, seeds)) {
       tasks.add(() -> client.runOperations(() -> clientsStopped));
     }
     List<ShardContents> shards = List.of();
     try {
-      Parallel.forEach(tasks, Task::run);
+      Parallel.forEach(tasks, ChaosTask::run);
       log.accept("reading every replica of every shard");
       shards =
           Parallel.map(
@@ -161,15 +158,17 @@ public final class ChaosRun {
 
   private void runChangesUnderFaults() throws IOException, InterruptedException {
     requireCommit("before the first fault");
-    List<Task> tasks = new ArrayList<>(List.of(this::runChanges, this::addPartitions));
-    tasks.add(
-        createFaultTask(List.of(injector.listNodes(NodeRole.COORDINATOR)), Duration.ofSeconds(20)));
-    tasks.add(
-        createFaultTask(List.of(injector.listNodes(NodeRole.METADATA)), Duration.ofSeconds(25)));
-    tasks.add(
-        createFaultTask(List.of(injector.listNodes(NodeRole.GATEWAY)), Duration.ofSeconds(40)));
-    groupShardNodes().forEach(groups -> tasks.add(createFaultTask(groups, Duration.ofSeconds(15))));
-    Parallel.forEach(tasks, Task::run);
+    List<ChaosTask> tasks = new ArrayList<>(List.of(this::addPartitions));
+    tasks.add(createFaultTask(NodeRole.COORDINATOR, Duration.ofSeconds(20)));
+    tasks.add(createFaultTask(NodeRole.METADATA, Duration.ofSeconds(25)));
+    tasks.add(createFaultTask(NodeRole.GATEWAY, Duration.ofSeconds(40)));
+    List<FaultSchedule> shardSchedules =
+        groupShardNodes().stream().map(this::createSchedule).toList();
+    tasks.add(() -> runChanges(shardSchedules));
+    shardSchedules.forEach(
+        schedule ->
+            tasks.add(() -> schedule.injectFaults(Duration.ofSeconds(15), faultStopSignal)));
+    Parallel.forEach(tasks, ChaosTask::run);
     requireCommit("after the last fault");
     operator.rereadOutcomes();
     clientsStopped = true;
@@ -182,12 +181,20 @@ public final class ChaosRun {
     }
   }
 
-  private void runChanges() throws InterruptedException {
+  private void runChanges(List<FaultSchedule> shardSchedules)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
+    long lastOutageNanos = startNanos;
     while (recorder.livenessFailures().isEmpty()
         && (System.nanoTime() - startNanos < settings.duration().toNanos()
             || operator.getAcceptedCount() <= settings.minChangeCount())) {
-      operator.runRandomChange();
+      if (System.nanoTime() - lastOutageNanos < settings.outageInterval().toNanos()) {
+        operator.runRandomChange();
+      } else {
+        FaultSchedule schedule = shardSchedules.get(seeds.nextInt(shardSchedules.size()));
+        schedule.runExclusively(() -> operator.runChangeWithOutage(schedule));
+        lastOutageNanos = System.nanoTime();
+      }
     }
     faultStopSignal.countDown();
   }
@@ -204,9 +211,14 @@ public final class ChaosRun {
     }
   }
 
-  private Task createFaultTask(List<List<LocalNode>> groups, Duration maxGap) {
-    var schedule = new FaultSchedule(groups, injector, recorder, createRandom(), log);
+  private ChaosTask createFaultTask(NodeRole role, Duration maxGap) {
+    FaultSchedule schedule = createSchedule(List.of(injector.listNodes(role)));
     return () -> schedule.injectFaults(maxGap, faultStopSignal);
+  }
+
+  private FaultSchedule createSchedule(List<List<LocalNode>> groups) {
+    return new FaultSchedule(
+        groups, injector, recorder, createRandom(), log, new ReentrantLock(true));
   }
 
   /** Returns the groups of each schedule. Nodes that share a shard are in the same group. */

@@ -7,9 +7,15 @@ import java.time.Duration;
  *
  * @param seed selects the operations, changes and faults; their interleaving is not reproducible
  * @param duration faults continue until it has passed and {@code minChangeCount} changes have ended
+ * @param outageInterval the time between two changes that lose a shard until they end
  */
 public record ChaosSettings(
-    long seed, Duration duration, int minChangeCount, int shardCount, int partitionCount) {
+    long seed,
+    Duration duration,
+    Duration outageInterval,
+    int minChangeCount,
+    int shardCount,
+    int partitionCount) {
   private static final int MAX_PARTITION_COUNT = 10_000;
 
   public ChaosSettings {

@@ -69,11 +69,14 @@ final class ChaosTable {
 
   static List<String> formatChangeSql(
       long number, long committedNumber, ChangeReply.Scenario scenario) {
+    String generated = "GENERATED ALWAYS AS (" + number + " + 0 * value) STORED";
+    String constant = "NOT NULL DEFAULT " + number;
     String definition =
         switch (scenario) {
-          case REWRITE, POSTPONED -> "GENERATED ALWAYS AS (" + number + " + 0 * value) STORED";
+          case REWRITE, POSTPONED -> generated;
           case INVALID -> "DEFAULT " + number + ", ADD CHECK (id <> 0)";
-          case NO_REWRITE, CANCELLED, COMPETING -> "NOT NULL DEFAULT " + number;
+          case NO_REWRITE, CANCELLED, COMPETING -> constant;
+          case SHARD_LOST, VOTE_LOST -> number % 2 == 0 ? generated : constant;
         };
     return List.of(
         "ALTER TABLE chaos DROP COLUMN marker, ADD COLUMN marker bigint " + definition,

@@ -8,41 +8,37 @@ import dev.lockstep.testkit.CommandOutput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Applies a fault for a duration and then undoes it. Thread-safe for disjoint nodes. */
+/** Applies a fault for a period and then undoes it. Thread-safe for disjoint nodes. */
 record FaultInjector(LocalCluster cluster, ProxyNetwork network) {
-  void injectFault(FaultKind kind, List<LocalNode> nodes, Duration duration)
+  void injectFault(FaultKind kind, List<LocalNode> nodes, FaultPeriod period)
       throws IOException, InterruptedException {
     switch (kind) {
-      case KILL -> restartNodes(nodes, duration, LocalNode::kill);
+      case KILL -> restartNodes(nodes, period, LocalNode::kill);
       case PAUSE -> {
         Parallel.forEach(nodes, LocalNode::pause);
-        Thread.sleep(duration);
+        period.waitForEnd();
         Parallel.forEach(nodes, LocalNode::resume);
       }
-      case ISOLATE -> network.applyPartition(new NetworkPartition(nodes, List.of()), duration);
+      case ISOLATE -> network.applyPartition(new NetworkPartition(nodes, List.of()), period);
       case ISOLATE_EXCEPT_GATEWAYS ->
-          network.applyPartition(
-              new NetworkPartition(nodes, listNodes(NodeRole.GATEWAY)), duration);
+          network.applyPartition(new NetworkPartition(nodes, listNodes(NodeRole.GATEWAY)), period);
       case ISOLATE_WITH_ONE_GATEWAY -> {
         List<LocalNode> side = new ArrayList<>(nodes);
         side.add(listNodes(NodeRole.GATEWAY).getLast());
-        network.applyPartition(new NetworkPartition(side, List.of()), duration);
+        network.applyPartition(new NetworkPartition(side, List.of()), period);
       }
-      case WIPE_DISK -> restartNodes(nodes, duration, FaultInjector::wipeDisk);
-      case ROLL_BACK_DISK -> rollBackDisks(nodes, duration);
+      case WIPE_DISK -> restartNodes(nodes, period, FaultInjector::wipeDisk);
+      case ROLL_BACK_DISK -> rollBackDisks(nodes, period);
       case KILL_AGENT ->
           restartNodes(
-              nodes,
-              duration,
-              node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
+              nodes, period, node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
       case KILL_POSTGRES ->
           restartNodes(
               nodes,
-              duration,
+              period,
               node -> node.listPostmasters().forEach(ProcessHandle::destroyForcibly));
     }
   }
@@ -52,27 +48,27 @@ record FaultInjector(LocalCluster cluster, ProxyNetwork network) {
   }
 
   private void restartNodes(
-      List<LocalNode> nodes, Duration downtime, Parallel.Action<LocalNode> crash)
+      List<LocalNode> nodes, FaultPeriod period, Parallel.Action<LocalNode> crash)
       throws IOException, InterruptedException {
     Parallel.forEach(nodes, crash);
-    Thread.sleep(downtime);
+    period.waitForEnd();
     cluster.startNodes(nodes);
   }
 
-  private void rollBackDisks(List<LocalNode> nodes, Duration lostPeriod)
+  private void rollBackDisks(List<LocalNode> nodes, FaultPeriod period)
       throws IOException, InterruptedException {
     restartNodes(
         nodes,
-        Duration.ZERO,
+        () -> {},
         node -> {
           node.kill();
           runCommand(
               "cp", "-a", node.getDataDirectory().toString(), getBackupDirectory(node).toString());
         });
-    Thread.sleep(lostPeriod);
+    period.waitForEnd();
     restartNodes(
         nodes,
-        Duration.ZERO,
+        () -> {},
         node -> {
           wipeDisk(node);
           Files.move(getBackupDirectory(node), node.getDataDirectory());

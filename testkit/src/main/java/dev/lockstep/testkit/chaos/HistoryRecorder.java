@@ -6,6 +6,7 @@ import dev.lockstep.testkit.history.History;
 import dev.lockstep.testkit.history.Interval;
 import dev.lockstep.testkit.history.Operation;
 import dev.lockstep.testkit.history.ShardContents;
+import dev.lockstep.testkit.history.ShardOutage;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -15,9 +16,11 @@ record HistoryRecorder(
     Queue<Operation> operations,
     Queue<ChangeReply> replies,
     Queue<Fault> faults,
+    Queue<ShardOutage> shardOutages,
     Queue<String> livenessFailures) {
   HistoryRecorder() {
     this(
+        new ConcurrentLinkedQueue<>(),
         new ConcurrentLinkedQueue<>(),
         new ConcurrentLinkedQueue<>(),
         new ConcurrentLinkedQueue<>(),
@@ -32,6 +35,7 @@ record HistoryRecorder(
         List.copyOf(operations),
         List.copyOf(replies),
         List.copyOf(faults),
+        List.copyOf(shardOutages),
         shards,
         List.copyOf(livenessFailures));
   }

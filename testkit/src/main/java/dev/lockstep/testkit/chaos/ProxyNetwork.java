@@ -15,7 +15,6 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -54,10 +53,10 @@ final class ProxyNetwork implements AutoCloseable {
     Files.writeString(clusterFile, config.toPrettyString());
   }
 
-  void applyPartition(NetworkPartition partition, Duration duration) throws InterruptedException {
+  void applyPartition(NetworkPartition partition, FaultPeriod period) throws InterruptedException {
     partitions.add(partition);
     try {
-      Thread.sleep(duration);
+      period.waitForEnd();
     } finally {
       partitions.remove(partition);
       partition.markHealed();

@@ -27,7 +27,15 @@ public record ChangeReply(
     CANCELLED,
     /** Postpones the cutover until a COMPETING change has been submitted. */
     POSTPONED,
-    COMPETING
+    COMPETING,
+    /** Postpones the cutover, and removes a shard until the change has ended. */
+    SHARD_LOST,
+    /** As SHARD_LOST, but requests the cutover before the coordinator has noticed the loss. */
+    VOTE_LOST;
+
+    public boolean losesShard() {
+      return this == SHARD_LOST || this == VOTE_LOST;
+    }
   }
 
   /** The reported state. */
@@ -41,6 +49,14 @@ public record ChangeReply(
 
   public static String formatId(long number) {
     return "chaos-" + number;
+  }
+
+  public boolean isShardTimeout() {
+    return state == State.ABORTED && reason.contains("had no reachable primary for");
+  }
+
+  public boolean isVoteTimeout() {
+    return state == State.ABORTED && reason.contains("did not vote within");
   }
 
   public boolean isFinal() {

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 
 /** P3, P4 and P7: what operators were told about changes. */
 record DecisionCheck(History history, List<Violation> violations) {
-  private static final long ANSWER_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
+  static final long ANSWER_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
 
   /** The documented ways in which a fault ends a valid change. */
   private static final Pattern FAULT_REASON =
@@ -49,7 +49,9 @@ record DecisionCheck(History history, List<Violation> violations) {
     boolean voting = false;
     for (ChangeReply reply : replies) {
       if (pending != null
-          && getLongestQuorumNanos(pending.interval().endNanos(), reply.interval().endNanos())
+          && history.getLongestNanosWithout(
+                  Fault::removesQuorum,
+                  new Interval(pending.interval().endNanos(), reply.interval().endNanos()))
               > ANSWER_TIMEOUT_NANOS) {
         violations.add(new Violation("P4", "no answer in 60 s with a quorum after " + pending));
         return;
@@ -64,27 +66,12 @@ record DecisionCheck(History history, List<Violation> violations) {
     }
   }
 
-  private long getLongestQuorumNanos(long fromNanos, long toNanos) {
-    List<Interval> outages =
-        history.faults().stream()
-            .filter(Fault::removesQuorum)
-            .map(Fault::interval)
-            .filter(outage -> outage.endNanos() > fromNanos && outage.startNanos() < toNanos)
-            .sorted(Comparator.comparingLong(Interval::startNanos))
-            .toList();
-    long longestNanos = 0;
-    long quorumStartNanos = fromNanos;
-    for (Interval outage : outages) {
-      longestNanos = Math.max(longestNanos, outage.startNanos() - quorumStartNanos);
-      quorumStartNanos = outage.endNanos();
-    }
-    return Math.max(longestNanos, toNanos - quorumStartNanos);
-  }
-
   private void checkOutcomeHasCause(ChangeReply outcome) {
     if (outcome.state() == State.COMMITTED) {
       if (outcome.scenario() == Scenario.INVALID) {
         violations.add(new Violation("P1", "a change that a row violates committed: " + outcome));
+      } else if (outcome.scenario().losesShard()) {
+        violations.add(new Violation("P1", "a change committed without a shard: " + outcome));
       }
       return;
     }
@@ -94,7 +81,7 @@ record DecisionCheck(History history, List<Violation> violations) {
           case INVALID -> reason.contains("check constraint");
           case CANCELLED -> reason.contains("cancelled");
           case COMPETING -> reason.startsWith(SqlState.OBJECT_IN_USE);
-          case REWRITE, NO_REWRITE, POSTPONED -> false;
+          case REWRITE, NO_REWRITE, POSTPONED, SHARD_LOST, VOTE_LOST -> false;
         };
     if (!intended && !FAULT_REASON.matcher(reason).find()) {
       violations.add(new Violation("P9", "a change failed without a documented cause: " + outcome));

@@ -8,4 +8,9 @@ import java.util.List;
  * @param role the role of {@code nodes}, in lower case
  */
 public record Fault(
-    String role, String kind, List<String> nodes, Interval interval, boolean removesQuorum) {}
+    String role,
+    String kind,
+    List<String> nodes,
+    Interval interval,
+    boolean removesQuorum,
+    boolean removesAllCoordinators) {}

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -19,6 +20,7 @@ public record History(
     List<Operation> operations,
     List<ChangeReply> replies,
     List<Fault> faults,
+    List<ShardOutage> shardOutages,
     List<ShardContents> shards,
     List<String> livenessFailures) {
   public static final int FORMAT_VERSION = 1;
@@ -35,6 +37,27 @@ public record History(
     return groupReplies().values().stream()
         .flatMap(group -> group.stream().filter(ChangeReply::isFinal).limit(1))
         .toList();
+  }
+
+  /** Returns the length of the longest part of {@code window} that no matching fault overlaps. */
+  long getLongestNanosWithout(Predicate<Fault> isOutage, Interval window) {
+    List<Interval> outages =
+        faults.stream()
+            .filter(isOutage)
+            .map(Fault::interval)
+            .filter(
+                outage ->
+                    outage.endNanos() > window.startNanos()
+                        && outage.startNanos() < window.endNanos())
+            .sorted(Comparator.comparingLong(Interval::startNanos))
+            .toList();
+    long longestNanos = 0;
+    long startNanos = window.startNanos();
+    for (Interval outage : outages) {
+      longestNanos = Math.max(longestNanos, outage.startNanos() - startNanos);
+      startNanos = Math.max(startNanos, outage.endNanos());
+    }
+    return Math.max(longestNanos, window.endNanos() - startNanos);
   }
 
   List<ChangeReply> listCommits() {

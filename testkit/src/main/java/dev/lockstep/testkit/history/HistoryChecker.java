@@ -15,6 +15,7 @@ public final class HistoryChecker {
     List<Violation> violations = new ArrayList<>();
     new SchemaCheck(history, violations).checkSchemas();
     new DecisionCheck(history, violations).checkDecisions();
+    new TimeoutCheck(history, violations).checkTimeouts();
     new RowCheck(history, violations).checkRows();
     new ShardCheck(history, violations).checkShards();
     history.livenessFailures().forEach(failure -> violations.add(new Violation("P9", failure)));

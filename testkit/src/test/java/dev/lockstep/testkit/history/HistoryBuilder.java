@@ -18,6 +18,7 @@ final class HistoryBuilder {
   final List<Operation> operations = new ArrayList<>();
   final List<ChangeReply> replies = new ArrayList<>();
   final List<Fault> faults = new ArrayList<>();
+  final List<ShardOutage> shardOutages = new ArrayList<>();
   final List<Row> finalRows = new ArrayList<>(List.of(new Row(1, 10)));
   final List<Long> finalMarkers = new ArrayList<>(List.of(1L));
   final List<String> indexes = new ArrayList<>(List.of("chaos_index_1"));
@@ -107,7 +108,26 @@ final class HistoryBuilder {
 
   HistoryBuilder addQuorumLoss(int startSecond, int endSecond) {
     faults.add(
-        new Fault("metadata", "KILL", List.of(), createInterval(startSecond, endSecond), true));
+        new Fault(
+            "metadata", "KILL", List.of(), createInterval(startSecond, endSecond), true, false));
+    return this;
+  }
+
+  /** Submits change 3 at second 40, and removes a shard from second 50 until {@code endSecond}. */
+  HistoryBuilder addShardOutage(int endSecond, State state, String reason) {
+    Interval interval = createInterval(50, endSecond);
+    addReply(3, 40, State.RUNNING, Scenario.VOTE_LOST, false);
+    faults.add(new Fault("shard", "PAUSE", List.of(), interval, false, false));
+    shardOutages.add(new ShardOutage(3, interval));
+    replies.add(
+        new ChangeReply(
+            3,
+            Scenario.VOTE_LOST,
+            createInterval(endSecond - 1, endSecond),
+            state,
+            true,
+            "COPY",
+            reason));
     return this;
   }
 
@@ -134,6 +154,7 @@ final class HistoryBuilder {
         operations,
         replies,
         faults,
+        shardOutages,
         List.of(shard),
         List.of());
   }

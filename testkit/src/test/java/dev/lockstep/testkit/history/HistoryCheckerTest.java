@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.testkit.history.ChangeReply.Scenario;
 import dev.lockstep.testkit.history.ChangeReply.State;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HistoryCheckerTest {
   private final HistoryBuilder history = new HistoryBuilder();
@@ -114,6 +117,35 @@ class HistoryCheckerTest {
         .addReply(3, 70, State.RUNNING)
         .addReply(3, 101, State.ABORTED);
     assertViolatedPromises("P4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "94, shard 0 had no reachable primary for 45000 ms, P9",
+    "95, shard 0 had no reachable primary for 45000 ms,",
+    "110, shard 0 had no reachable primary for 45000 ms,",
+    "111, shard 0 had no reachable primary for 45000 ms, P4",
+    "80, shard 0 did not vote within 30000 ms, P9",
+    "81, shard 0 did not vote within 30000 ms,"
+  })
+  void boundsTheTimeOfAnAbortAfterTheLossOfAShard(int endSecond, String reason, String promise) {
+    history.addShardOutage(endSecond, State.ABORTED, reason).addReply(3, 52, State.RUNNING);
+    assertViolatedPromises(Stream.ofNullable(promise).toArray(String[]::new));
+  }
+
+  @Test
+  void acceptsALateTimeoutAfterTheLossOfTheQuorum() {
+    history.addShardOutage(200, State.ABORTED, "did not vote within").addQuorumLoss(60, 150);
+    assertViolatedPromises();
+  }
+
+  @Test
+  void detectsACommitWithoutAShard() {
+    history.addShardOutage(60, State.COMMITTED, "").addSteps(3, 2, "Begin", "Prepare", "Commit");
+    history.storedCommits.add("chaos-3");
+    history.finalMarkers.set(0, 3L);
+    history.indexes.set(0, "chaos_index_3");
+    assertViolatedPromises("P1");
   }
 
   @Test
