@@ -1,5 +1,6 @@
 package dev.lockstep.acceptance.gateway;
 
+import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -55,13 +56,33 @@ class CrossShardCommitTest {
         () -> {
           assertThat(GATEWAY.getCluster().runCli("cluster", "pause", "gateway-1").exitCode())
               .isZero();
-          try {
-            awaitNoPreparedTransactions();
+          try { awaitEmptyOnAllShards("pg_prepared_xacts");
           } finally {
             GATEWAY.getCluster().getNode("gateway-1").resume();
           }
           return null;
         });
+  }
+
+  @Test
+  void rollsBackTheTransactionsOfAPausedGatewayButNotAnIdleOne() throws Exception {
+    try (Connection writer = GATEWAY.createTable("locked");
+        Connection idle = GATEWAY.openConnection(0);
+        Connection paused = GATEWAY.openConnection(1)) {
+      Jdbc.execute(writer, "INSERT INTO locked VALUES (1), (2), (1001), (1002)");
+      Jdbc.execute(idle, "BEGIN; UPDATE locked SET amount = 1 WHERE id IN (2, 1002)");
+      Jdbc.execute(paused, "BEGIN; UPDATE locked SET amount = 10 WHERE id IN (1, 1001)");
+      assertThat(GATEWAY.getCluster().runCli("cluster", "pause", "gateway-1").exitCode()).isZero();
+      try {
+        Jdbc.execute(writer, "SET lock_timeout = '40s'");
+        Jdbc.execute(writer, "UPDATE locked SET amount = amount + 100 WHERE id IN (1, 1001)");
+      } finally {
+        GATEWAY.getCluster().getNode("gateway-1").resume();
+      }
+      assertSqlState("40001", () -> Jdbc.execute(paused, "COMMIT"));
+      Jdbc.execute(idle, "COMMIT");
+      assertThat(queryText(paused, "SELECT sum(amount) FROM locked")).isEqualTo("202");
+    }
   }
 
   /** Shard 0 stores the decisions, and shards 1 and 2 prepare. */
@@ -120,7 +141,8 @@ class CrossShardCommitTest {
           stopped = true;
         }
       }
-      awaitNoPreparedTransactions();
+      awaitEmptyOnAllShards("pg_prepared_xacts");
+      awaitEmptyOnAllShards("lockstep_transaction.decision_v1");
       assertThat(
               Jdbc.queryList(
                   connection,
@@ -163,7 +185,7 @@ class CrossShardCommitTest {
     }
   }
 
-  private static void awaitNoPreparedTransactions() {
+  private static void awaitEmptyOnAllShards(String relation) {
     for (int shardId : List.of(0, 1, 2)) {
       await()
           .atMost(Duration.ofMinutes(1))
@@ -174,7 +196,7 @@ class CrossShardCommitTest {
                       .getConnection()
                       .readFromPrimary(
                           shardId,
-                          shard -> queryText(shard, "SELECT count(*) FROM pg_prepared_xacts")),
+                          shard -> queryText(shard, "SELECT count(*) FROM " + relation)),
               "0"::equals);
     }
   }

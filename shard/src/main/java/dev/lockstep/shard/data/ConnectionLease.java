@@ -8,7 +8,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One user's exclusive hold on a pooled connection. It orders cancellation and abort against the
  * commit: a cancel request that reaches a commit would make it visible before it has replicated.
- * {@link #abortTransaction} and {@link #cancelStatement} are thread-safe.
+ * {@link #abortTransaction}, {@link #expireLease} and {@link #cancelStatement} are thread-safe.
  */
 final class ConnectionLease implements AutoCloseable {
   /** Sends the command that commits and reads its response. */
@@ -30,6 +30,7 @@ final class ConnectionLease implements AutoCloseable {
   private boolean committing;
   private boolean released;
   private volatile boolean aborted;
+private volatile boolean expired;
 
   ConnectionLease(ConnectionPool pool, Admission admission)
       throws IOException, InterruptedException {
@@ -86,7 +87,21 @@ final class ConnectionLease implements AutoCloseable {
     }
   }
 
-  void cancelStatement() {
+  /** Aborts the transaction and frees its capacity in the pool without waiting for the holder. */
+synchronized void expireLease() {
+  if (isInterruptible()) {
+    expired = true;
+    abortTransaction();
+    released = true;
+    pool.releaseConnection(connection);
+  }
+}
+
+boolean isExpired() {
+  return expired;
+}
+
+void cancelStatement() {
     synchronized (cancelLock) {
       if (isInterruptible()) {
         sendCancel();
@@ -110,8 +125,7 @@ final class ConnectionLease implements AutoCloseable {
   @Override
   public void close() {
     synchronized (cancelLock) {
-      synchronized (this) {
-        released = true;
+      synchronized (this) { if (released) { return; } released = true;
       }
     }
     if (pool.isLeaseRetired(acquiredNanos)) {

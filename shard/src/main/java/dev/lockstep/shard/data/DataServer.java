@@ -37,6 +37,7 @@ public final class DataServer implements AutoCloseable {
     this.node = node;
     node.rpcServer()
         .register(PreparedTransactionResolver.RESOLVE_TRANSACTION, this::resolveTransaction);
+node.rpcServer().register(DecisionCollector.LIST_PREPARED, request -> new DecisionCollector.PreparedTransactions(getService(request.shardId()).getDecisions().confirmPreparedIds()));
     listener =
         new SocketListener(
             node.node().getBindAddress(node.node().getDataPort()), this::serveConnection);
@@ -86,15 +87,13 @@ public final class DataServer implements AutoCloseable {
     PayloadReader payload = opening.openPayload();
     try {
       int version = payload.readInt();
-      if (version != LinkProtocol.VERSION) {
-        throw new RequestDeclinedException(
-            "link protocol version %d is not supported; expected %d"
-                .formatted(version, LinkProtocol.VERSION));
+      if (version < LinkProtocol.OLDEST_VERSION || version > LinkProtocol.VERSION) {
+throw new RequestDeclinedException("link protocol version %d is not supported; expected %d to %d".formatted(version, LinkProtocol.OLDEST_VERSION, LinkProtocol.VERSION));
       }
       DataService service = getService(payload.readInt());
       writer.writeEmptyMessage(LinkProtocol.LINK_ACCEPTED);
       writer.flush();
-      service.serveLink(opening.type(), payload.readLong(), socket, reader, tls.getOutputStream());
+      service.serveLink(new DataService.LinkHeader(opening.type(), version, payload.readLong()), socket, reader, tls.getOutputStream());
     } catch (RequestDeclinedException refusal) {
       writer.writeMessage(
           new LinkException(LinkException.Kind.ABORTED, String.valueOf(refusal.getMessage()))

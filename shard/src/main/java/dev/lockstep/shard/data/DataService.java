@@ -37,7 +37,10 @@ public final class DataService implements AutoCloseable {
   /** The part of max_connections that is left to batches, schema changes and supervision. */
   private static final int RESERVED_CONNECTIONS = 50;
 
-  private final int shardId;
+  /** The first message of a link. */
+record LinkHeader(byte type, int version, long linkId) {}
+
+private final int shardId;
   private final PostgresLogin agentLogin;
   private final WriteLatencyMonitor latencyMonitor;
   private final Admission admission;
@@ -50,7 +53,8 @@ public final class DataService implements AutoCloseable {
   private final DecisionStore decisions;
   private final PreparedTransactionResolver resolver;
   private final AtomicLong ddlGeneration = new AtomicLong();
-  private final Map<Long, GatedSession> sessionsByLinkId = new ConcurrentHashMap<>();
+  private final DecisionCollector collector;
+private final SessionRegistry sessions = new SessionRegistry();
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final boolean hostsUserObjects;
   private volatile RoutineNames routineNames = RoutineNames.NONE;
@@ -82,7 +86,9 @@ public final class DataService implements AutoCloseable {
                 : Math.max(maxConnections / 4, maxConnections - RESERVED_CONNECTIONS));
     batchPool = new ConnectionPool(primary, WriteBatcher.MAX_CONCURRENT_BATCHES);
     decisions = new DecisionStore(primary);
-    resolver = new PreparedTransactionResolver(node, primary);
+    PeerShards peers = new PeerShards(node);
+resolver = new PreparedTransactionResolver(peers, primary);
+collector = new DecisionCollector(shardId, decisions, peers);
     batcher = new WriteBatcher(this, batchPool);
     maintenance =
         new PeriodicTask(
@@ -91,6 +97,7 @@ public final class DataService implements AutoCloseable {
             this::runMaintenance);
     maintenance.start();
     resolver.start();
+collector.start();
   }
 
   /** Returns the gate that a swap of the table must close. */
@@ -124,39 +131,40 @@ public final class DataService implements AutoCloseable {
 
   /** Serves one link until it closes. {@code socket} is the TCP socket below {@code output}. */
   void serveLink(
-      byte linkType, long linkId, Socket socket, MessageReader reader, OutputStream output)
+      LinkHeader header, Socket socket, MessageReader reader, OutputStream output)
       throws IOException, InterruptedException {
     sockets.add(socket);
     try {
       if (closed) {
         return;
       }
-      switch (linkType) {
-        case LinkProtocol.OPEN_SESSION -> serveSessionLink(linkId, reader, output);
+      switch (header.type()) { case LinkProtocol.OPEN_SESSION -> serveSessionLink(header, socket, reader, output);
+case LinkProtocol.OPEN_HEARTBEATS -> sessions.receiveHeartbeats(reader);
         case LinkProtocol.OPEN_WRITES ->
             WriteLinkHandler.serveRequests(batcher, reader, new SharedWriter(output, socket));
         case LinkProtocol.CANCEL ->
-            Optional.ofNullable(sessionsByLinkId.get(linkId))
+            sessions.findSession(header.linkId())
                 .ifPresent(GatedSession::cancelStatement);
-        default -> throw new ProtocolException("unknown link type " + linkType);
+        default -> throw new ProtocolException("unknown link type " + header.type());
       }
     } finally {
       sockets.remove(socket);
     }
   }
 
-  private void serveSessionLink(long linkId, MessageReader reader, OutputStream output)
+  private void serveSessionLink(LinkHeader header, Socket socket, MessageReader reader, OutputStream output)
       throws IOException, InterruptedException {
     try (GatedSession session = new GatedSession(this)) {
-      sessionsByLinkId.put(linkId, session);
+      sessions.addSession(header.linkId(), new SessionRegistry.Registration(session, socket, header.version() > 1));
       new SessionLinkHandler(this, session, reader, new MessageWriter(output)).serveRequests();
     } finally {
-      sessionsByLinkId.remove(linkId);
+      sessions.removeSession(header.linkId());
     }
   }
 
   private void runMaintenance() throws SQLException {
-    sessionPool.closeIdleConnections();
+    sessions.expireSilentSessions(MAINTENANCE_INTERVAL);
+sessionPool.closeIdleConnections();
     batchPool.closeIdleConnections();
     decisions.deleteObsoleteRecords();
   }
@@ -175,7 +183,7 @@ public final class DataService implements AutoCloseable {
   }
 
   Collection<GatedSession> getSessions() {
-    return sessionsByLinkId.values();
+    return sessions.getSessions();
   }
 
   /** Returns whether clients' routines and tables exist here beside internal namespaces. */
@@ -234,6 +242,7 @@ public final class DataService implements AutoCloseable {
     closed = true;
     maintenance.close();
     resolver.close();
+collector.close();
     sessionPool.close();
     batchPool.close();
     sockets.forEach(Sockets::closeQuietly);

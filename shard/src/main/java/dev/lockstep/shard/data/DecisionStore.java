@@ -1,5 +1,11 @@
 package dev.lockstep.shard.data;
 
+import java.util.stream.Collectors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Set;
+import java.util.Optional;
+import java.util.HashSet;
+import java.util.Collection;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.shard.PrimaryContext;
 import dev.lockstep.wire.link.Access;
@@ -46,10 +52,12 @@ final class DecisionStore {
       GRANT USAGE ON SCHEMA lockstep_transaction TO PUBLIC
       """;
 
-  private static final int MAX_CONCURRENT_RESOLUTIONS = 4;
+  private static final int MAX_CONNECTIONS = 4;
+private static final int MAX_SCANNED_RECORDS = 20_000;
 
   private final PrimaryContext primary;
-  private final Semaphore connectionPermits = new Semaphore(MAX_CONCURRENT_RESOLUTIONS);
+  private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTIONS);
+private final AtomicBoolean recordWritten = new AtomicBoolean();
   private final Queue<String> obsoleteHashes = new ConcurrentLinkedQueue<>();
 
   DecisionStore(PrimaryContext primary) {
@@ -69,26 +77,80 @@ final class DecisionStore {
   /** Returns whether the transaction has committed; if it has not, it never will. */
   boolean resolveOutcome(String tokenHash) throws SQLException {
     boolean committed;
-    connectionPermits.acquireUninterruptibly();
-    try (Connection connection = primary.agentLogin().openConnection()) {
-      Jdbc.execute(connection, LOCAL_COMMIT + "; SET lock_timeout = '1s'");
-      committed =
-          Jdbc.queryOne(
-              connection,
+    try {
+      committed = callWithConnection(connection -> Jdbc.queryOne(connection,
               """
               INSERT INTO lockstep_transaction.decision_v1 AS decision VALUES (?, false)
               ON CONFLICT (token_hash) DO UPDATE SET committed = decision.committed
               RETURNING committed
-              """,
-              row -> row.getBoolean(1),
-              tokenHash);
+              """, row -> row.getBoolean(1), tokenHash));
+    } finally {
+      markRecordWritten();
+    }
+    confirmReplication();
+    return committed;
+  }
+
+  /** Returns the transactions prepared here. No failover can bring back one that has ended. */
+  Set<GlobalTransactionId> confirmPreparedIds() throws SQLException {
+    Set<GlobalTransactionId> globalIds = callWithConnection(DecisionStore::readPreparedIds);
+    confirmReplication();
+    return globalIds;
+  }
+
+  static Set<GlobalTransactionId> readPreparedIds(Connection connection) throws SQLException {
+    return Jdbc.queryList(connection,
+        "SELECT gid FROM pg_catalog.pg_prepared_xacts WHERE database = current_database()",
+        row -> GlobalTransactionId.parse(row.getString(1))).stream().flatMap(Optional::stream).collect(Collectors.toSet());
+  }
+
+  private void confirmReplication() throws SQLException {
+    if (!primary.replication().confirmReplication(REPLICATION_TIMEOUT)) {
+      throw new SQLException("shard " + primary.shardId() + " cannot confirm replication");
+    }
+  }
+
+  /** Must be called after each transaction that may have committed a record. */
+  void markRecordWritten() {
+    recordWritten.set(true);
+  }
+
+  /** Returns whether a record may have been committed since the last call. */
+  boolean pollRecordWritten() {
+    return recordWritten.getAndSet(false);
+  }
+
+  /** Returns the keys of at most {@link #MAX_SCANNED_RECORDS} records. */
+  Set<String> readTokenHashes() throws SQLException {
+    return queryValues("SELECT token_hash FROM lockstep_transaction.decision_v1 LIMIT ?", MAX_SCANNED_RECORDS);
+  }
+
+  /** Returns a mutable set of those {@code tokenHashes} that have a record. */
+  Set<String> filterExisting(Set<String> tokenHashes) throws SQLException {
+    return queryValues("SELECT token_hash FROM lockstep_transaction.decision_v1 WHERE token_hash = ANY (?::text[])", (Object) tokenHashes.toArray(String[]::new));
+  }
+
+  /** Returns a mutable set of the virtual ids of the server's other open transactions. */
+  Set<String> readOpenTransactionIds() throws SQLException {
+    return queryValues(
+        """
+        SELECT virtualxid FROM pg_catalog.pg_locks
+        WHERE locktype = 'virtualxid' AND pid <> pg_catalog.pg_backend_pid()
+        """);
+  }
+
+  private Set<String> queryValues(String sql, Object... parameters) throws SQLException {
+    return new HashSet<>(callWithConnection(connection -> Jdbc.queryList(connection, sql, row -> row.getString(1), parameters)));
+  }
+
+  private <T> T callWithConnection(Jdbc.TransactionBody<T> body) throws SQLException {
+    connectionPermits.acquireUninterruptibly();
+    try (Connection connection = primary.agentLogin().openConnection()) {
+      Jdbc.execute(connection, LOCAL_COMMIT + "; SET lock_timeout = '1s'");
+      return body.call(connection);
     } finally {
       connectionPermits.release();
     }
-    if (!primary.replication().confirmReplication(REPLICATION_TIMEOUT)) {
-      throw new SQLException("the decision on shard " + primary.shardId() + " has not replicated");
-    }
-    return committed;
   }
 
   /** Marks the commit record of a transaction that no shard still has prepared. */
@@ -101,14 +163,12 @@ final class DecisionStore {
     for (String hash = obsoleteHashes.poll(); hash != null; hash = obsoleteHashes.poll()) {
       hashes.add(hash);
     }
-    if (!hashes.isEmpty()) {
-      try (Connection connection = primary.agentLogin().openConnection()) {
-        Jdbc.execute(connection, LOCAL_COMMIT);
-        Jdbc.update(
-            connection,
-            "DELETE FROM lockstep_transaction.decision_v1 WHERE token_hash = ANY (?)",
-            connection.createArrayOf("text", hashes.toArray()));
-      }
+    deleteRecords(hashes);
+  }
+
+  void deleteRecords(Collection<String> tokenHashes) throws SQLException {
+    if (!tokenHashes.isEmpty()) {
+      callWithConnection(connection -> Jdbc.update(connection, "DELETE FROM lockstep_transaction.decision_v1 WHERE token_hash = ANY (?::text[])", (Object) tokenHashes.toArray(String[]::new)));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.data;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.LinkException;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The PostgreSQL side of one session link: its connection lease and the tables that its transaction
- * holds in the gate. Only {@link #findActivity} and the cancel methods are thread-safe.
+ * holds in the gate. Only {@link #findActivity}, the cancel methods and those that say so are thread-safe.
  */
 final class GatedSession implements AutoCloseable {
   private static final long NO_SNAPSHOT = Long.MAX_VALUE;
@@ -41,7 +42,8 @@ final class GatedSession implements AutoCloseable {
   private final Set<Long> restartableTableIds = new HashSet<>();
   private final Set<PartitionCacheRefresh> deferredRefreshes = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean partitionAttached = new AtomicBoolean();
-  private boolean rowsReturned;
+  private final AtomicLong silenceNanos = new AtomicLong();
+private boolean rowsReturned;
   private volatile @Nullable ConnectionLease lease;
   private long swapCountAtSnapshot = NO_SNAPSHOT;
   private boolean pinned;
@@ -82,7 +84,26 @@ final class GatedSession implements AutoCloseable {
     return requestStartNanos == deadlockedRequestStartNanos;
   }
 
-  void pinConnection() {
+  /** Records that the gateway is running. Thread-safe. */
+void recordHeartbeat() {
+  silenceNanos.set(0);
+}
+
+/**
+ * Adds {@code interval} to the gateway's silence and returns the total. Beyond {@code timeout}, the
+ * transaction is rolled back and its connection released. Thread-safe.
+ */
+Duration addSilence(Duration interval, Duration timeout) {
+  // Read first: a request records its heartbeat before it acquires a lease.
+  ConnectionLease holder = lease;
+  Duration silence = Duration.ofNanos(silenceNanos.addAndGet(interval.toNanos()));
+  if (holder != null && silence.compareTo(timeout) > 0) {
+    holder.expireLease();
+  }
+  return silence;
+}
+
+void pinConnection() {
     pinned = true;
   }
 
@@ -264,7 +285,8 @@ final class GatedSession implements AutoCloseable {
   /** Classifies a failure of the PostgreSQL connection outside a commit. */
   LinkException translateFailure(IOException failure) {
     ConnectionLease holder = lease;
-    if (holder != null && holder.isAborted()) {
+    boolean expired = holder != null && holder.isExpired();
+if (holder != null && holder.isAborted() && !expired) {
       return new LinkException(
           LinkException.Kind.ABORTED, "the transaction blocked a schema change");
     }
@@ -274,8 +296,7 @@ final class GatedSession implements AutoCloseable {
             : LinkException.Kind.OUTCOME_UNKNOWN,
         "a PostgreSQL session of shard "
             + service.getShardId()
-            + " ended: "
-            + failure.getMessage());
+            + " ended: " + (expired ? "the heartbeat of its gateway timed out" : failure.getMessage()));
   }
 
   /** Returns the connection to the pool unless a transaction is open or the session is pinned. */

@@ -35,11 +35,11 @@ final class PreparedTransactionResolver implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PreparedTransactionResolver.class);
   private static final Duration SCAN_INTERVAL = Duration.ofMillis(500);
   private static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration RPC_TIMEOUT = Duration.ofSeconds(4);
+  
 
   record Resolution(boolean committed) {}
 
-  private final NodeContext node;
+  private final PeerShards peers;
   private final PrimaryContext primary;
   private final AtomicBoolean scanRequested = new AtomicBoolean(true);
   private final AtomicBoolean allExpired = new AtomicBoolean();
@@ -49,8 +49,7 @@ final class PreparedTransactionResolver implements AutoCloseable {
   /** When a scan first saw each prepared transaction. Used only by the scanning thread. */
   private final Map<GlobalTransactionId, Long> firstSeenNanos = new HashMap<>();
 
-  PreparedTransactionResolver(NodeContext node, PrimaryContext primary) {
-    this.node = node;
+  PreparedTransactionResolver(PeerShards peers, PrimaryContext primary) { this.peers = peers;
     this.primary = primary;
     task =
         new PeriodicTask(
@@ -97,21 +96,14 @@ final class PreparedTransactionResolver implements AutoCloseable {
     expiredIds.removeAll(expired);
     try (Connection connection = primary.applicationLogin().openConnection()) {
       Set<GlobalTransactionId> globalIds =
-          Jdbc.queryList(
-                  connection,
-                  "SELECT gid FROM pg_catalog.pg_prepared_xacts WHERE database ="
-                      + " current_database()",
-                  row -> GlobalTransactionId.parse(row.getString(1)))
-              .stream()
-              .flatMap(Optional::stream)
-              .collect(Collectors.toSet());
+          DecisionStore.readPreparedIds(connection);
       firstSeenNanos.keySet().retainAll(globalIds);
       long now = System.nanoTime();
       Map<GlobalTransactionId, CompletableFuture<Resolution>> outcomes = new HashMap<>();
       for (GlobalTransactionId globalId : globalIds) {
         long ageNanos = now - firstSeenNanos.computeIfAbsent(globalId, _ -> now);
         if (resolvesAll || expired.contains(globalId) || ageNanos > GATEWAY_TIMEOUT.toNanos()) {
-          outcomes.put(globalId, requestOutcome(globalId));
+          outcomes.put(globalId, peers.callPrimary(globalId.decisionShardId(), RESOLVE_TRANSACTION, globalId));
         }
       }
       outcomes.forEach((globalId, outcome) -> finishTransaction(connection, globalId, outcome));
@@ -121,20 +113,7 @@ final class PreparedTransactionResolver implements AutoCloseable {
     }
   }
 
-  /** Completes with the first answer, or fails once every replica has failed. */
-  private CompletableFuture<Resolution> requestOutcome(GlobalTransactionId globalId) {
-    CompletableFuture<Resolution> firstAnswer = new CompletableFuture<>();
-    CompletableFuture<?>[] calls =
-        node.cluster().getReplicas(globalId.decisionShardId()).stream()
-            .map(
-                replica ->
-                    node.rpcClient()
-                        .callAsync(replica.name(), RESOLVE_TRANSACTION, globalId, RPC_TIMEOUT)
-                        .thenAccept(firstAnswer::complete))
-            .toArray(CompletableFuture<?>[]::new);
-    return firstAnswer.applyToEither(
-        CompletableFuture.allOf(calls).thenCompose(_ -> firstAnswer), Function.identity());
-  }
+  
 
   private void finishTransaction(
       Connection connection, GlobalTransactionId globalId, CompletableFuture<Resolution> outcome) {

@@ -41,47 +41,39 @@ final class SessionLinkHandler {
 
   private final DataService service;
   private final GatedSession session;
-  private final MessageReader reader;
+  private final TransactionFinisher finisher;
+private final MessageReader reader;
   private final MessageWriter writer;
   private Map<String, String> settings = Map.of();
   private @Nullable LinkException terminalFailure;
   private boolean ddlExecuted;
   private boolean beginPending;
 
-  /** The transaction that this link may have prepared and has not finished. */
-  private @Nullable GlobalTransactionId preparedId;
+  
 
   SessionLinkHandler(
       DataService service, GatedSession session, MessageReader reader, MessageWriter writer) {
     this.service = service;
     this.session = session;
-    this.reader = reader;
+    this.finisher = new TransactionFinisher(service, session);
+this.reader = reader;
     this.writer = writer;
   }
 
   /** Runs until the link fails or closes. */
   void serveRequests() throws IOException, InterruptedException {
-    try {
-      while (true) {
-        receiveRequest();
+    try (finisher) { while (true) { receiveRequest();
         if (!reader.hasBufferedInput()) {
           writer.flush();
         }
         // A prepared transaction keeps the connection: statements that wait for its locks could
         // otherwise occupy the whole pool and block its second phase.
-        if (preparedId == null) {
-          session.releaseIdleConnection();
-        }
-      }
-    } finally {
-      if (preparedId != null) {
-        service.getResolver().expireTransaction(preparedId);
-      }
-    }
+        if (!finisher.hasPreparedTransaction()) { session.releaseIdleConnection(); } } }
   }
 
   private void receiveRequest() throws IOException, InterruptedException {
     int length = reader.peekBodyLength();
+session.recordHeartbeat();
     if (reader.peekType() == FrontendType.COPY_DATA) {
       // The remainder of a COPY that has already failed.
       reader.skipMessage();
@@ -144,7 +136,7 @@ final class SessionLinkHandler {
     session.exitAfterResponse();
     if (ddlExecuted) {
       service.getDdlGeneration().incrementAndGet();
-      ddlExecuted = session.isInTransaction() || preparedId != null;
+      ddlExecuted = session.isInTransaction() || finisher.hasPreparedTransaction();
     }
   }
 
@@ -302,74 +294,15 @@ final class SessionLinkHandler {
   private void endTransaction(TransactionAction action, String argument)
       throws IOException, InterruptedException {
     ConnectionLease lease = session.acquireLease();
-    String literal = Sql.quoteLiteral(argument);
+    
     session.getSearchPath().restoreIsolation(lease.getConnection(), settings);
     try {
-      switch (action) {
-        case ROLLBACK -> {
-          lease.getConnection().runScript("ROLLBACK");
-          lease.getConnection().recordRollback();
-        }
-        case COMMIT -> commitTransaction(lease, "COMMIT");
-        case PREPARE -> {
-          preparedId = GlobalTransactionId.parse(argument).orElseThrow();
-          try {
-            commitTransaction(lease, "PREPARE TRANSACTION " + literal);
-          } finally {
-            service.getResolver().requestScan();
-          }
-        }
-        case COMMIT_WITH_DECISION -> {
-          lease
-              .getConnection()
-              .sendBind(
-                  DecisionStore.RECORD_COMMIT,
-                  0,
-                  "",
-                  BoundStatement.encodeBindings(List.of(Parameter.ofText(argument)), Formats.TEXT));
-          lease.getConnection().sendExecute("", 0);
-          commitTransaction(lease, "COMMIT");
-        }
-        case COMMIT_PREPARED -> finishPrepared(lease, "COMMIT PREPARED " + literal);
-        case ROLLBACK_PREPARED -> finishPrepared(lease, "ROLLBACK PREPARED " + literal);
-      }
+      finisher.endTransaction(lease, action, argument);
     } catch (PostgresException error) {
       lease.getConnection().recordRollback();
       writer.writeMessage(error.toMessage(BackendType.ERROR_RESPONSE));
     }
   }
 
-  private void commitTransaction(ConnectionLease lease, String command) throws IOException {
-    long startNanos = System.nanoTime();
-    BackendConnection connection = lease.getConnection();
-    // This round trip reports a backend that was terminated while idle as a rollback, not as a
-    // commit of unknown outcome.
-    connection.sendSync();
-    connection.awaitReady();
-    if (!connection.isInTransaction() || connection.isTransactionFailed()) {
-      throw new LinkException(
-          LinkException.Kind.ABORTED,
-          "the transaction on shard " + service.getShardId() + " has failed");
-    }
-    // A function may have changed the setting, and an acknowledged commit must have replicated.
-    lease.runCommit(() -> connection.runScript("SET synchronous_commit = on;" + command));
-    if (session.hasWrittenTables()) {
-      service.getLatencyMonitor().recordWrite(System.nanoTime() - startNanos);
-    }
-  }
-
-  private void finishPrepared(ConnectionLease lease, String command) throws IOException {
-    try {
-      lease.runCommit(() -> lease.getConnection().runScript(command));
-    } catch (PostgresException error) {
-      if (!error.getSqlState().equals("42704")) {
-        throw new LinkException(
-            LinkException.Kind.ABORTED, command + " failed: " + error.getMessage());
-      }
-      // The resolver has finished the transaction, possibly without replication so far.
-      service.getAdmission().recordUnreplicatedCommit();
-      service.getAdmission().checkServing();
-    }
-    preparedId = null;
-  }
+  
 }

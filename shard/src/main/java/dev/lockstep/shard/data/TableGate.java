@@ -102,7 +102,9 @@ final class TableGate {
 
   private synchronized void abortAfterGrace(Set<ConnectionLease> leases, Duration grace)
       throws InterruptedException {
-    long deadline = System.nanoTime() + grace.toNanos();
+    // An aborted transaction leaves the gate only at its gateway's next request.
+leases.removeIf(ConnectionLease::isAborted);
+long deadline = System.nanoTime() + grace.toNanos();
     while (!leases.isEmpty() && deadline - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
     }

@@ -1,5 +1,8 @@
 package dev.lockstep.shard.data;
 
+import java.time.Duration;
+import dev.lockstep.wire.link.LinkException;
+import static org.awaitility.Awaitility.await;
 import static dev.lockstep.wire.link.Access.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -77,10 +80,40 @@ class PreparedTransactionTest {
         .awaitCompletion();
     decider.deleteDecision(globalId);
 
-    SHARD.awaitValue(
-        "SELECT count(*) FROM lockstep_transaction.decision_v1 WHERE token_hash = '%s'"
-            .formatted(globalId.tokenHash()),
-        0);
+    SHARD.awaitValue(getDecisionCountQuery(), 0);
+  }
+
+  @Test
+  void collectsTheCommitRecordOfAGatewayThatDisconnected() throws Exception {
+    commitDecision();
+    participant.close();
+    SHARD.awaitValue(getDecisionCountQuery(), 0);
+    assertUpdatedRowCount(2);
+  }
+
+  @Test
+  void keepsAnAbortRecordUntilTheDecidingTransactionHasEnded() throws Exception {
+    assertUpdatedRowCount(0);
+    await()
+        .during(Duration.ofSeconds(6))
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> SHARD.queryDirectly(getDecisionCountQuery()) == 1);
+    assertThatThrownBy(this::commitDecision).isInstanceOf(PostgresException.class);
+    decider.close();
+    SHARD.awaitValue(getDecisionCountQuery(), 0);
+    assertUpdatedRowCount(0);
+  }
+
+  @Test
+  void recordsNoCommitOutsideTheDecidingTransaction() throws Exception {
+    decider.endTransaction(TransactionAction.ROLLBACK, "").awaitCompletion();
+    assertThatThrownBy(this::commitDecision).isInstanceOf(LinkException.class);
+    assertUpdatedRowCount(0);
+  }
+
+  private String getDecisionCountQuery() {
+    return "SELECT count(*) FROM lockstep_transaction.decision_v1 WHERE token_hash = '%s'"
+        .formatted(globalId.tokenHash());
   }
 
   private void commitDecision() {

@@ -1,5 +1,6 @@
 package dev.lockstep.wire.link;
 
+import java.time.Duration;
 import dev.lockstep.wire.PayloadReader;
 import dev.lockstep.wire.PayloadWriter;
 import java.util.Map;
@@ -16,13 +17,25 @@ import java.util.stream.Collectors;
  * no order.
  */
 public final class LinkProtocol {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
+
+  /** The oldest version that an agent accepts. It has no heartbeats. */
+  public static final int OLDEST_VERSION = 1;
+
+  public static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+
+  /** An agent rolls back a session after this long without a request or a heartbeat. */
+  public static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(10);
 
   /** In ReadyForQuery: the open transaction can have run a routine, and so can have written. */
   public static final byte STATUS_ROUTINE_EXECUTED = 'R';
 
   public static final byte OPEN_SESSION = 'o';
   public static final byte OPEN_WRITES = 'w';
+  public static final byte OPEN_HEARTBEATS = 'h';
+
+  /** Heartbeat link: the id of a session link that is in use. No response. */
+  public static final byte HEARTBEAT = 'H';
 
   /** From the agent: the reply to the first message, unless that is a {@link #FAILURE}. */
   public static final byte LINK_ACCEPTED = 'a';

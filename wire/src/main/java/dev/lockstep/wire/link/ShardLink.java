@@ -41,6 +41,7 @@ public final class ShardLink implements AutoCloseable {
   private final SSLContext sslContext;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final Deque<IdleConnection> idleConnections = new ConcurrentLinkedDeque<>();
+  private final SessionHeartbeat heartbeat;
   private volatile @Nullable WriteLink writeLink;
   private volatile boolean closed;
 
@@ -48,6 +49,7 @@ public final class ShardLink implements AutoCloseable {
     this.shardId = shardId;
     this.node = node;
     this.sslContext = sslContext;
+this.heartbeat = new SessionHeartbeat(this);
   }
 
   public int getShardId() {
@@ -57,12 +59,9 @@ public final class ShardLink implements AutoCloseable {
   /** Returns a session for exclusive use; closing it returns its connection to the pool. */
   public ShardSession openSession(SessionOwner owner) {
     IdleConnection idle = idleConnections.pollFirst();
-    return new ShardSession(
-        this,
-        idle == null
-            ? openConnection(LinkProtocol.OPEN_SESSION, UUID.randomUUID().getLeastSignificantBits())
-            : idle.connection(),
-        owner);
+    LinkConnection connection = idle == null ? openConnection(LinkProtocol.OPEN_SESSION, UUID.randomUUID().getLeastSignificantBits()) : idle.connection();
+heartbeat.addLink(connection.linkId());
+return new ShardSession(this, connection, owner);
   }
 
   /**
@@ -115,7 +114,7 @@ public final class ShardLink implements AutoCloseable {
     }
   }
 
-  private LinkConnection openConnection(byte linkType, long linkId) {
+  LinkConnection openConnection(byte linkType, long linkId) {
     Socket socket = new Socket();
     sockets.add(socket);
     try {
@@ -175,9 +174,15 @@ public final class ShardLink implements AutoCloseable {
             .formatted(shardId, node.name(), cause.getMessage()));
   }
 
-  void releaseConnection(LinkConnection connection) {
+  /** Ends the use of a session link, and pools it if it is {@code reusable}. */
+void releaseConnection(LinkConnection connection, boolean reusable) {
+  heartbeat.removeLink(connection.linkId());
+  if (reusable) {
     idleConnections.addFirst(new IdleConnection(connection, System.nanoTime()));
+  } else {
+    closeSocket(connection.socket());
   }
+}
 
   void closeSocket(Socket socket) {
     sockets.remove(socket);
@@ -187,6 +192,7 @@ public final class ShardLink implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+heartbeat.close();
     sockets.forEach(this::closeSocket);
   }
 }

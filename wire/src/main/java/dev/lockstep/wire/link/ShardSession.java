@@ -265,11 +265,7 @@ public final class ShardSession implements AutoCloseable {
     if (reservedBytes > 0) {
       owner.reserveMemory(-reservedBytes);
     }
-    if (!retired.getAndSet(true) && reusable && !inTransaction && pendingResponses.isEmpty()) {
-      link.releaseConnection(connection);
-      return;
-    }
-    link.closeSocket(connection.socket());
+    link.releaseConnection(connection, !retired.getAndSet(true) && reusable && !inTransaction && pendingResponses.isEmpty());
     if (!pendingResponses.isEmpty()) {
       Thread.startVirtualThread(() -> link.sendCancel(connection.linkId()));
     }

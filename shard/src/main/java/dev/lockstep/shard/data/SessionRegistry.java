@@ -1,0 +1,64 @@
+package dev.lockstep.shard.data;
+
+import dev.lockstep.wire.MessageReader;
+import dev.lockstep.wire.Sockets;
+import dev.lockstep.wire.link.LinkProtocol;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The session links of one shard. It expires those of a silent gateway. Thread-safe. */
+final class SessionRegistry {
+  /**
+   * Above the time after which a gateway closes an idle link. Until then an expired session keeps
+   * its socket, so that a gateway that resumes learns of a rollback, not of an unknown outcome.
+   */
+  private static final Duration SOCKET_TIMEOUT = Duration.ofMinutes(3);
+
+  /** {@code sendsHeartbeats} is false for a gateway of link protocol version 1. */
+  record Registration(GatedSession session, Socket socket, boolean sendsHeartbeats) {}
+
+  private final Map<Long, Registration> registrations = new ConcurrentHashMap<>();
+
+  void addSession(long linkId, Registration registration) {
+    registrations.put(linkId, registration);
+  }
+
+  void removeSession(long linkId) {
+    registrations.remove(linkId);
+  }
+
+  Optional<GatedSession> findSession(long linkId) {
+    return Optional.ofNullable(registrations.get(linkId)).map(Registration::session);
+  }
+
+  List<GatedSession> getSessions() {
+    return registrations.values().stream().map(Registration::session).toList();
+  }
+
+  /** Runs until the link fails or closes. */
+  void receiveHeartbeats(MessageReader reader) throws IOException {
+    while (true) {
+      findSession(reader.readMessage().openPayload().readLong())
+          .ifPresent(GatedSession::recordHeartbeat);
+    }
+  }
+
+  /**
+   * Called once per {@code interval}. Silence is counted in calls, not by the clock, so that a pause
+   * of this process expires no session.
+   */
+  void expireSilentSessions(Duration interval) {
+    for (Registration registration : registrations.values()) {
+      if (registration.sendsHeartbeats()
+          && registration.session().addSilence(interval, LinkProtocol.HEARTBEAT_TIMEOUT)
+              .compareTo(SOCKET_TIMEOUT) > 0) {
+        Sockets.closeQuietly(registration.socket());
+      }
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.lockstep.shard.data;
+
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.core.Sql;
+import dev.lockstep.wire.Formats;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.GlobalTransactionId;
+import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.TransactionAction;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Commits, prepares and rolls back the transactions of one session link. Not thread-safe. */
+final class TransactionFinisher implements AutoCloseable {
+  private static final String UNDEFINED_OBJECT = "42704";
+
+  private final DataService service;
+  private final GatedSession session;
+
+  /** The transaction that this link may have prepared and has not finished. */
+  private @Nullable GlobalTransactionId preparedId;
+
+  TransactionFinisher(DataService service, GatedSession session) {
+    this.service = service;
+    this.session = session;
+  }
+
+  boolean hasPreparedTransaction() {
+    return preparedId != null;
+  }
+
+  /** Throws {@link PostgresException} for the error that rolled the transaction back. */
+  void endTransaction(ConnectionLease lease, TransactionAction action, String argument)
+      throws IOException {
+    String literal = Sql.quoteLiteral(argument);
+    switch (action) {
+      case ROLLBACK -> {
+        lease.getConnection().runScript("ROLLBACK");
+        lease.getConnection().recordRollback();
+      }
+      case COMMIT -> commitTransaction(lease, "COMMIT");
+      case PREPARE -> {
+        preparedId = GlobalTransactionId.parse(argument).orElseThrow();
+        try {
+          commitTransaction(lease, "PREPARE TRANSACTION " + literal);
+        } finally {
+          service.getResolver().requestScan();
+        }
+      }
+      case COMMIT_WITH_DECISION -> commitWithDecision(lease, argument);
+      case COMMIT_PREPARED -> finishPrepared(lease, "COMMIT PREPARED " + literal);
+      case ROLLBACK_PREPARED -> finishPrepared(lease, "ROLLBACK PREPARED " + literal);
+    }
+  }
+
+  private void commitWithDecision(ConnectionLease lease, String commitToken) throws IOException {
+    BackendConnection connection = lease.getConnection();
+    // Outside the client's transaction, the record would commit without its rows.
+    checkTransactionOpen(connection);
+    connection.sendBind(
+        DecisionStore.RECORD_COMMIT,
+        0,
+        "",
+        BoundStatement.encodeBindings(List.of(Parameter.ofText(commitToken)), Formats.TEXT));
+    connection.sendExecute("", 0);
+    try {
+      commitTransaction(lease, "COMMIT");
+    } finally {
+      service.getDecisions().markRecordWritten();
+    }
+  }
+
+  private void commitTransaction(ConnectionLease lease, String command) throws IOException {
+    long startNanos = System.nanoTime();
+    BackendConnection connection = lease.getConnection();
+    // This round trip reports a backend that was terminated while idle as a rollback, not as a
+    // commit of unknown outcome.
+    connection.sendSync();
+    connection.awaitReady();
+    checkTransactionOpen(connection);
+    // A function may have changed the setting, and an acknowledged commit must have replicated.
+    lease.runCommit(() -> connection.runScript("SET synchronous_commit = on;" + command));
+    if (session.hasWrittenTables()) {
+      service.getLatencyMonitor().recordWrite(System.nanoTime() - startNanos);
+    }
+  }
+
+  private void checkTransactionOpen(BackendConnection connection) {
+    if (!connection.isInTransaction() || connection.isTransactionFailed()) {
+      throw new LinkException(
+          LinkException.Kind.ABORTED,
+          "the transaction on shard " + service.getShardId() + " has failed");
+    }
+  }
+
+  private void finishPrepared(ConnectionLease lease, String command) throws IOException {
+    try {
+      lease.runCommit(() -> lease.getConnection().runScript(command));
+    } catch (PostgresException error) {
+      if (!error.getSqlState().equals(UNDEFINED_OBJECT)) {
+        throw new LinkException(
+            LinkException.Kind.ABORTED, command + " failed: " + error.getMessage());
+      }
+      // The resolver has finished the transaction, possibly without replication so far.
+      service.getAdmission().recordUnreplicatedCommit();
+      service.getAdmission().checkServing();
+    }
+    preparedId = null;
+  }
+
+  /** Passes a transaction that is still prepared to the resolver. */
+  @Override
+  public void close() {
+    if (preparedId != null) {
+      service.getResolver().expireTransaction(preparedId);
+    }
+  }
+}
