@@ -1,5 +1,7 @@
 package dev.lockstep.cli;
 
+import dev.lockstep.cli.backup.RestoreCommand;
+import dev.lockstep.cli.backup.BackupCommand;
 import dev.lockstep.cli.adoption.AdoptCommand;
 import dev.lockstep.cli.adoption.ReleaseCommand;
 import dev.lockstep.cli.bench.BenchCommand;
@@ -47,7 +49,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       NodeCommand.class,
       MetadataCommand.class,
-      VerifyCommand.class,
+      VerifyCommand.class, BackupCommand.class, RestoreCommand.class,
       AdoptCommand.class,
       ReleaseCommand.class,
     })

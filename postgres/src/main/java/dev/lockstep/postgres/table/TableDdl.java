@@ -112,15 +112,13 @@ public record TableDdl(String namespace, String tableName) {
         %1$s;
         CREATE TABLE %2$s (LIKE %3$s INCLUDING DEFAULTS INCLUDING CONSTRAINTS INCLUDING GENERATED
                            INCLUDING STORAGE INCLUDING COMPRESSION);
-        ALTER TABLE %3$s ATTACH PARTITION %2$s FOR VALUES FROM (%4$s) TO (%5$s);
-        %6$s
+        ALTER TABLE %3$s ATTACH PARTITION %2$s %4$s; %5$s
         """
             .formatted(
                 WriterLocks.SET_LONG_LOCK_TIMEOUT,
                 name,
                 getTable(),
-                formatBound(keyType, partition.lowerBound()),
-                formatBound(keyType, partition.upperBound()),
+                formatBounds(partition, keyType),
                 privilegeStatement));
   }
 
@@ -145,7 +143,12 @@ public record TableDdl(String namespace, String tableName) {
             .formatted(WriterLocks.SET_LONG_LOCK_TIMEOUT, getTable(), relation));
   }
 
-  private static String formatBound(KeyType keyType, long bound) {
+  /** Returns the FOR VALUES clause of {@code partition}. */
+public static String formatBounds(Partition partition, KeyType keyType) {
+return "FOR VALUES FROM (%s) TO (%s)".formatted(formatBound(keyType, partition.lowerBound()), formatBound(keyType, partition.upperBound()));
+}
+
+private static String formatBound(KeyType keyType, long bound) {
     if (bound == Long.MIN_VALUE) {
       return "MINVALUE";
     }

@@ -14,7 +14,8 @@ final class Admission {
 
   private final PrimaryContext primary;
   private final ServingAuthority authority;
-  private final AtomicLong unreplicatedCommitCount = new AtomicLong();
+  private final CommitBarrier commitBarrier = new CommitBarrier();
+private final AtomicLong unreplicatedCommitCount = new AtomicLong();
   private final AtomicLong confirmedCommitCount = new AtomicLong();
 
   Admission(PrimaryContext primary, ServingAuthority authority) {
@@ -60,7 +61,14 @@ final class Admission {
     }
   }
 
-  /** Stops admission until a later write has replicated. */
+  CommitBarrier getCommitBarrier() { return commitBarrier; }
+
+/** Returns whether the pause lasted until now, and every earlier commit has replicated. */
+boolean resumeCommits(String pauseId) {
+  return commitBarrier.resumeCommits(pauseId) && primary.replication().confirmReplication(REPLICATION_TIMEOUT);
+}
+
+/** Stops admission until a later write has replicated. */
   void recordUnreplicatedCommit() {
     unreplicatedCommitCount.incrementAndGet();
   }

@@ -50,6 +50,12 @@ private volatile boolean expired;
    * @throws LinkException OUTCOME_UNKNOWN if the command may have taken effect
    */
   void runCommit(CommitCommand command) throws IOException {
+  admission.getCommitBarrier().enterCommit();
+  try { runUnpausedCommit(command); } finally { admission.getCommitBarrier().exitCommit(); }
+}
+
+/** Like {@link #runCommit}, for a decided transaction, which must finish while commits pause. */
+void runUnpausedCommit(CommitCommand command) throws IOException {
     synchronized (cancelLock) {
       setCommitting(true);
     }

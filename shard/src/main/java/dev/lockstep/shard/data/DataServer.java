@@ -1,5 +1,8 @@
 package dev.lockstep.shard.data;
 
+import java.time.Duration;
+import dev.lockstep.rpc.RpcServer;
+import dev.lockstep.client.BackupMethods;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RequestDeclinedException;
@@ -35,16 +38,21 @@ public final class DataServer implements AutoCloseable {
 
   public DataServer(NodeContext node) throws IOException {
     this.node = node;
-    node.rpcServer()
-        .register(PreparedTransactionResolver.RESOLVE_TRANSACTION, this::resolveTransaction);
-node.rpcServer().register(DecisionCollector.LIST_PREPARED, request -> new DecisionCollector.PreparedTransactions(getService(request.shardId()).getDecisions().confirmPreparedIds()));
+    registerMethods(node.rpcServer());
     listener =
         new SocketListener(
             node.node().getBindAddress(node.node().getDataPort()), this::serveConnection);
     deadlockDetector = new DeadlockDetector(node, services.values());
   }
 
-  /** Sets the source of the reason that a refusal gives for a shard that is not served. */
+  private void registerMethods(RpcServer server) {
+server.register(PreparedTransactionResolver.RESOLVE_TRANSACTION, this::resolveTransaction);
+server.register(DecisionCollector.LIST_PREPARED, request -> new DecisionCollector.PreparedTransactions(getService(request.shardId()).getDecisions().confirmPreparedIds()));
+server.register(BackupMethods.PAUSE_COMMITS, request -> getService(request.shardId()).getAdmission().getCommitBarrier().pauseCommits(request.pauseId(), Duration.ofMillis(request.timeoutMillis())));
+server.register(BackupMethods.RESUME_COMMITS, request -> getService(request.shardId()).getAdmission().resumeCommits(request.pauseId()));
+}
+
+/** Sets the source of the reason that a refusal gives for a shard that is not served. */
   public void setProblemSource(IntFunction<Optional<String>> source) {
     problems = source;
   }

@@ -97,7 +97,7 @@ final class TransactionFinisher implements AutoCloseable {
 
   private void finishPrepared(ConnectionLease lease, String command) throws IOException {
     try {
-      lease.runCommit(() -> lease.getConnection().runScript(command));
+      lease.runUnpausedCommit(() -> lease.getConnection().runScript(command));
     } catch (PostgresException error) {
       if (!error.getSqlState().equals(UNDEFINED_OBJECT)) {
         throw new LinkException(

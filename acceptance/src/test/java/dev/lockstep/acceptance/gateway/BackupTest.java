@@ -1,0 +1,228 @@
+package dev.lockstep.acceptance.gateway;
+
+import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
+import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.cluster.backup.BackupManifest;
+import dev.lockstep.cluster.backup.BackupWriter;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.testkit.CommandOutput;
+import dev.lockstep.testkit.TestCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.IntFunction;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A backup of a running cluster shows one instant, and restores into another cluster. */
+@Timeout(300)
+class BackupTest {
+  @RegisterExtension static final GatewayFixture GATEWAY = new GatewayFixture();
+
+  private static final int WRITER_COUNT = 6;
+  private static final List<String> SOURCE_STATEMENTS =
+      List.of(
+          """
+          CREATE TYPE mode AS ENUM ('rail', 'sea');
+          CREATE TABLE carrier (id serial PRIMARY KEY, mode mode, parent int REFERENCES carrier);
+          CREATE FUNCTION count_carriers() RETURNS bigint LANGUAGE sql
+            AS 'SELECT count(*) FROM public.carrier';
+          CREATE VIEW carrier_summary AS SELECT count_carriers() AS carrier_count;
+          INSERT INTO carrier (mode, parent) VALUES ('rail', NULL), ('sea', 1)
+          """,
+          "SET TimeZone = 'Asia/Tokyo'",
+          """
+          CREATE TABLE "Odd ""name" (
+            day date, id int GENERATED ALWAYS AS IDENTITY, "a%s b" text, payload bytea, ratio float8,
+            obsolete int, due timestamptz DEFAULT '2030-01-01', PRIMARY KEY (day, id))
+          PARTITION BY RANGE (day);
+          CREATE TABLE "First" PARTITION OF "Odd ""name" FOR VALUES FROM (MINVALUE) TO ('2027-01-02');
+          CREATE TABLE second PARTITION OF "Odd ""name" FOR VALUES FROM ('2027-01-02') TO ('2027-01-03');
+          CREATE TABLE third PARTITION OF "Odd ""name" FOR VALUES FROM ('2027-01-03') TO (MAXVALUE)
+          """,
+          """
+          INSERT INTO "Odd ""name" (day, "a%s b", payload, ratio) VALUES
+            ('2027-01-01', E'tab\\t line\\n\\\\.\\n €', '\\x00ff', 0.1::float8 + 0.2),
+            ('2027-01-02', NULL, '', 'NaN'), ('2027-01-03', '', NULL, -1), ('2027-01-04', '', NULL, 1)
+          """,
+          """
+          BEGIN;
+          ALTER TABLE "Odd ""name" DROP obsolete, ADD doubled int GENERATED ALWAYS AS (id * 2) STORED,
+            ADD CONSTRAINT positive CHECK (ratio > 0) NOT VALID;
+          CREATE INDEX odd_ratio ON "Odd ""name" (ratio);
+          COMMIT
+          """,
+          "SET TimeZone = 'UTC'");
+
+  @TempDir Path directory;
+  private volatile boolean stopped;
+
+  @Test
+  void restoresIntoAClusterWithAnotherShardCount() throws Exception {
+    try (Connection source = GATEWAY.openConnection(0);
+        TestCluster target = TestCluster.startMinimal(2);
+        Connection restored = target.connectToGateway()) {
+      for (String sql : SOURCE_STATEMENTS) {
+        Jdbc.execute(source, sql);
+      }
+      assertSuccess(GATEWAY.getCluster().runCli("backup", directory.toString()));
+      assertSuccess(target.runCli("restore", directory.toString()));
+      Jdbc.execute(restored, "SET TimeZone = 'UTC'");
+      for (String query :
+          List.of(
+              "SELECT t::text FROM \"Odd \"\"name\" t ORDER BY day",
+              "SELECT t::text FROM carrier t ORDER BY id",
+              "SELECT * FROM carrier_summary",
+              "SELECT indexdef FROM pg_indexes WHERE tablename LIKE 'Odd%' ORDER BY indexname")) {
+        assertThat(Jdbc.queryList(restored, query, row -> row.getString(1)))
+            .isNotEmpty()
+            .isEqualTo(Jdbc.queryList(source, query, row -> row.getString(1)));
+      }
+      assertSequencesAndConstraintsRestored(restored);
+      assertRefusal("requires an empty cluster", target.runCli("restore", directory.toString()));
+    }
+  }
+
+  private static void assertSequencesAndConstraintsRestored(Connection restored) throws SQLException {
+    assertThat(queryText(restored, "INSERT INTO carrier DEFAULT VALUES RETURNING id")).isEqualTo("3");
+    int highestId = Integer.parseInt(queryText(restored, "SELECT max(id) FROM \"Odd \"\"name\""));
+    String insert = "INSERT INTO \"Odd \"\"name\" (day, ratio) VALUES ";
+    assertThat(
+            Jdbc.queryList(
+                restored, insert + "('2027-01-01', 1), ('2027-01-02', 1) RETURNING id", row -> row.getInt(1)))
+        .doesNotHaveDuplicates()
+        .allMatch(id -> id > highestId);
+    assertSqlState("23514", () -> Jdbc.execute(restored, insert + "('2027-01-01', -1)"));
+  }
+
+  @Test
+  void refusesACorruptOrIncompleteBackupAndAUsedDirectory() throws Exception {
+    TestCluster cluster = GATEWAY.getCluster();
+    Path archive = directory.resolve(writeBackup(directory).unshardedObjects().name());
+    assertRefusal("is not empty", cluster.runCli("backup", directory.toString()));
+    byte[] content = Files.readAllBytes(archive);
+    content[content.length / 2]++;
+    Files.write(archive, content);
+    assertRefusal("is corrupt", cluster.runCli("restore", "--dry-run", directory.toString()));
+    Files.delete(directory.resolve("manifest.json"));
+    assertRefusal("not a complete backup", cluster.runCli("restore", directory.toString()));
+  }
+
+  @Test
+  void keepsItsSnapshotAcrossASwap() throws Exception {
+    try (Connection connection = GATEWAY.createTable("swapped")) {
+      Jdbc.execute(connection, "INSERT INTO swapped VALUES (1, 'a'), (1001, 'b'), (2001, 'c')");
+      try (BackupWriter writer =
+          BackupWriter.takeSnapshot(GATEWAY.getCluster().getConnection(), directory)) {
+        Jdbc.execute(connection, "ALTER TABLE swapped ALTER amount TYPE bigint USING 7");
+        Jdbc.execute(connection, "DELETE FROM swapped");
+        assertThat(readRows(directory, writer.writeFiles(), "swapped"))
+            .containsExactly("1\ta\t0", "1001\tb\t0", "2001\tc\t0");
+      }
+    }
+  }
+
+  /**
+   * Writer 0 increments its rows on the three shards in turn, so at any instant their amounts descend
+   * and differ by at most 1. Each other writer increments its three rows atomically.
+   */
+  @Test
+  void containsAPrefixOfTheCommitsOfAllShards() throws Exception {
+    try (Connection connection = GATEWAY.createTable("counter");
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      List<Future<?>> writers = new ArrayList<>();
+      try {
+        for (int index = 0; index < WRITER_COUNT; index++) {
+          String ids = "(%d), (%d), (%d)".formatted(index, 1000 + index, 2000 + index);
+          Jdbc.execute(connection, "INSERT INTO counter VALUES " + ids);
+          IntFunction<String> filter =
+              index == 0 ? count -> "id = " + count % 3 * 1000 : _ -> "id IN (" + ids + ")";
+          writers.add(executor.submit(() -> incrementRows(filter)));
+        }
+        for (int index = 0; index < 8; index++) {
+          Path backup = directory.resolve("backup-" + index);
+          assertConsistentCounters(readRows(backup, writeBackup(backup), "counter"));
+        }
+      } finally {
+        stopped = true;
+      }
+      for (Future<?> writer : writers) {
+        assertThat(writer.get()).isNotEqualTo(0);
+      }
+    }
+  }
+
+  private int incrementRows(IntFunction<String> filter) throws SQLException {
+    try (Connection connection = GATEWAY.openConnection(1)) {
+      int count = 0;
+      while (!stopped) {
+        Jdbc.execute(connection, "UPDATE counter SET amount = amount + 1 WHERE " + filter.apply(count++));
+      }
+      return count;
+    }
+  }
+
+  private static void assertConsistentCounters(List<String> rows) {
+    assertThat(rows).hasSize(3 * WRITER_COUNT);
+    int[][] amounts = new int[WRITER_COUNT][3];
+    for (String row : rows) {
+      String[] fields = row.split("\t", -1);
+      int id = Integer.parseInt(fields[0]);
+      amounts[id % 1000][id / 1000] = Integer.parseInt(fields[2]);
+    }
+    assertThat(amounts[0][2]).isBetween(amounts[0][0] - 1, amounts[0][0]);
+    assertThat(amounts[0][1]).isBetween(amounts[0][2], amounts[0][0]);
+    for (int index = 1; index < WRITER_COUNT; index++) {
+      assertThat(amounts[index]).containsOnly(amounts[index][0]);
+    }
+  }
+
+  private static BackupManifest writeBackup(Path backup) throws Exception {
+    try (BackupWriter writer = BackupWriter.takeSnapshot(GATEWAY.getCluster().getConnection(), backup)) {
+      return writer.writeFiles();
+    }
+  }
+
+  private static List<String> readRows(Path backup, BackupManifest manifest, String tableName)
+      throws IOException {
+    Table table =
+        manifest.tables().stream()
+            .map(BackupManifest.TableEntry::table)
+            .filter(candidate -> candidate.name().equals(tableName))
+            .findFirst()
+            .orElseThrow();
+    List<String> rows = new ArrayList<>();
+    for (Partition partition : table.partitions()) {
+      String name = manifest.partitionFiles().get(partition.partitionId()).file().name();
+      try (InputStream input = new GZIPInputStream(Files.newInputStream(backup.resolve(name)))) {
+        rows.addAll(new String(input.readAllBytes(), UTF_8).lines().toList());
+      }
+    }
+    return rows;
+  }
+
+  private static void assertSuccess(CommandOutput output) {
+    assertThat(output.exitCode()).as(output.toString()).isZero();
+  }
+
+  private static void assertRefusal(String expectedMessage, CommandOutput output) {
+    assertThat(output.toString()).contains(expectedMessage);
+    assertThat(output.exitCode()).isEqualTo(2);
+  }
+}

@@ -1,0 +1,188 @@
+package dev.lockstep.cluster.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.cluster.SqlEndpoint;
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.state.CatalogRecords;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
+import org.postgresql.PGConnection;
+
+/**
+ * One shard's part of a backup: a read-only transaction that locks the tables, takes a snapshot, and
+ * reads the rows in it. The methods are called in that order. Not thread-safe.
+ */
+final class ShardSnapshot implements AutoCloseable {
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final String QUERY_UNSHARDED_TABLES =
+      """
+      SELECT c.oid::regclass::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE relkind IN ('r', 'p') AND nspname !~ ('^(pg_.*|information_schema|' || ? || ')$')
+      ORDER BY c.oid
+      """;
+
+  private final int shardId;
+  private final SqlEndpoint endpoint;
+  private final Connection connection;
+  private final Map<Long, Long> oidsByPartitionId = new HashMap<>();
+  private List<String> unshardedTables = List.of();
+  private String snapshotId = "";
+
+  ShardSnapshot(int shardId, SqlEndpoint endpoint) throws SQLException {
+    this.shardId = shardId;
+    this.endpoint = endpoint;
+    this.connection = openConnection(endpoint);
+  }
+
+  /** Opens a connection that resolves no name in a schema where clients can create objects. */
+  static Connection openConnection(SqlEndpoint endpoint) throws SQLException {
+    Connection connection =
+        endpoint.openConnection(
+            Map.of("currentSchema", "pg_catalog", "socketTimeout", "300", "loginTimeout", "30"));
+    Jdbc.execute(connection, "SET TimeZone = 'UTC'");
+    return connection;
+  }
+
+  int getShardId() {
+    return shardId;
+  }
+
+  SqlEndpoint getEndpoint() {
+    return endpoint;
+  }
+
+  String getSnapshotId() {
+    return snapshotId;
+  }
+
+  /** Excludes TRUNCATE, DROP and in-place changes, which a snapshot does not isolate from. */
+  void lockTables(Catalog catalog) throws SQLException {
+    unshardedTables = readUnshardedTables();
+    List<String> names = new ArrayList<>(unshardedTables);
+    catalog.tables().forEach(table -> names.add(Sql.qualifyName(table.getNamespace(), table.name())));
+    // The timeout breaks a deadlock with a TRUNCATE that locks the shards in another order.
+    Jdbc.execute(
+        connection, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET lock_timeout = '1s'");
+    if (!names.isEmpty()) {
+      Jdbc.execute(connection, "LOCK " + String.join(", ", names) + " IN ACCESS SHARE MODE");
+    }
+    Jdbc.execute(connection, "RESET lock_timeout");
+  }
+
+  private List<String> readUnshardedTables() throws SQLException {
+    return Jdbc.queryList(
+        connection,
+        QUERY_UNSHARDED_TABLES,
+        row -> row.getString(1),
+        UnshardedObjects.INTERNAL_NAMESPACES);
+  }
+
+  void takeSnapshot() throws SQLException {
+    snapshotId = Jdbc.queryOne(connection, "SELECT pg_export_snapshot()", row -> row.getString(1));
+  }
+
+  /** Throws unless the snapshot has exactly the tables, schemas and partitions that are locked. */
+  void checkCatalog(Catalog catalog) throws SQLException {
+    Map<Long, Long> actualVersions = new HashMap<>();
+    Jdbc.queryList(
+            connection,
+            "SELECT table_id, schema_version FROM lockstep.managed_table",
+            row -> Map.entry(row.getLong(1), row.getLong(2)))
+        .forEach(entry -> actualVersions.put(entry.getKey(), entry.getValue()));
+    checkUnchanged(
+        catalog.tables().stream().collect(Collectors.toMap(Table::tableId, Table::schemaVersion)),
+        actualVersions);
+    checkUnchanged(unshardedTables, readUnshardedTables());
+    for (Table table : catalog.tables()) {
+      checkUnchanged(
+          table.getPartitionsOnShard(shardId).stream()
+              .collect(Collectors.toMap(Partition::partitionId, Partition::name)),
+          CatalogRecords.readPartitions(connection, table.tableId()));
+      Jdbc.queryList(
+              connection,
+              """
+              SELECT partition_id, c.oid FROM lockstep.managed_partition
+              JOIN pg_class c ON relname = partition_name JOIN pg_namespace n ON n.oid = relnamespace
+              WHERE table_id = ? AND nspname = ?
+              """,
+              row -> Map.entry(row.getLong(1), row.getLong(2)),
+              table.tableId(),
+              table.getNamespace())
+          .forEach(entry -> oidsByPartitionId.put(entry.getKey(), entry.getValue()));
+    }
+    Jdbc.execute(connection, "SAVEPOINT snapshot_taken");
+  }
+
+  private void checkUnchanged(Object expected, Object actual) throws SQLException {
+    if (!expected.equals(actual)) {
+      throw new SQLException("DDL changed the tables of shard " + shardId + " during the snapshot");
+    }
+  }
+
+  /**
+   * Writes the rows of a partition to {@code file} and returns their count.
+   *
+   * <p>COPY resolves a name in the current catalog, where a swap may have given it to a table that
+   * the snapshot cannot see. A name never returns to a retired table, so a COPY has read the right
+   * table if the name still belongs to it afterwards.
+   */
+  long copyPartition(Table table, Partition partition, Path file) throws SQLException, IOException {
+    long oid = requireNonNull(oidsByPartitionId.get(partition.partitionId()));
+    while (true) {
+      String name =
+          Jdbc.queryOne(connection, "SELECT ?::oid::regclass::text", row -> row.getString(1), oid);
+      try (OutputStream output = openCompressedFile(file)) {
+        String sql = "COPY " + name + " " + BackupManifest.formatColumnList(table) + " TO STDOUT";
+        long rowCount = connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql, output);
+        if (isNameOf(oid, name)) {
+          return rowCount;
+        }
+      } catch (SQLException failure) {
+        if (connection.isClosed()) {
+          throw failure;
+        }
+        Jdbc.execute(connection, "ROLLBACK TO snapshot_taken");
+        if (isNameOf(oid, name)) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private boolean isNameOf(long oid, String name) throws SQLException {
+    return oid
+        == Jdbc.queryOne(connection, "SELECT to_regclass(?)::oid", row -> row.getLong(1), name);
+  }
+
+  private static OutputStream openCompressedFile(Path file) throws IOException {
+    return new BufferedOutputStream(
+        new GZIPOutputStream(Files.newOutputStream(file), BUFFER_BYTES) {
+          {
+            def.setLevel(Deflater.BEST_SPEED);
+          }
+        },
+        BUFFER_BYTES);
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+}

@@ -1,0 +1,84 @@
+package dev.lockstep.cluster.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lockstep.cluster.SqlEndpoint;
+import dev.lockstep.postgres.server.PostgresInstallation;
+import dev.lockstep.postgres.server.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Runs pg_dump and pg_restore for the tables, routines and other objects of shard 0. */
+record UnshardedObjects(PostgresInstallation installation, Path directory) {
+  /** Matches Lockstep's own namespaces, as a regular expression and as a pg_dump pattern. */
+  static final String INTERNAL_NAMESPACES = "lockstep(_[a-z0-9_]+|)";
+
+  private static final String FILE_NAME = "unsharded.dump";
+
+  /** Only a superuser can create an event trigger, so each one belongs to Lockstep. */
+  private static final Pattern INTERNAL_ENTRY = Pattern.compile("\\d+; \\d+ \\d+ EVENT TRIGGER .*");
+
+  BackupFile dumpObjects(SqlEndpoint shard, String snapshotId)
+      throws IOException, InterruptedException {
+    runProgram(
+        shard,
+        "pg_dump",
+        "--format=custom",
+        "--snapshot=" + snapshotId,
+        "--exclude-schema=" + INTERNAL_NAMESPACES,
+        "--no-privileges",
+        // DDL that waits for the snapshot's locks would otherwise block pg_dump indefinitely.
+        "--lock-wait-timeout=10s",
+        "--file=" + directory.resolve(FILE_NAME));
+    return BackupFile.finishFile(directory, FILE_NAME);
+  }
+
+  void restoreObjects(SqlEndpoint gateway) throws IOException, InterruptedException {
+    String archive = directory.resolve(FILE_NAME).toAbsolutePath().toString();
+    Path entryList = Files.createTempFile("lockstep-restore-", ".list");
+    try {
+      Files.write(
+          entryList,
+          runProgram(gateway, "pg_restore", "--list", archive)
+              .lines()
+              .filter(INTERNAL_ENTRY.asMatchPredicate().negate())
+              .toList());
+      runProgram(
+          gateway,
+          "pg_restore",
+          "--dbname=" + PostgresServer.DATABASE,
+          "--use-list=" + entryList,
+          "--no-owner",
+          "--single-transaction",
+          archive);
+    } finally {
+      Files.delete(entryList);
+    }
+  }
+
+  private String runProgram(SqlEndpoint endpoint, String program, String... arguments)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>();
+    command.add(installation.binDirectory().resolve(program).toString());
+    command.add("--no-password");
+    command.addAll(List.of(arguments));
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().keySet().removeIf(name -> name.startsWith("PG"));
+    builder.environment().putAll(endpoint.getLibpqEnvironment());
+    Process process = builder.start();
+    try {
+      String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+      if (process.waitFor() != 0) {
+        throw new IOException(
+            "%s exited with code %d: %s".formatted(program, process.exitValue(), output.strip()));
+      }
+      return output;
+    } finally {
+      process.destroy();
+    }
+  }
+}
