@@ -1,5 +1,6 @@
 package dev.lockstep.shard.data;
 
+import dev.lockstep.wire.link.BoundStatement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -56,6 +57,9 @@ final class BackendConnection implements AutoCloseable {
   private final MessageReader reader;
   private final MessageWriter writer;
   private final byte[] cancelKey;
+
+/** Whether the connection uses loopback without TLS, which would hide input that has arrived. */
+private final boolean isLocal;
   private final BackendSettings settings = new BackendSettings();
   private final LinkedHashMap<StatementKey, String> statementNames =
       new LinkedHashMap<>(16, 0.75f, true);
@@ -64,13 +68,15 @@ final class BackendConnection implements AutoCloseable {
   private byte transactionStatus = 'I';
   private boolean replicationWaitCancelled;
   private boolean lexicalSettingChanged;
+private boolean beginUnconfirmed;
 
   BackendConnection(PostgresLogin login) throws IOException {
     this.login = login;
     this.socket = openSocket(login);
     try {
       Socket transport = BackendStartup.negotiateTls(socket, login);
-      reader = new MessageReader(transport.getInputStream());
+      isLocal = transport.equals(socket) && socket.getInetAddress().isLoopbackAddress();
+reader = new MessageReader(transport.getInputStream());
       writer = new MessageWriter(transport.getOutputStream());
       cancelKey = BackendStartup.logIn(login, reader, writer);
       socket.setSoTimeout(0);
@@ -155,7 +161,24 @@ final class BackendConnection implements AutoCloseable {
     readResponse(_ -> {});
   }
 
-  private void readResponse(Consumer<Message> rowConsumer) throws IOException {
+  /** Reads {@code responseCount} responses, then throws the first error among them. */
+void awaitReady(int responseCount) throws IOException {
+  PostgresException firstError = null;
+  for (int index = 0; index < responseCount; index++) {
+    try { awaitReady(); } catch (PostgresException error) { firstError = firstError == null ? error : firstError; }
+  }
+  if (firstError != null) { throw firstError; }
+}
+
+/**
+ * Throws if the idle backend has been terminated. A local backend has then already delivered its
+ * last message, so without input no round trip is required.
+ */
+void checkAlive() throws IOException {
+  if (!isLocal || hasAvailableInput()) { sendSync(); awaitReady(); }
+}
+
+private void readResponse(Consumer<Message> rowConsumer) throws IOException {
     Message error = null;
     for (Message message = readMessage();
         message.type() != BackendType.READY_FOR_QUERY;
@@ -180,7 +203,25 @@ final class BackendConnection implements AutoCloseable {
     runScript("ROLLBACK");
   }
 
-  void sendQuery(String sql) {
+  /** Opens a transaction in the round trip of the next statement, which fails if BEGIN does. */
+void sendBegin() {
+  BoundStatement begin = BoundStatement.ofSql("BEGIN");
+  sendBind(begin.template(), 0, "", begin.bindings());
+  sendExecute("", 0);
+  beginUnconfirmed = true;
+  transactionStatus = 'T';
+}
+
+private void confirmBegin() throws IOException {
+  beginUnconfirmed = false;
+  for (Message message = readMessage(); message.type() != BackendType.COMMAND_COMPLETE; message = readMessage()) {
+    if (message.type() == BackendType.ERROR_RESPONSE) {
+      throw new IOException("BEGIN failed: " + PostgresException.decode(message).getMessage());
+    }
+  }
+}
+
+void sendQuery(String sql) {
     writer.beginMessage(FrontendType.QUERY).writeString(sql).endMessage();
   }
 
@@ -294,6 +335,7 @@ final class BackendConnection implements AutoCloseable {
 
   /** Sends the buffered messages and reads one. A FATAL error is an IOException. */
   Message readMessage() throws IOException {
+if (beginUnconfirmed) { confirmBegin(); }
     writer.flush();
     Message message =
         reader.peekBodyLength() > MAX_MESSAGE_BYTES ? readTruncatedMessage() : reader.readMessage();

@@ -47,6 +47,7 @@ private boolean rowsReturned;
   private volatile @Nullable ConnectionLease lease;
   private long swapCountAtSnapshot = NO_SNAPSHOT;
   private boolean pinned;
+private boolean requiresReset;
   private volatile long clientId;
   private volatile long requestStartNanos = NO_REQUEST;
   private volatile long deadlockedRequestStartNanos = NO_REQUEST;
@@ -127,7 +128,8 @@ void pinConnection() {
     Admission admission = service.getAdmission();
     Versions versions = template.versions();
     ConnectionLease holder = acquireLease();
-    boolean hasNoSnapshot = swapCountAtSnapshot == NO_SNAPSHOT;
+    requiresReset = requiresReset || service.hostsUserObjects() || SessionEffects.canLeaveState(template);
+boolean hasNoSnapshot = swapCountAtSnapshot == NO_SNAPSHOT;
     if (versions.dependsOnCatalog()) {
       admission.checkServing();
       List<Long> tableIds = versions.tables().stream().map(Versions.TableVersion::tableId).toList();
@@ -304,7 +306,7 @@ if (holder != null && holder.isAborted() && !expired) {
     ConnectionLease holder = lease;
     if (holder != null && !pinned && !isInTransaction()) {
       try {
-        holder.getConnection().resetSession();
+        if (requiresReset) { requiresReset = false; holder.getConnection().resetSession(); }
       } catch (IOException | PostgresException failure) {
         holder.getConnection().close();
       }

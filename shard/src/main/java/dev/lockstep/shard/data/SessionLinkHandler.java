@@ -1,5 +1,7 @@
 package dev.lockstep.shard.data;
 
+import dev.lockstep.core.SqlState;
+import java.util.Arrays;
 import dev.lockstep.core.Sql;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SqlException;
@@ -39,7 +41,9 @@ final class SessionLinkHandler {
       new PostgresException("40P01", "deadlock detected across shards")
           .toMessage(BackendType.ERROR_RESPONSE);
 
-  private final DataService service;
+  private static final Message SKIPPED_ERROR = new PostgresException(SqlState.IN_FAILED_SQL_TRANSACTION, "current transaction is aborted, commands ignored until end of transaction block").toMessage(BackendType.ERROR_RESPONSE);
+
+private final DataService service;
   private final GatedSession session;
   private final TransactionFinisher finisher;
 private final MessageReader reader;
@@ -48,6 +52,9 @@ private final MessageReader reader;
   private @Nullable LinkException terminalFailure;
   private boolean ddlExecuted;
   private boolean beginPending;
+
+/** The requests that PostgreSQL has received behind the one whose response is being relayed. */
+private int pipelinedRequestCount;
 
   
 
@@ -115,10 +122,7 @@ session.recordHeartbeat();
     if (failure == null) {
       try {
         executeOrRefuse(request);
-        writer
-            .beginMessage(BackendType.READY_FOR_QUERY)
-            .writeByte(session.getTransactionStatus())
-            .endMessage();
+        sendReadyForQuery();
       } catch (IOException cause) {
         failure = session.translateFailure(cause);
       } catch (PostgresException cause) {
@@ -133,7 +137,8 @@ session.recordHeartbeat();
     if (failure != null) {
       sendFailure(failure);
     }
-    session.exitAfterResponse();
+    answerSkippedRequests(failure);
+session.exitAfterResponse();
     if (ddlExecuted) {
       service.getDdlGeneration().incrementAndGet();
       ddlExecuted = session.isInTransaction() || finisher.hasPreparedTransaction();
@@ -151,7 +156,18 @@ session.recordHeartbeat();
     }
   }
 
-  private void executeRequest(Message request) throws IOException, InterruptedException {
+  private void sendReadyForQuery() {
+writer.beginMessage(BackendType.READY_FOR_QUERY).writeByte(session.getTransactionStatus()).endMessage();
+}
+
+/** PostgreSQL does not run the pipelined requests that follow an error. */
+private void answerSkippedRequests(@Nullable LinkException failure) {
+  for (; pipelinedRequestCount > 0; pipelinedRequestCount--) {
+    if (failure == null) { writer.writeMessage(SKIPPED_ERROR); sendReadyForQuery(); } else { sendFailure(failure); }
+  }
+}
+
+private void executeRequest(Message request) throws IOException, InterruptedException {
     PayloadReader payload = request.openPayload();
     if (request.type() == LinkProtocol.END_TRANSACTION) {
       endTransaction(TransactionAction.valueOf(payload.readString()), payload.readString());
@@ -160,7 +176,16 @@ session.recordHeartbeat();
     BackendConnection connection = session.acquireLease().getConnection();
     session.beginRequest();
     switch (request.type()) {
-      case LinkProtocol.EXECUTE -> sendExecute(connection, admitTemplate(payload), payload);
+      case LinkProtocol.EXECUTE -> {
+  StatementTemplate template = admitTemplate(payload);
+  if (template.sql().equals("BEGIN") && !connection.isInTransaction()) {
+    connection.sendBegin();
+    beginPending = false;
+    writer.beginMessage(BackendType.COMMAND_COMPLETE).writeString("BEGIN").endMessage();
+    return;
+  }
+  sendExecutions(connection, template, request, payload);
+}
       case LinkProtocol.FETCH -> {
         session.getSearchPath().restoreIsolation(connection, settings);
         connection.sendExecute(payload.readString(), payload.readInt());
@@ -195,12 +220,24 @@ session.recordHeartbeat();
     return template;
   }
 
-  private void sendExecute(
-      BackendConnection connection, StatementTemplate template, PayloadReader payload) {
-    String portalName = payload.readString();
-    int rowLimit = payload.readInt();
-    connection.sendBind(
-        template, service.getDdlGeneration().get(), portalName, payload.readRemainder());
+  /** Sends a request, and with it the buffered requests that repeat its write with other values. */
+private void sendExecutions(BackendConnection connection, StatementTemplate template, Message request, PayloadReader payload) throws IOException {
+  String portalName = payload.readString();
+  int rowLimit = payload.readInt();
+  byte[] bindings = payload.readRemainder();
+  sendExecute(connection, template, portalName, rowLimit, bindings);
+  if (template.access() != Access.READ && template.reusable() && rowLimit == 0 && connection.isInTransaction()) {
+    int prefixLength = request.body().length - bindings.length;
+    while (reader.hasBufferedRepetition(request, prefixLength)) {
+      byte[] body = reader.readMessage().body();
+      pipelinedRequestCount++;
+      sendExecute(connection, template, portalName, 0, Arrays.copyOfRange(body, prefixLength, body.length));
+    }
+  }
+}
+
+private void sendExecute(BackendConnection connection, StatementTemplate template, String portalName, int rowLimit, byte[] bindings) {
+  connection.sendBind(template, service.getDdlGeneration().get(), portalName, bindings);
     connection.sendDescribe(FrontendType.TARGET_PORTAL, portalName);
     if (template.access() == Access.READ && !template.versions().tables().isEmpty()) {
       // BindComplete releases the gate, so it must not wait for the rows of a long query.
@@ -222,9 +259,8 @@ session.recordHeartbeat();
           String tag = message.openPayload().readString();
           ddlExecuted |= DDL_TAG.matcher(tag).matches();
           if (tag.equals("ROLLBACK")) {
-            connection.recordRollback();
-          }
-          relayMessage(message);
+            connection.recordRollback(); } relayMessage(message);
+if (pipelinedRequestCount > 0) { pipelinedRequestCount--; sendReadyForQuery(); }
         }
         case BackendType.DATA_ROW, BackendType.COPY_DATA -> {
           session.recordReturnedRow();

@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class TransactionFinisher implements AutoCloseable {
   private static final String UNDEFINED_OBJECT = "42704";
 
-  private final DataService service;
+  /** A function may have changed the setting, and an acknowledged commit must have replicated. */
+private static final String SYNCHRONOUS_COMMIT = "SET synchronous_commit = on;";
+
+private final DataService service;
   private final GatedSession session;
 
   /** The transaction that this link may have prepared and has not finished. */
@@ -40,48 +43,44 @@ final class TransactionFinisher implements AutoCloseable {
         lease.getConnection().runScript("ROLLBACK");
         lease.getConnection().recordRollback();
       }
-      case COMMIT -> commitTransaction(lease, "COMMIT");
+      case COMMIT -> commitTransaction(lease, () -> runSynchronously(lease, "COMMIT"));
       case PREPARE -> {
         preparedId = GlobalTransactionId.parse(argument).orElseThrow();
         try {
-          commitTransaction(lease, "PREPARE TRANSACTION " + literal);
+          commitTransaction(lease, () -> runSynchronously(lease, "PREPARE TRANSACTION " + literal));
         } finally {
           service.getResolver().requestScan();
         }
       }
-      case COMMIT_WITH_DECISION -> commitWithDecision(lease, argument);
+      case COMMIT_WITH_DECISION -> commitTransaction(lease, () -> commitWithDecision(lease.getConnection(), argument));
       case COMMIT_PREPARED -> finishPrepared(lease, "COMMIT PREPARED " + literal);
       case ROLLBACK_PREPARED -> finishPrepared(lease, "ROLLBACK PREPARED " + literal);
     }
   }
 
-  private void commitWithDecision(ConnectionLease lease, String commitToken) throws IOException {
-    BackendConnection connection = lease.getConnection();
-    // Outside the client's transaction, the record would commit without its rows.
-    checkTransactionOpen(connection);
-    connection.sendBind(
-        DecisionStore.RECORD_COMMIT,
-        0,
-        "",
-        BoundStatement.encodeBindings(List.of(Parameter.ofText(commitToken)), Formats.TEXT));
+  private static void runSynchronously(ConnectionLease lease, String command) throws IOException {
+  lease.getConnection().runScript(SYNCHRONOUS_COMMIT + command);
+}
+
+/** The token is a parameter, because other clients can read the text of a running statement. */
+private void commitWithDecision(BackendConnection connection, String commitToken) throws IOException {
+    connection.sendBind(DecisionStore.RECORD_COMMIT, 0, "", BoundStatement.encodeBindings(List.of(Parameter.ofText(commitToken)), Formats.TEXT));
     connection.sendExecute("", 0);
+    connection.sendSync();
+    connection.sendQuery(SYNCHRONOUS_COMMIT + "COMMIT");
     try {
-      commitTransaction(lease, "COMMIT");
+      connection.awaitReady(2);
     } finally {
       service.getDecisions().markRecordWritten();
     }
-  }
+}
 
-  private void commitTransaction(ConnectionLease lease, String command) throws IOException {
+private void commitTransaction(ConnectionLease lease, ConnectionLease.CommitCommand command) throws IOException {
     long startNanos = System.nanoTime();
-    BackendConnection connection = lease.getConnection();
-    // This round trip reports a backend that was terminated while idle as a rollback, not as a
-    // commit of unknown outcome.
-    connection.sendSync();
-    connection.awaitReady();
-    checkTransactionOpen(connection);
-    // A function may have changed the setting, and an acknowledged commit must have replicated.
-    lease.runCommit(() -> connection.runScript("SET synchronous_commit = on;" + command));
+    // A backend that was terminated while idle is a rollback, not a commit of unknown outcome.
+    lease.getConnection().checkAlive();
+    checkTransactionOpen(lease.getConnection());
+    lease.runCommit(command);
     if (session.hasWrittenTables()) {
       service.getLatencyMonitor().recordWrite(System.nanoTime() - startNanos);
     }

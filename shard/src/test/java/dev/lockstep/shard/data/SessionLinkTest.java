@@ -1,5 +1,6 @@
 package dev.lockstep.shard.data;
 
+import java.util.stream.IntStream;
 import static dev.lockstep.shard.data.DataPathFixture.assertFailure;
 import static dev.lockstep.shard.data.DataPathFixture.runConcurrently;
 import static dev.lockstep.wire.link.Access.APPEND;
@@ -107,6 +108,30 @@ class SessionLinkTest {
       assertFailure(Kind.ABORTED, write);
     }
     assertThat(SHARD.queryDirectly("SELECT count(*) FROM live.items")).isEqualTo(10);
+  }
+
+  @Test
+  void answersEachPipelinedWriteAndSkipsThoseAfterAnError() {
+    try (ShardSession session = SHARD.openSession("BEGIN", "SAVEPOINT before_writes")) {
+      String sql = "UPDATE items SET value = 1 / ($1 - 3) WHERE id <= $1";
+      List<Response> responses = IntStream.rangeClosed(1, 5).mapToObj(id -> session.executeStatement(SHARD.bindStatement(WRITE, sql, id))).toList();
+      assertThat(responses.get(0).awaitCompletion()).isEqualTo("UPDATE 1");
+      assertThat(responses.get(1).awaitCompletion()).isEqualTo("UPDATE 2");
+      assertThatThrownBy(responses.get(2)::awaitCompletion).hasMessage("division by zero");
+      assertThatThrownBy(responses.get(3)::awaitCompletion).hasMessageContaining("is aborted");
+      assertThatThrownBy(responses.get(4)::awaitCompletion).hasMessageContaining("is aborted");
+      session.executeSql("ROLLBACK TO before_writes");
+      assertThat(SHARD.queryValue(session, READ, "SELECT sum(value) FROM items")).isEqualTo("0");
+    }
+  }
+
+  @Test
+  void reportsARollbackForABackendThatWasTerminatedBeforeTheCommit() throws Exception {
+    try (ShardSession session = SHARD.openSession("BEGIN")) {
+      String pid = SHARD.queryValue(session, WRITE, "DELETE FROM items RETURNING pg_backend_pid()");
+      SHARD.executeAsAdmin("SELECT pg_terminate_backend(" + pid + ", 60000)");
+      assertFailure(Kind.ABORTED, session.endTransaction(TransactionAction.COMMIT, ""));
+    }
   }
 
   @Test
