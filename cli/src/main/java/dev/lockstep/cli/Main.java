@@ -1,9 +1,9 @@
 package dev.lockstep.cli;
 
-import dev.lockstep.cli.backup.RestoreCommand;
-import dev.lockstep.cli.backup.BackupCommand;
 import dev.lockstep.cli.adoption.AdoptCommand;
 import dev.lockstep.cli.adoption.ReleaseCommand;
+import dev.lockstep.cli.backup.BackupCommand;
+import dev.lockstep.cli.backup.RestoreCommand;
 import dev.lockstep.cli.bench.BenchCommand;
 import dev.lockstep.cli.bench.ChaosCommand;
 import dev.lockstep.cli.bench.DemoCommand;
@@ -49,7 +49,9 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       NodeCommand.class,
       MetadataCommand.class,
-      VerifyCommand.class, BackupCommand.class, RestoreCommand.class,
+      VerifyCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       AdoptCommand.class,
       ReleaseCommand.class,
     })

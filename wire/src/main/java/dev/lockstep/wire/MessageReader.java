@@ -1,6 +1,5 @@
 package dev.lockstep.wire;
 
-import java.util.Arrays;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,17 +30,22 @@ public final class MessageReader {
   }
 
   /**
- * Returns whether the next message is completely buffered, and has the type and the first {@code
- * prefixLength} body bytes of {@code previous}. Makes no system call.
- */
-public boolean hasBufferedRepetition(Message previous, int prefixLength) throws IOException {
-  if (buffer.remaining() < HEADER_BYTES || peekType() != previous.type() || peekBodyLength() < prefixLength || peekBodyLength() > buffer.remaining() - HEADER_BYTES) {
-    return false;
+   * Returns whether the next message is completely buffered, and has the type and the first {@code
+   * prefixLength} body bytes of {@code previous}. Makes no system call.
+   */
+  public boolean hasBufferedRepetition(Message previous, int prefixLength) throws IOException {
+    if (buffer.remaining() < HEADER_BYTES
+        || peekType() != previous.type()
+        || peekBodyLength() < prefixLength
+        || peekBodyLength() > buffer.remaining() - HEADER_BYTES) {
+      return false;
+    }
+    return buffer
+        .slice(buffer.position() + HEADER_BYTES, prefixLength)
+        .equals(ByteBuffer.wrap(previous.body(), 0, prefixLength));
   }
-  return buffer.slice(buffer.position() + HEADER_BYTES, prefixLength).equals(ByteBuffer.wrap(previous.body(), 0, prefixLength));
-}
 
-/** Returns whether at least a part of the next message has arrived. */
+  /** Returns whether at least a part of the next message has arrived. */
   public boolean hasAvailableInput() throws IOException {
     return buffer.hasRemaining() || input.available() > 0;
   }

@@ -99,13 +99,17 @@ class BackupTest {
     }
   }
 
-  private static void assertSequencesAndConstraintsRestored(Connection restored) throws SQLException {
-    assertThat(queryText(restored, "INSERT INTO carrier DEFAULT VALUES RETURNING id")).isEqualTo("3");
+  private static void assertSequencesAndConstraintsRestored(Connection restored)
+      throws SQLException {
+    assertThat(queryText(restored, "INSERT INTO carrier DEFAULT VALUES RETURNING id"))
+        .isEqualTo("3");
     int highestId = Integer.parseInt(queryText(restored, "SELECT max(id) FROM \"Odd \"\"name\""));
     String insert = "INSERT INTO \"Odd \"\"name\" (day, ratio) VALUES ";
     assertThat(
             Jdbc.queryList(
-                restored, insert + "('2027-01-01', 1), ('2027-01-02', 1) RETURNING id", row -> row.getInt(1)))
+                restored,
+                insert + "('2027-01-01', 1), ('2027-01-02', 1) RETURNING id",
+                row -> row.getInt(1)))
         .doesNotHaveDuplicates()
         .allMatch(id -> id > highestId);
     assertSqlState("23514", () -> Jdbc.execute(restored, insert + "('2027-01-01', -1)"));
@@ -139,8 +143,8 @@ class BackupTest {
   }
 
   /**
-   * Writer 0 increments its rows on the three shards in turn, so at any instant their amounts descend
-   * and differ by at most 1. Each other writer increments its three rows atomically.
+   * Writer 0 increments its rows on the three shards in turn, so at any instant their amounts
+   * descend and differ by at most 1. Each other writer increments its three rows atomically.
    */
   @Test
   void containsAPrefixOfTheCommitsOfAllShards() throws Exception {
@@ -172,7 +176,8 @@ class BackupTest {
     try (Connection connection = GATEWAY.openConnection(1)) {
       int count = 0;
       while (!stopped) {
-        Jdbc.execute(connection, "UPDATE counter SET amount = amount + 1 WHERE " + filter.apply(count++));
+        Jdbc.execute(
+            connection, "UPDATE counter SET amount = amount + 1 WHERE " + filter.apply(count++));
       }
       return count;
     }
@@ -194,7 +199,8 @@ class BackupTest {
   }
 
   private static BackupManifest writeBackup(Path backup) throws Exception {
-    try (BackupWriter writer = BackupWriter.takeSnapshot(GATEWAY.getCluster().getConnection(), backup)) {
+    try (BackupWriter writer =
+        BackupWriter.takeSnapshot(GATEWAY.getCluster().getConnection(), backup)) {
       return writer.writeFiles();
     }
   }

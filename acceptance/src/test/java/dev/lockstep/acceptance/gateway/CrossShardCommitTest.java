@@ -56,7 +56,8 @@ class CrossShardCommitTest {
         () -> {
           assertThat(GATEWAY.getCluster().runCli("cluster", "pause", "gateway-1").exitCode())
               .isZero();
-          try { awaitEmptyOnAllShards("pg_prepared_xacts");
+          try {
+            awaitEmptyOnAllShards("pg_prepared_xacts");
           } finally {
             GATEWAY.getCluster().getNode("gateway-1").resume();
           }
@@ -195,8 +196,7 @@ class CrossShardCommitTest {
                       .getCluster()
                       .getConnection()
                       .readFromPrimary(
-                          shardId,
-                          shard -> queryText(shard, "SELECT count(*) FROM " + relation)),
+                          shardId, shard -> queryText(shard, "SELECT count(*) FROM " + relation)),
               "0"::equals);
     }
   }

@@ -25,7 +25,8 @@ public final class BackupCommand implements Callable<Integer> {
     try (ClusterConnection connection = cluster.openConnection();
         BackupWriter writer = BackupWriter.takeSnapshot(connection, directory.toAbsolutePath())) {
       System.err.printf(
-          "snapshot taken; commits paused for at most %d ms%n", writer.getPauseDuration().toMillis());
+          "snapshot taken; commits paused for at most %d ms%n",
+          writer.getPauseDuration().toMillis());
       output.printReport(
           BackupReport.fromManifest(writer.writeFiles()), report -> report.printText("Wrote"));
     }

@@ -21,20 +21,25 @@ public final class RestoreCommand implements Callable<Integer> {
   @Parameters(paramLabel = "DIRECTORY", description = "The output of the backup command.")
   Path directory = Path.of("");
 
-  @Option(names = "--dry-run", description = "Only verifies the files' checksums; needs no cluster.")
+  @Option(
+      names = "--dry-run",
+      description = "Only verifies the files' checksums; needs no cluster.")
   boolean dryRun;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     BackupRestorer restorer = dryRun ? BackupRestorer.verifyBackup(directory) : restoreBackup();
-output.printReport(BackupReport.fromManifest(restorer.manifest()), report -> report.printText(dryRun ? "Verified" : "Restored"));
-return 0; }
-
-private BackupRestorer restoreBackup() throws IOException, InterruptedException {
-  try (ClusterConnection connection = cluster.openConnection()) {
-    BackupRestorer restorer = BackupRestorer.verifyBackup(directory);
-    restorer.restoreInto(connection, System.err::println);
-    return restorer;
+    output.printReport(
+        BackupReport.fromManifest(restorer.manifest()),
+        report -> report.printText(dryRun ? "Verified" : "Restored"));
+    return 0;
   }
-}
+
+  private BackupRestorer restoreBackup() throws IOException, InterruptedException {
+    try (ClusterConnection connection = cluster.openConnection()) {
+      BackupRestorer restorer = BackupRestorer.verifyBackup(directory);
+      restorer.restoreInto(connection, System.err::println);
+      return restorer;
+    }
+  }
 }

@@ -1,17 +1,14 @@
 package dev.lockstep.cluster.backup;
 
-import java.util.HexFormat;
-import java.security.NoSuchAlgorithmException;
-import java.security.MessageDigest;
-import java.security.DigestInputStream;
-import java.io.OutputStream;
-import java.io.InputStream;
-import com.google.common.hash.Hashing;
-import com.google.common.io.MoreFiles;
 import dev.lockstep.rpc.DurableFiles;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 
 /** A file in a backup directory; {@code sha256} is hexadecimal. */
 public record BackupFile(String name, long byteCount, String sha256) {
@@ -23,12 +20,14 @@ public record BackupFile(String name, long byteCount, String sha256) {
 
   private static BackupFile describeFile(Path directory, String name) throws IOException {
     Path file = directory.resolve(name);
-    try (DigestInputStream input = new DigestInputStream(Files.newInputStream(file), MessageDigest.getInstance("SHA-256"))) {
-  long byteCount = input.transferTo(OutputStream.nullOutputStream());
-  return new BackupFile(name, byteCount, HexFormat.of().formatHex(input.getMessageDigest().digest()));
-} catch (NoSuchAlgorithmException failure) {
-  throw new IllegalStateException(failure);
-}
+    try (DigestInputStream input =
+        new DigestInputStream(Files.newInputStream(file), MessageDigest.getInstance("SHA-256"))) {
+      long byteCount = input.transferTo(OutputStream.nullOutputStream());
+      return new BackupFile(
+          name, byteCount, HexFormat.of().formatHex(input.getMessageDigest().digest()));
+    } catch (NoSuchAlgorithmException failure) {
+      throw new IllegalStateException(failure);
+    }
   }
 
   void verifyChecksum(Path directory) throws IOException {

@@ -59,7 +59,8 @@ public final class BackupWriter implements AutoCloseable {
         snapshot.close();
         if (attempt == MAX_ATTEMPTS) {
           throw new IOException(
-              "no snapshot was taken in " + attempt + " attempts: " + failure.getMessage(), failure);
+              "no snapshot was taken in " + attempt + " attempts: " + failure.getMessage(),
+              failure);
         }
       } catch (InterruptedException | RuntimeException failure) {
         snapshot.close();
@@ -82,7 +83,8 @@ public final class BackupWriter implements AutoCloseable {
       throw new IOException(directory + " is not a directory");
     }
     Files.createDirectories(
-        directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     try (Stream<Path> entries = Files.list(directory)) {
       if (entries.findAny().isPresent()) {
         throw new IOException(directory + " is not empty");
@@ -91,7 +93,8 @@ public final class BackupWriter implements AutoCloseable {
   }
 
   /** Sequences and PostgreSQL's deparsing functions ignore snapshots, so this reads the present. */
-  private static List<TableEntry> describeTables(ClusterConnection cluster, ClusterSnapshot snapshot)
+  private static List<TableEntry> describeTables(
+      ClusterConnection cluster, ClusterSnapshot snapshot)
       throws SQLException, IOException, InterruptedException {
     List<Connection> shards = snapshot.getConnections();
     List<TableEntry> entries = new ArrayList<>();
@@ -103,7 +106,8 @@ public final class BackupWriter implements AutoCloseable {
               readUnvalidatedConstraints(shards.getFirst(), table),
               SequencePositions.readPositions(shards, table)));
     }
-    if (cluster.metadata().query(new Query.GetCatalog()).version() != snapshot.getCatalog().version()) {
+    if (cluster.metadata().query(new Query.GetCatalog()).version()
+        != snapshot.getCatalog().version()) {
       throw new IOException("DDL changed the catalog during the snapshot");
     }
     return entries;
@@ -163,8 +167,13 @@ public final class BackupWriter implements AutoCloseable {
     } catch (SQLException failure) {
       throw new IOException(
           "the backup is incomplete: reading shard %d failed: %s"
-              .formatted(shard.getShardId(), failure.getMessage()), failure); } }
+              .formatted(shard.getShardId(), failure.getMessage()),
+          failure);
+    }
+  }
 
-@Override
-public void close() { snapshot.close(); }
+  @Override
+  public void close() {
+    snapshot.close();
+  }
 }

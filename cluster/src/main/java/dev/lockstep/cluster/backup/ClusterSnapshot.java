@@ -38,7 +38,8 @@ final class ClusterSnapshot implements AutoCloseable {
   private static final Duration RPC_TIMEOUT = Duration.ofSeconds(10);
 
   /** {@code connection} is in autocommit mode, so it reads the current state. */
-  private record Primary(int shardId, String nodeName, Connection connection, ShardSnapshot snapshot) {}
+  private record Primary(
+      int shardId, String nodeName, Connection connection, ShardSnapshot snapshot) {}
 
   private final ClusterConnection cluster;
   private final Catalog catalog;
@@ -99,7 +100,9 @@ final class ClusterSnapshot implements AutoCloseable {
     }
     if (!resumeCommits() || !paused) {
       throw new IOException(
-          "the shards did not pause their commits together within " + pauseTimeout.toMillis() + " ms");
+          "the shards did not pause their commits together within "
+              + pauseTimeout.toMillis()
+              + " ms");
     }
     pauseDuration = Duration.ofNanos(System.nanoTime() - startNanos);
     Parallel.forEach(getShards(), shard -> shard.checkCatalog(catalog));
@@ -140,7 +143,8 @@ final class ClusterSnapshot implements AutoCloseable {
             primary ->
                 cluster
                     .rpcClient()
-                    .call(primary.nodeName(), method, requests.apply(primary.shardId()), RPC_TIMEOUT))
+                    .call(
+                        primary.nodeName(), method, requests.apply(primary.shardId()), RPC_TIMEOUT))
         .contains(false);
   }
 

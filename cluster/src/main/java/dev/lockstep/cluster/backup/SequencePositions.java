@@ -23,7 +23,8 @@ final class SequencePositions {
     Map<String, Long> values = new TreeMap<>();
     for (List<Position> positions : Parallel.map(shards, shard -> readShard(shard, table))) {
       for (Position position : positions) {
-        values.merge(position.name(), position.value(), position.ascending() ? Math::max : Math::min);
+        values.merge(
+            position.name(), position.value(), position.ascending() ? Math::max : Math::min);
       }
     }
     return values;

@@ -26,8 +26,8 @@ import java.util.zip.GZIPOutputStream;
 import org.postgresql.PGConnection;
 
 /**
- * One shard's part of a backup: a read-only transaction that locks the tables, takes a snapshot, and
- * reads the rows in it. The methods are called in that order. Not thread-safe.
+ * One shard's part of a backup: a read-only transaction that locks the tables, takes a snapshot,
+ * and reads the rows in it. The methods are called in that order. Not thread-safe.
  */
 final class ShardSnapshot implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
@@ -76,7 +76,9 @@ final class ShardSnapshot implements AutoCloseable {
   void lockTables(Catalog catalog) throws SQLException {
     unshardedTables = readUnshardedTables();
     List<String> names = new ArrayList<>(unshardedTables);
-    catalog.tables().forEach(table -> names.add(Sql.qualifyName(table.getNamespace(), table.name())));
+    catalog
+        .tables()
+        .forEach(table -> names.add(Sql.qualifyName(table.getNamespace(), table.name())));
     // The timeout breaks a deadlock with a TRUNCATE that locks the shards in another order.
     Jdbc.execute(
         connection, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET lock_timeout = '1s'");

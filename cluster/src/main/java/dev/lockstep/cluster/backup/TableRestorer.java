@@ -33,7 +33,8 @@ record TableRestorer(ClusterConnection cluster, BackupRestorer backup, TableEntr
   private static final int BUFFER_BYTES = 64 << 10;
 
   /** The settings that determine the value of a constant in DDL. */
-  private static final List<String> DDL_SETTINGS = List.of("TimeZone", "DateStyle", "IntervalStyle");
+  private static final List<String> DDL_SETTINGS =
+      List.of("TimeZone", "DateStyle", "IntervalStyle");
 
   void restoreTable() throws SQLException, IOException, InterruptedException {
     Table table = entry.table();
@@ -78,7 +79,8 @@ record TableRestorer(ClusterConnection cluster, BackupRestorer backup, TableEntr
     return entry.unvalidatedConstraints().entrySet().stream()
         .map(
             constraint ->
-                actionFormat.formatted(Sql.quoteIdentifier(constraint.getKey()), constraint.getValue()))
+                actionFormat.formatted(
+                    Sql.quoteIdentifier(constraint.getKey()), constraint.getValue()))
         .map(action -> "ALTER TABLE " + getQuotedName() + " " + action)
         .toList();
   }
@@ -111,12 +113,14 @@ record TableRestorer(ClusterConnection cluster, BackupRestorer backup, TableEntr
 
   private void loadPartition(Connection gateway, Partition partition)
       throws SQLException, IOException {
-    PartitionFile rows = requireNonNull(backup.manifest().partitionFiles().get(partition.partitionId()));
+    PartitionFile rows =
+        requireNonNull(backup.manifest().partitionFiles().get(partition.partitionId()));
     if (rows.rowCount() == 0) {
       return;
     }
     String sql =
-        "COPY %s %s FROM STDIN".formatted(getQuotedName(), BackupManifest.formatColumnList(entry.table()));
+        "COPY %s %s FROM STDIN"
+            .formatted(getQuotedName(), BackupManifest.formatColumnList(entry.table()));
     try (InputStream input =
         new GZIPInputStream(
             Files.newInputStream(backup.directory().resolve(rows.file().name())), BUFFER_BYTES)) {

@@ -144,11 +144,14 @@ public record TableDdl(String namespace, String tableName) {
   }
 
   /** Returns the FOR VALUES clause of {@code partition}. */
-public static String formatBounds(Partition partition, KeyType keyType) {
-return "FOR VALUES FROM (%s) TO (%s)".formatted(formatBound(keyType, partition.lowerBound()), formatBound(keyType, partition.upperBound()));
-}
+  public static String formatBounds(Partition partition, KeyType keyType) {
+    return "FOR VALUES FROM (%s) TO (%s)"
+        .formatted(
+            formatBound(keyType, partition.lowerBound()),
+            formatBound(keyType, partition.upperBound()));
+  }
 
-private static String formatBound(KeyType keyType, long bound) {
+  private static String formatBound(KeyType keyType, long bound) {
     if (bound == Long.MIN_VALUE) {
       return "MINVALUE";
     }

@@ -15,7 +15,7 @@ final class Admission {
   private final PrimaryContext primary;
   private final ServingAuthority authority;
   private final CommitBarrier commitBarrier = new CommitBarrier();
-private final AtomicLong unreplicatedCommitCount = new AtomicLong();
+  private final AtomicLong unreplicatedCommitCount = new AtomicLong();
   private final AtomicLong confirmedCommitCount = new AtomicLong();
 
   Admission(PrimaryContext primary, ServingAuthority authority) {
@@ -61,14 +61,17 @@ private final AtomicLong unreplicatedCommitCount = new AtomicLong();
     }
   }
 
-  CommitBarrier getCommitBarrier() { return commitBarrier; }
+  CommitBarrier getCommitBarrier() {
+    return commitBarrier;
+  }
 
-/** Returns whether the pause lasted until now, and every earlier commit has replicated. */
-boolean resumeCommits(String pauseId) {
-  return commitBarrier.resumeCommits(pauseId) && primary.replication().confirmReplication(REPLICATION_TIMEOUT);
-}
+  /** Returns whether the pause lasted until now, and every earlier commit has replicated. */
+  boolean resumeCommits(String pauseId) {
+    return commitBarrier.resumeCommits(pauseId)
+        && primary.replication().confirmReplication(REPLICATION_TIMEOUT);
+  }
 
-/** Stops admission until a later write has replicated. */
+  /** Stops admission until a later write has replicated. */
   void recordUnreplicatedCommit() {
     unreplicatedCommitCount.incrementAndGet();
   }

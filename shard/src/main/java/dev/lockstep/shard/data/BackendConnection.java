@@ -1,6 +1,5 @@
 package dev.lockstep.shard.data;
 
-import dev.lockstep.wire.link.BoundStatement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +15,7 @@ import dev.lockstep.wire.PayloadReader;
 import dev.lockstep.wire.PayloadWriter;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.Sockets;
+import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
 import java.io.IOException;
@@ -58,8 +58,9 @@ final class BackendConnection implements AutoCloseable {
   private final MessageWriter writer;
   private final byte[] cancelKey;
 
-/** Whether the connection uses loopback without TLS, which would hide input that has arrived. */
-private final boolean isLocal;
+  /** Whether the connection uses loopback without TLS, which would hide input that has arrived. */
+  private final boolean isLocal;
+
   private final BackendSettings settings = new BackendSettings();
   private final LinkedHashMap<StatementKey, String> statementNames =
       new LinkedHashMap<>(16, 0.75f, true);
@@ -68,7 +69,7 @@ private final boolean isLocal;
   private byte transactionStatus = 'I';
   private boolean replicationWaitCancelled;
   private boolean lexicalSettingChanged;
-private boolean beginUnconfirmed;
+  private boolean beginUnconfirmed;
 
   BackendConnection(PostgresLogin login) throws IOException {
     this.login = login;
@@ -76,7 +77,7 @@ private boolean beginUnconfirmed;
     try {
       Socket transport = BackendStartup.negotiateTls(socket, login);
       isLocal = transport.equals(socket) && socket.getInetAddress().isLoopbackAddress();
-reader = new MessageReader(transport.getInputStream());
+      reader = new MessageReader(transport.getInputStream());
       writer = new MessageWriter(transport.getOutputStream());
       cancelKey = BackendStartup.logIn(login, reader, writer);
       socket.setSoTimeout(0);
@@ -162,23 +163,32 @@ reader = new MessageReader(transport.getInputStream());
   }
 
   /** Reads {@code responseCount} responses, then throws the first error among them. */
-void awaitReady(int responseCount) throws IOException {
-  PostgresException firstError = null;
-  for (int index = 0; index < responseCount; index++) {
-    try { awaitReady(); } catch (PostgresException error) { firstError = firstError == null ? error : firstError; }
+  void awaitReady(int responseCount) throws IOException {
+    PostgresException firstError = null;
+    for (int index = 0; index < responseCount; index++) {
+      try {
+        awaitReady();
+      } catch (PostgresException error) {
+        firstError = firstError == null ? error : firstError;
+      }
+    }
+    if (firstError != null) {
+      throw firstError;
+    }
   }
-  if (firstError != null) { throw firstError; }
-}
 
-/**
- * Throws if the idle backend has been terminated. A local backend has then already delivered its
- * last message, so without input no round trip is required.
- */
-void checkAlive() throws IOException {
-  if (!isLocal || hasAvailableInput()) { sendSync(); awaitReady(); }
-}
+  /**
+   * Throws if the idle backend has been terminated. A local backend has then already delivered its
+   * last message, so without input no round trip is required.
+   */
+  void checkAlive() throws IOException {
+    if (!isLocal || hasAvailableInput()) {
+      sendSync();
+      awaitReady();
+    }
+  }
 
-private void readResponse(Consumer<Message> rowConsumer) throws IOException {
+  private void readResponse(Consumer<Message> rowConsumer) throws IOException {
     Message error = null;
     for (Message message = readMessage();
         message.type() != BackendType.READY_FOR_QUERY;
@@ -204,24 +214,26 @@ private void readResponse(Consumer<Message> rowConsumer) throws IOException {
   }
 
   /** Opens a transaction in the round trip of the next statement, which fails if BEGIN does. */
-void sendBegin() {
-  BoundStatement begin = BoundStatement.ofSql("BEGIN");
-  sendBind(begin.template(), 0, "", begin.bindings());
-  sendExecute("", 0);
-  beginUnconfirmed = true;
-  transactionStatus = 'T';
-}
+  void sendBegin() {
+    BoundStatement begin = BoundStatement.ofSql("BEGIN");
+    sendBind(begin.template(), 0, "", begin.bindings());
+    sendExecute("", 0);
+    beginUnconfirmed = true;
+    transactionStatus = 'T';
+  }
 
-private void confirmBegin() throws IOException {
-  beginUnconfirmed = false;
-  for (Message message = readMessage(); message.type() != BackendType.COMMAND_COMPLETE; message = readMessage()) {
-    if (message.type() == BackendType.ERROR_RESPONSE) {
-      throw new IOException("BEGIN failed: " + PostgresException.decode(message).getMessage());
+  private void confirmBegin() throws IOException {
+    beginUnconfirmed = false;
+    for (Message message = readMessage();
+        message.type() != BackendType.COMMAND_COMPLETE;
+        message = readMessage()) {
+      if (message.type() == BackendType.ERROR_RESPONSE) {
+        throw new IOException("BEGIN failed: " + PostgresException.decode(message).getMessage());
+      }
     }
   }
-}
 
-void sendQuery(String sql) {
+  void sendQuery(String sql) {
     writer.beginMessage(FrontendType.QUERY).writeString(sql).endMessage();
   }
 
@@ -335,7 +347,9 @@ void sendQuery(String sql) {
 
   /** Sends the buffered messages and reads one. A FATAL error is an IOException. */
   Message readMessage() throws IOException {
-if (beginUnconfirmed) { confirmBegin(); }
+    if (beginUnconfirmed) {
+      confirmBegin();
+    }
     writer.flush();
     Message message =
         reader.peekBodyLength() > MAX_MESSAGE_BYTES ? readTruncatedMessage() : reader.readMessage();

@@ -30,7 +30,7 @@ final class ConnectionLease implements AutoCloseable {
   private boolean committing;
   private boolean released;
   private volatile boolean aborted;
-private volatile boolean expired;
+  private volatile boolean expired;
 
   ConnectionLease(ConnectionPool pool, Admission admission)
       throws IOException, InterruptedException {
@@ -50,12 +50,16 @@ private volatile boolean expired;
    * @throws LinkException OUTCOME_UNKNOWN if the command may have taken effect
    */
   void runCommit(CommitCommand command) throws IOException {
-  admission.getCommitBarrier().enterCommit();
-  try { runUnpausedCommit(command); } finally { admission.getCommitBarrier().exitCommit(); }
-}
+    admission.getCommitBarrier().enterCommit();
+    try {
+      runUnpausedCommit(command);
+    } finally {
+      admission.getCommitBarrier().exitCommit();
+    }
+  }
 
-/** Like {@link #runCommit}, for a decided transaction, which must finish while commits pause. */
-void runUnpausedCommit(CommitCommand command) throws IOException {
+  /** Like {@link #runCommit}, for a decided transaction, which must finish while commits pause. */
+  void runUnpausedCommit(CommitCommand command) throws IOException {
     synchronized (cancelLock) {
       setCommitting(true);
     }
@@ -94,20 +98,20 @@ void runUnpausedCommit(CommitCommand command) throws IOException {
   }
 
   /** Aborts the transaction and frees its capacity in the pool without waiting for the holder. */
-synchronized void expireLease() {
-  if (isInterruptible()) {
-    expired = true;
-    abortTransaction();
-    released = true;
-    pool.releaseConnection(connection);
+  synchronized void expireLease() {
+    if (isInterruptible()) {
+      expired = true;
+      abortTransaction();
+      released = true;
+      pool.releaseConnection(connection);
+    }
   }
-}
 
-boolean isExpired() {
-  return expired;
-}
+  boolean isExpired() {
+    return expired;
+  }
 
-void cancelStatement() {
+  void cancelStatement() {
     synchronized (cancelLock) {
       if (isInterruptible()) {
         sendCancel();
@@ -131,7 +135,11 @@ void cancelStatement() {
   @Override
   public void close() {
     synchronized (cancelLock) {
-      synchronized (this) { if (released) { return; } released = true;
+      synchronized (this) {
+        if (released) {
+          return;
+        }
+        released = true;
       }
     }
     if (pool.isLeaseRetired(acquiredNanos)) {

@@ -1,11 +1,10 @@
 package dev.lockstep.shard.data;
 
-import java.time.Duration;
-import dev.lockstep.rpc.RpcServer;
 import dev.lockstep.client.BackupMethods;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RequestDeclinedException;
+import dev.lockstep.rpc.RpcServer;
 import dev.lockstep.shard.PrimaryContext;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.MessageReader;
@@ -19,6 +18,7 @@ import dev.lockstep.wire.link.LinkProtocol;
 import java.io.IOException;
 import java.net.Socket;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,13 +46,25 @@ public final class DataServer implements AutoCloseable {
   }
 
   private void registerMethods(RpcServer server) {
-server.register(PreparedTransactionResolver.RESOLVE_TRANSACTION, this::resolveTransaction);
-server.register(DecisionCollector.LIST_PREPARED, request -> new DecisionCollector.PreparedTransactions(getService(request.shardId()).getDecisions().confirmPreparedIds()));
-server.register(BackupMethods.PAUSE_COMMITS, request -> getService(request.shardId()).getAdmission().getCommitBarrier().pauseCommits(request.pauseId(), Duration.ofMillis(request.timeoutMillis())));
-server.register(BackupMethods.RESUME_COMMITS, request -> getService(request.shardId()).getAdmission().resumeCommits(request.pauseId()));
-}
+    server.register(PreparedTransactionResolver.RESOLVE_TRANSACTION, this::resolveTransaction);
+    server.register(
+        DecisionCollector.LIST_PREPARED,
+        request ->
+            new DecisionCollector.PreparedTransactions(
+                getService(request.shardId()).getDecisions().confirmPreparedIds()));
+    server.register(
+        BackupMethods.PAUSE_COMMITS,
+        request ->
+            getService(request.shardId())
+                .getAdmission()
+                .getCommitBarrier()
+                .pauseCommits(request.pauseId(), Duration.ofMillis(request.timeoutMillis())));
+    server.register(
+        BackupMethods.RESUME_COMMITS,
+        request -> getService(request.shardId()).getAdmission().resumeCommits(request.pauseId()));
+  }
 
-/** Sets the source of the reason that a refusal gives for a shard that is not served. */
+  /** Sets the source of the reason that a refusal gives for a shard that is not served. */
   public void setProblemSource(IntFunction<Optional<String>> source) {
     problems = source;
   }
@@ -96,12 +108,18 @@ server.register(BackupMethods.RESUME_COMMITS, request -> getService(request.shar
     try {
       int version = payload.readInt();
       if (version < LinkProtocol.OLDEST_VERSION || version > LinkProtocol.VERSION) {
-throw new RequestDeclinedException("link protocol version %d is not supported; expected %d to %d".formatted(version, LinkProtocol.OLDEST_VERSION, LinkProtocol.VERSION));
+        throw new RequestDeclinedException(
+            "link protocol version %d is not supported; expected %d to %d"
+                .formatted(version, LinkProtocol.OLDEST_VERSION, LinkProtocol.VERSION));
       }
       DataService service = getService(payload.readInt());
       writer.writeEmptyMessage(LinkProtocol.LINK_ACCEPTED);
       writer.flush();
-      service.serveLink(new DataService.LinkHeader(opening.type(), version, payload.readLong()), socket, reader, tls.getOutputStream());
+      service.serveLink(
+          new DataService.LinkHeader(opening.type(), version, payload.readLong()),
+          socket,
+          reader,
+          tls.getOutputStream());
     } catch (RequestDeclinedException refusal) {
       writer.writeMessage(
           new LinkException(LinkException.Kind.ABORTED, String.valueOf(refusal.getMessage()))

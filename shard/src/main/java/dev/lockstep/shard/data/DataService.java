@@ -20,8 +20,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,9 +36,9 @@ public final class DataService implements AutoCloseable {
   private static final int RESERVED_CONNECTIONS = 50;
 
   /** The first message of a link. */
-record LinkHeader(byte type, int version, long linkId) {}
+  record LinkHeader(byte type, int version, long linkId) {}
 
-private final int shardId;
+  private final int shardId;
   private final PostgresLogin agentLogin;
   private final WriteLatencyMonitor latencyMonitor;
   private final Admission admission;
@@ -54,7 +52,7 @@ private final int shardId;
   private final PreparedTransactionResolver resolver;
   private final AtomicLong ddlGeneration = new AtomicLong();
   private final DecisionCollector collector;
-private final SessionRegistry sessions = new SessionRegistry();
+  private final SessionRegistry sessions = new SessionRegistry();
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final boolean hostsUserObjects;
   private volatile RoutineNames routineNames = RoutineNames.NONE;
@@ -87,8 +85,8 @@ private final SessionRegistry sessions = new SessionRegistry();
     batchPool = new ConnectionPool(primary, WriteBatcher.MAX_CONCURRENT_BATCHES);
     decisions = new DecisionStore(primary);
     PeerShards peers = new PeerShards(node);
-resolver = new PreparedTransactionResolver(peers, primary);
-collector = new DecisionCollector(shardId, decisions, peers);
+    resolver = new PreparedTransactionResolver(peers, primary);
+    collector = new DecisionCollector(shardId, decisions, peers);
     batcher = new WriteBatcher(this, batchPool);
     maintenance =
         new PeriodicTask(
@@ -97,7 +95,7 @@ collector = new DecisionCollector(shardId, decisions, peers);
             this::runMaintenance);
     maintenance.start();
     resolver.start();
-collector.start();
+    collector.start();
   }
 
   /** Returns the gate that a swap of the table must close. */
@@ -130,21 +128,20 @@ collector.start();
   }
 
   /** Serves one link until it closes. {@code socket} is the TCP socket below {@code output}. */
-  void serveLink(
-      LinkHeader header, Socket socket, MessageReader reader, OutputStream output)
+  void serveLink(LinkHeader header, Socket socket, MessageReader reader, OutputStream output)
       throws IOException, InterruptedException {
     sockets.add(socket);
     try {
       if (closed) {
         return;
       }
-      switch (header.type()) { case LinkProtocol.OPEN_SESSION -> serveSessionLink(header, socket, reader, output);
-case LinkProtocol.OPEN_HEARTBEATS -> sessions.receiveHeartbeats(reader);
+      switch (header.type()) {
+        case LinkProtocol.OPEN_SESSION -> serveSessionLink(header, socket, reader, output);
+        case LinkProtocol.OPEN_HEARTBEATS -> sessions.receiveHeartbeats(reader);
         case LinkProtocol.OPEN_WRITES ->
             WriteLinkHandler.serveRequests(batcher, reader, new SharedWriter(output, socket));
         case LinkProtocol.CANCEL ->
-            sessions.findSession(header.linkId())
-                .ifPresent(GatedSession::cancelStatement);
+            sessions.findSession(header.linkId()).ifPresent(GatedSession::cancelStatement);
         default -> throw new ProtocolException("unknown link type " + header.type());
       }
     } finally {
@@ -152,10 +149,12 @@ case LinkProtocol.OPEN_HEARTBEATS -> sessions.receiveHeartbeats(reader);
     }
   }
 
-  private void serveSessionLink(LinkHeader header, Socket socket, MessageReader reader, OutputStream output)
+  private void serveSessionLink(
+      LinkHeader header, Socket socket, MessageReader reader, OutputStream output)
       throws IOException, InterruptedException {
     try (GatedSession session = new GatedSession(this)) {
-      sessions.addSession(header.linkId(), new SessionRegistry.Registration(session, socket, header.version() > 1));
+      sessions.addSession(
+          header.linkId(), new SessionRegistry.Registration(session, socket, header.version() > 1));
       new SessionLinkHandler(this, session, reader, new MessageWriter(output)).serveRequests();
     } finally {
       sessions.removeSession(header.linkId());
@@ -164,7 +163,7 @@ case LinkProtocol.OPEN_HEARTBEATS -> sessions.receiveHeartbeats(reader);
 
   private void runMaintenance() throws SQLException {
     sessions.expireSilentSessions(MAINTENANCE_INTERVAL);
-sessionPool.closeIdleConnections();
+    sessionPool.closeIdleConnections();
     batchPool.closeIdleConnections();
     decisions.deleteObsoleteRecords();
   }
@@ -242,7 +241,7 @@ sessionPool.closeIdleConnections();
     closed = true;
     maintenance.close();
     resolver.close();
-collector.close();
+    collector.close();
     sessionPool.close();
     batchPool.close();
     sockets.forEach(Sockets::closeQuietly);

@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>Every local transaction that was open has ended. The only transaction that can record the
- *       commit began before any shard prepared, so a later question gets the answer "aborted" again.
+ *       commit began before any shard prepared, so a later question gets the answer "aborted"
+ *       again.
  *   <li>No shard has the transaction prepared. A commit record follows all prepares, so no shard
  *       can need it again.
  * </ul>

@@ -1,11 +1,5 @@
 package dev.lockstep.shard.data;
 
-import java.util.stream.Collectors;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Set;
-import java.util.Optional;
-import java.util.HashSet;
-import java.util.Collection;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.shard.PrimaryContext;
 import dev.lockstep.wire.link.Access;
@@ -16,10 +10,16 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 
 /**
  * The write-once outcomes of the cross-shard transactions that this shard decides. A commit record
@@ -53,11 +53,11 @@ final class DecisionStore {
       """;
 
   private static final int MAX_CONNECTIONS = 4;
-private static final int MAX_SCANNED_RECORDS = 20_000;
+  private static final int MAX_SCANNED_RECORDS = 20_000;
 
   private final PrimaryContext primary;
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTIONS);
-private final AtomicBoolean recordWritten = new AtomicBoolean();
+  private final AtomicBoolean recordWritten = new AtomicBoolean();
   private final Queue<String> obsoleteHashes = new ConcurrentLinkedQueue<>();
 
   DecisionStore(PrimaryContext primary) {
@@ -78,12 +78,18 @@ private final AtomicBoolean recordWritten = new AtomicBoolean();
   boolean resolveOutcome(String tokenHash) throws SQLException {
     boolean committed;
     try {
-      committed = callWithConnection(connection -> Jdbc.queryOne(connection,
-              """
-              INSERT INTO lockstep_transaction.decision_v1 AS decision VALUES (?, false)
-              ON CONFLICT (token_hash) DO UPDATE SET committed = decision.committed
-              RETURNING committed
-              """, row -> row.getBoolean(1), tokenHash));
+      committed =
+          callWithConnection(
+              connection ->
+                  Jdbc.queryOne(
+                      connection,
+                      """
+                      INSERT INTO lockstep_transaction.decision_v1 AS decision VALUES (?, false)
+                      ON CONFLICT (token_hash) DO UPDATE SET committed = decision.committed
+                      RETURNING committed
+                      """,
+                      row -> row.getBoolean(1),
+                      tokenHash));
     } finally {
       markRecordWritten();
     }
@@ -99,9 +105,13 @@ private final AtomicBoolean recordWritten = new AtomicBoolean();
   }
 
   static Set<GlobalTransactionId> readPreparedIds(Connection connection) throws SQLException {
-    return Jdbc.queryList(connection,
-        "SELECT gid FROM pg_catalog.pg_prepared_xacts WHERE database = current_database()",
-        row -> GlobalTransactionId.parse(row.getString(1))).stream().flatMap(Optional::stream).collect(Collectors.toSet());
+    return Jdbc.queryList(
+            connection,
+            "SELECT gid FROM pg_catalog.pg_prepared_xacts WHERE database = current_database()",
+            row -> GlobalTransactionId.parse(row.getString(1)))
+        .stream()
+        .flatMap(Optional::stream)
+        .collect(Collectors.toSet());
   }
 
   private void confirmReplication() throws SQLException {
@@ -122,12 +132,16 @@ private final AtomicBoolean recordWritten = new AtomicBoolean();
 
   /** Returns the keys of at most {@link #MAX_SCANNED_RECORDS} records. */
   Set<String> readTokenHashes() throws SQLException {
-    return queryValues("SELECT token_hash FROM lockstep_transaction.decision_v1 LIMIT ?", MAX_SCANNED_RECORDS);
+    return queryValues(
+        "SELECT token_hash FROM lockstep_transaction.decision_v1 LIMIT ?", MAX_SCANNED_RECORDS);
   }
 
   /** Returns a mutable set of those {@code tokenHashes} that have a record. */
   Set<String> filterExisting(Set<String> tokenHashes) throws SQLException {
-    return queryValues("SELECT token_hash FROM lockstep_transaction.decision_v1 WHERE token_hash = ANY (?::text[])", (Object) tokenHashes.toArray(String[]::new));
+    return queryValues(
+        "SELECT token_hash FROM lockstep_transaction.decision_v1 WHERE token_hash = ANY"
+            + " (?::text[])",
+        (Object) tokenHashes.toArray(String[]::new));
   }
 
   /** Returns a mutable set of the virtual ids of the server's other open transactions. */
@@ -140,7 +154,9 @@ private final AtomicBoolean recordWritten = new AtomicBoolean();
   }
 
   private Set<String> queryValues(String sql, Object... parameters) throws SQLException {
-    return new HashSet<>(callWithConnection(connection -> Jdbc.queryList(connection, sql, row -> row.getString(1), parameters)));
+    return new HashSet<>(
+        callWithConnection(
+            connection -> Jdbc.queryList(connection, sql, row -> row.getString(1), parameters)));
   }
 
   private <T> T callWithConnection(Jdbc.TransactionBody<T> body) throws SQLException {
@@ -168,7 +184,12 @@ private final AtomicBoolean recordWritten = new AtomicBoolean();
 
   void deleteRecords(Collection<String> tokenHashes) throws SQLException {
     if (!tokenHashes.isEmpty()) {
-      callWithConnection(connection -> Jdbc.update(connection, "DELETE FROM lockstep_transaction.decision_v1 WHERE token_hash = ANY (?::text[])", (Object) tokenHashes.toArray(String[]::new)));
+      callWithConnection(
+          connection ->
+              Jdbc.update(
+                  connection,
+                  "DELETE FROM lockstep_transaction.decision_v1 WHERE token_hash = ANY (?::text[])",
+                  (Object) tokenHashes.toArray(String[]::new)));
     }
   }
 }

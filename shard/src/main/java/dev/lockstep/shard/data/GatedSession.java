@@ -1,6 +1,5 @@
 package dev.lockstep.shard.data;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.LinkException;
@@ -17,11 +16,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The PostgreSQL side of one session link: its connection lease and the tables that its transaction
- * holds in the gate. Only {@link #findActivity}, the cancel methods and those that say so are thread-safe.
+ * holds in the gate. Only {@link #findActivity}, the cancel methods and those that say so are
+ * thread-safe.
  */
 final class GatedSession implements AutoCloseable {
   private static final long NO_SNAPSHOT = Long.MAX_VALUE;
@@ -43,11 +44,11 @@ final class GatedSession implements AutoCloseable {
   private final Set<PartitionCacheRefresh> deferredRefreshes = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean partitionAttached = new AtomicBoolean();
   private final AtomicLong silenceNanos = new AtomicLong();
-private boolean rowsReturned;
+  private boolean rowsReturned;
   private volatile @Nullable ConnectionLease lease;
   private long swapCountAtSnapshot = NO_SNAPSHOT;
   private boolean pinned;
-private boolean requiresReset;
+  private boolean requiresReset;
   private volatile long clientId;
   private volatile long requestStartNanos = NO_REQUEST;
   private volatile long deadlockedRequestStartNanos = NO_REQUEST;
@@ -86,25 +87,25 @@ private boolean requiresReset;
   }
 
   /** Records that the gateway is running. Thread-safe. */
-void recordHeartbeat() {
-  silenceNanos.set(0);
-}
-
-/**
- * Adds {@code interval} to the gateway's silence and returns the total. Beyond {@code timeout}, the
- * transaction is rolled back and its connection released. Thread-safe.
- */
-Duration addSilence(Duration interval, Duration timeout) {
-  // Read first: a request records its heartbeat before it acquires a lease.
-  ConnectionLease holder = lease;
-  Duration silence = Duration.ofNanos(silenceNanos.addAndGet(interval.toNanos()));
-  if (holder != null && silence.compareTo(timeout) > 0) {
-    holder.expireLease();
+  void recordHeartbeat() {
+    silenceNanos.set(0);
   }
-  return silence;
-}
 
-void pinConnection() {
+  /**
+   * Adds {@code interval} to the gateway's silence and returns the total. Beyond {@code timeout},
+   * the transaction is rolled back and its connection released. Thread-safe.
+   */
+  Duration addSilence(Duration interval, Duration timeout) {
+    // Read first: a request records its heartbeat before it acquires a lease.
+    ConnectionLease holder = lease;
+    Duration silence = Duration.ofNanos(silenceNanos.addAndGet(interval.toNanos()));
+    if (holder != null && silence.compareTo(timeout) > 0) {
+      holder.expireLease();
+    }
+    return silence;
+  }
+
+  void pinConnection() {
     pinned = true;
   }
 
@@ -128,8 +129,9 @@ void pinConnection() {
     Admission admission = service.getAdmission();
     Versions versions = template.versions();
     ConnectionLease holder = acquireLease();
-    requiresReset = requiresReset || service.hostsUserObjects() || SessionEffects.canLeaveState(template);
-boolean hasNoSnapshot = swapCountAtSnapshot == NO_SNAPSHOT;
+    requiresReset =
+        requiresReset || service.hostsUserObjects() || SessionEffects.canLeaveState(template);
+    boolean hasNoSnapshot = swapCountAtSnapshot == NO_SNAPSHOT;
     if (versions.dependsOnCatalog()) {
       admission.checkServing();
       List<Long> tableIds = versions.tables().stream().map(Versions.TableVersion::tableId).toList();
@@ -288,7 +290,7 @@ boolean hasNoSnapshot = swapCountAtSnapshot == NO_SNAPSHOT;
   LinkException translateFailure(IOException failure) {
     ConnectionLease holder = lease;
     boolean expired = holder != null && holder.isExpired();
-if (holder != null && holder.isAborted() && !expired) {
+    if (holder != null && holder.isAborted() && !expired) {
       return new LinkException(
           LinkException.Kind.ABORTED, "the transaction blocked a schema change");
     }
@@ -298,7 +300,8 @@ if (holder != null && holder.isAborted() && !expired) {
             : LinkException.Kind.OUTCOME_UNKNOWN,
         "a PostgreSQL session of shard "
             + service.getShardId()
-            + " ended: " + (expired ? "the heartbeat of its gateway timed out" : failure.getMessage()));
+            + " ended: "
+            + (expired ? "the heartbeat of its gateway timed out" : failure.getMessage()));
   }
 
   /** Returns the connection to the pool unless a transaction is open or the session is pinned. */
@@ -306,7 +309,10 @@ if (holder != null && holder.isAborted() && !expired) {
     ConnectionLease holder = lease;
     if (holder != null && !pinned && !isInTransaction()) {
       try {
-        if (requiresReset) { requiresReset = false; holder.getConnection().resetSession(); }
+        if (requiresReset) {
+          requiresReset = false;
+          holder.getConnection().resetSession();
+        }
       } catch (IOException | PostgresException failure) {
         holder.getConnection().close();
       }

@@ -2,7 +2,6 @@ package dev.lockstep.shard.data;
 
 import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.PeriodicTask;
 import dev.lockstep.rpc.RpcMethod;
 import dev.lockstep.shard.PrimaryContext;
@@ -12,14 +11,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +31,6 @@ final class PreparedTransactionResolver implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PreparedTransactionResolver.class);
   private static final Duration SCAN_INTERVAL = Duration.ofMillis(500);
   private static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(1);
-  
 
   record Resolution(boolean committed) {}
 
@@ -49,7 +44,8 @@ final class PreparedTransactionResolver implements AutoCloseable {
   /** When a scan first saw each prepared transaction. Used only by the scanning thread. */
   private final Map<GlobalTransactionId, Long> firstSeenNanos = new HashMap<>();
 
-  PreparedTransactionResolver(PeerShards peers, PrimaryContext primary) { this.peers = peers;
+  PreparedTransactionResolver(PeerShards peers, PrimaryContext primary) {
+    this.peers = peers;
     this.primary = primary;
     task =
         new PeriodicTask(
@@ -95,15 +91,16 @@ final class PreparedTransactionResolver implements AutoCloseable {
     Set<GlobalTransactionId> expired = Set.copyOf(expiredIds);
     expiredIds.removeAll(expired);
     try (Connection connection = primary.applicationLogin().openConnection()) {
-      Set<GlobalTransactionId> globalIds =
-          DecisionStore.readPreparedIds(connection);
+      Set<GlobalTransactionId> globalIds = DecisionStore.readPreparedIds(connection);
       firstSeenNanos.keySet().retainAll(globalIds);
       long now = System.nanoTime();
       Map<GlobalTransactionId, CompletableFuture<Resolution>> outcomes = new HashMap<>();
       for (GlobalTransactionId globalId : globalIds) {
         long ageNanos = now - firstSeenNanos.computeIfAbsent(globalId, _ -> now);
         if (resolvesAll || expired.contains(globalId) || ageNanos > GATEWAY_TIMEOUT.toNanos()) {
-          outcomes.put(globalId, peers.callPrimary(globalId.decisionShardId(), RESOLVE_TRANSACTION, globalId));
+          outcomes.put(
+              globalId,
+              peers.callPrimary(globalId.decisionShardId(), RESOLVE_TRANSACTION, globalId));
         }
       }
       outcomes.forEach((globalId, outcome) -> finishTransaction(connection, globalId, outcome));
@@ -112,8 +109,6 @@ final class PreparedTransactionResolver implements AutoCloseable {
       throw failure;
     }
   }
-
-  
 
   private void finishTransaction(
       Connection connection, GlobalTransactionId globalId, CompletableFuture<Resolution> outcome) {

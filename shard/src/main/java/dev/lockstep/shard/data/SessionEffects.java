@@ -1,7 +1,7 @@
 package dev.lockstep.shard.data;
 
-import dev.lockstep.sql.Token;
 import dev.lockstep.sql.Lexer;
+import dev.lockstep.sql.Token;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.StatementTemplate;
 import java.util.List;
@@ -9,7 +9,8 @@ import java.util.regex.Pattern;
 
 /**
  * Recognizes the statements after which a connection requires no reset. It applies only to a shard
- * without user-defined objects, where a query runs no function with side effects unless it names it.
+ * without user-defined objects, where a query runs no function with side effects unless it names
+ * it.
  */
 final class SessionEffects {
   /** Tokenizing a longer statement costs about as much as the reset. */
@@ -33,6 +34,7 @@ final class SessionEffects {
     return tokens.isEmpty()
         || !(tokens.getFirst().isWord("select") || tokens.getFirst().isWord("begin"))
         || tokens.stream()
-            .anyMatch(token -> token.isIdentifier() && STATEFUL_WORD.matcher(token.value()).matches());
+            .anyMatch(
+                token -> token.isIdentifier() && STATEFUL_WORD.matcher(token.value()).matches());
   }
 }

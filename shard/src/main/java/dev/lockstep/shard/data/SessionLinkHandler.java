@@ -1,12 +1,8 @@
 package dev.lockstep.shard.data;
 
 import dev.lockstep.core.SqlState;
-import java.util.Arrays;
-import dev.lockstep.core.Sql;
-import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.wire.BackendType;
-import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.FrontendType;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.MessageReader;
@@ -14,7 +10,6 @@ import dev.lockstep.wire.MessageWriter;
 import dev.lockstep.wire.PayloadReader;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
-import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.GlobalTransactionId;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.LinkProtocol;
@@ -22,7 +17,7 @@ import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.TransactionAction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -41,46 +36,54 @@ final class SessionLinkHandler {
       new PostgresException("40P01", "deadlock detected across shards")
           .toMessage(BackendType.ERROR_RESPONSE);
 
-  private static final Message SKIPPED_ERROR = new PostgresException(SqlState.IN_FAILED_SQL_TRANSACTION, "current transaction is aborted, commands ignored until end of transaction block").toMessage(BackendType.ERROR_RESPONSE);
+  private static final Message SKIPPED_ERROR =
+      new PostgresException(
+              SqlState.IN_FAILED_SQL_TRANSACTION,
+              "current transaction is aborted, commands ignored until end of transaction block")
+          .toMessage(BackendType.ERROR_RESPONSE);
 
-private final DataService service;
+  private final DataService service;
   private final GatedSession session;
   private final TransactionFinisher finisher;
-private final MessageReader reader;
+  private final MessageReader reader;
   private final MessageWriter writer;
   private Map<String, String> settings = Map.of();
   private @Nullable LinkException terminalFailure;
   private boolean ddlExecuted;
   private boolean beginPending;
 
-/** The requests that PostgreSQL has received behind the one whose response is being relayed. */
-private int pipelinedRequestCount;
-
-  
+  /** The requests that PostgreSQL has received behind the one whose response is being relayed. */
+  private int pipelinedRequestCount;
 
   SessionLinkHandler(
       DataService service, GatedSession session, MessageReader reader, MessageWriter writer) {
     this.service = service;
     this.session = session;
     this.finisher = new TransactionFinisher(service, session);
-this.reader = reader;
+    this.reader = reader;
     this.writer = writer;
   }
 
   /** Runs until the link fails or closes. */
   void serveRequests() throws IOException, InterruptedException {
-    try (finisher) { while (true) { receiveRequest();
+    try (finisher) {
+      while (true) {
+        receiveRequest();
         if (!reader.hasBufferedInput()) {
           writer.flush();
         }
         // A prepared transaction keeps the connection: statements that wait for its locks could
         // otherwise occupy the whole pool and block its second phase.
-        if (!finisher.hasPreparedTransaction()) { session.releaseIdleConnection(); } } }
+        if (!finisher.hasPreparedTransaction()) {
+          session.releaseIdleConnection();
+        }
+      }
+    }
   }
 
   private void receiveRequest() throws IOException, InterruptedException {
     int length = reader.peekBodyLength();
-session.recordHeartbeat();
+    session.recordHeartbeat();
     if (reader.peekType() == FrontendType.COPY_DATA) {
       // The remainder of a COPY that has already failed.
       reader.skipMessage();
@@ -138,7 +141,7 @@ session.recordHeartbeat();
       sendFailure(failure);
     }
     answerSkippedRequests(failure);
-session.exitAfterResponse();
+    session.exitAfterResponse();
     if (ddlExecuted) {
       service.getDdlGeneration().incrementAndGet();
       ddlExecuted = session.isInTransaction() || finisher.hasPreparedTransaction();
@@ -157,17 +160,25 @@ session.exitAfterResponse();
   }
 
   private void sendReadyForQuery() {
-writer.beginMessage(BackendType.READY_FOR_QUERY).writeByte(session.getTransactionStatus()).endMessage();
-}
-
-/** PostgreSQL does not run the pipelined requests that follow an error. */
-private void answerSkippedRequests(@Nullable LinkException failure) {
-  for (; pipelinedRequestCount > 0; pipelinedRequestCount--) {
-    if (failure == null) { writer.writeMessage(SKIPPED_ERROR); sendReadyForQuery(); } else { sendFailure(failure); }
+    writer
+        .beginMessage(BackendType.READY_FOR_QUERY)
+        .writeByte(session.getTransactionStatus())
+        .endMessage();
   }
-}
 
-private void executeRequest(Message request) throws IOException, InterruptedException {
+  /** PostgreSQL does not run the pipelined requests that follow an error. */
+  private void answerSkippedRequests(@Nullable LinkException failure) {
+    for (; pipelinedRequestCount > 0; pipelinedRequestCount--) {
+      if (failure == null) {
+        writer.writeMessage(SKIPPED_ERROR);
+        sendReadyForQuery();
+      } else {
+        sendFailure(failure);
+      }
+    }
+  }
+
+  private void executeRequest(Message request) throws IOException, InterruptedException {
     PayloadReader payload = request.openPayload();
     if (request.type() == LinkProtocol.END_TRANSACTION) {
       endTransaction(TransactionAction.valueOf(payload.readString()), payload.readString());
@@ -177,15 +188,15 @@ private void executeRequest(Message request) throws IOException, InterruptedExce
     session.beginRequest();
     switch (request.type()) {
       case LinkProtocol.EXECUTE -> {
-  StatementTemplate template = admitTemplate(payload);
-  if (template.sql().equals("BEGIN") && !connection.isInTransaction()) {
-    connection.sendBegin();
-    beginPending = false;
-    writer.beginMessage(BackendType.COMMAND_COMPLETE).writeString("BEGIN").endMessage();
-    return;
-  }
-  sendExecutions(connection, template, request, payload);
-}
+        StatementTemplate template = admitTemplate(payload);
+        if (template.sql().equals("BEGIN") && !connection.isInTransaction()) {
+          connection.sendBegin();
+          beginPending = false;
+          writer.beginMessage(BackendType.COMMAND_COMPLETE).writeString("BEGIN").endMessage();
+          return;
+        }
+        sendExecutions(connection, template, request, payload);
+      }
       case LinkProtocol.FETCH -> {
         session.getSearchPath().restoreIsolation(connection, settings);
         connection.sendExecute(payload.readString(), payload.readInt());
@@ -221,23 +232,41 @@ private void executeRequest(Message request) throws IOException, InterruptedExce
   }
 
   /** Sends a request, and with it the buffered requests that repeat its write with other values. */
-private void sendExecutions(BackendConnection connection, StatementTemplate template, Message request, PayloadReader payload) throws IOException {
-  String portalName = payload.readString();
-  int rowLimit = payload.readInt();
-  byte[] bindings = payload.readRemainder();
-  sendExecute(connection, template, portalName, rowLimit, bindings);
-  if (template.access() != Access.READ && template.reusable() && rowLimit == 0 && connection.isInTransaction()) {
-    int prefixLength = request.body().length - bindings.length;
-    while (reader.hasBufferedRepetition(request, prefixLength)) {
-      byte[] body = reader.readMessage().body();
-      pipelinedRequestCount++;
-      sendExecute(connection, template, portalName, 0, Arrays.copyOfRange(body, prefixLength, body.length));
+  private void sendExecutions(
+      BackendConnection connection,
+      StatementTemplate template,
+      Message request,
+      PayloadReader payload)
+      throws IOException {
+    String portalName = payload.readString();
+    int rowLimit = payload.readInt();
+    byte[] bindings = payload.readRemainder();
+    sendExecute(connection, template, portalName, rowLimit, bindings);
+    if (template.access() != Access.READ
+        && template.reusable()
+        && rowLimit == 0
+        && connection.isInTransaction()) {
+      int prefixLength = request.body().length - bindings.length;
+      while (reader.hasBufferedRepetition(request, prefixLength)) {
+        byte[] body = reader.readMessage().body();
+        pipelinedRequestCount++;
+        sendExecute(
+            connection,
+            template,
+            portalName,
+            0,
+            Arrays.copyOfRange(body, prefixLength, body.length));
+      }
     }
   }
-}
 
-private void sendExecute(BackendConnection connection, StatementTemplate template, String portalName, int rowLimit, byte[] bindings) {
-  connection.sendBind(template, service.getDdlGeneration().get(), portalName, bindings);
+  private void sendExecute(
+      BackendConnection connection,
+      StatementTemplate template,
+      String portalName,
+      int rowLimit,
+      byte[] bindings) {
+    connection.sendBind(template, service.getDdlGeneration().get(), portalName, bindings);
     connection.sendDescribe(FrontendType.TARGET_PORTAL, portalName);
     if (template.access() == Access.READ && !template.versions().tables().isEmpty()) {
       // BindComplete releases the gate, so it must not wait for the rows of a long query.
@@ -259,8 +288,13 @@ private void sendExecute(BackendConnection connection, StatementTemplate templat
           String tag = message.openPayload().readString();
           ddlExecuted |= DDL_TAG.matcher(tag).matches();
           if (tag.equals("ROLLBACK")) {
-            connection.recordRollback(); } relayMessage(message);
-if (pipelinedRequestCount > 0) { pipelinedRequestCount--; sendReadyForQuery(); }
+            connection.recordRollback();
+          }
+          relayMessage(message);
+          if (pipelinedRequestCount > 0) {
+            pipelinedRequestCount--;
+            sendReadyForQuery();
+          }
         }
         case BackendType.DATA_ROW, BackendType.COPY_DATA -> {
           session.recordReturnedRow();
@@ -330,7 +364,7 @@ if (pipelinedRequestCount > 0) { pipelinedRequestCount--; sendReadyForQuery(); }
   private void endTransaction(TransactionAction action, String argument)
       throws IOException, InterruptedException {
     ConnectionLease lease = session.acquireLease();
-    
+
     session.getSearchPath().restoreIsolation(lease.getConnection(), settings);
     try {
       finisher.endTransaction(lease, action, argument);
@@ -339,6 +373,4 @@ if (pipelinedRequestCount > 0) { pipelinedRequestCount--; sendReadyForQuery(); }
       writer.writeMessage(error.toMessage(BackendType.ERROR_RESPONSE));
     }
   }
-
-  
 }

@@ -49,14 +49,17 @@ final class SessionRegistry {
   }
 
   /**
-   * Called once per {@code interval}. Silence is counted in calls, not by the clock, so that a pause
-   * of this process expires no session.
+   * Called once per {@code interval}. Silence is counted in calls, not by the clock, so that a
+   * pause of this process expires no session.
    */
   void expireSilentSessions(Duration interval) {
     for (Registration registration : registrations.values()) {
       if (registration.sendsHeartbeats()
-          && registration.session().addSilence(interval, LinkProtocol.HEARTBEAT_TIMEOUT)
-              .compareTo(SOCKET_TIMEOUT) > 0) {
+          && registration
+                  .session()
+                  .addSilence(interval, LinkProtocol.HEARTBEAT_TIMEOUT)
+                  .compareTo(SOCKET_TIMEOUT)
+              > 0) {
         Sockets.closeQuietly(registration.socket());
       }
     }

@@ -103,8 +103,8 @@ final class TableGate {
   private synchronized void abortAfterGrace(Set<ConnectionLease> leases, Duration grace)
       throws InterruptedException {
     // An aborted transaction leaves the gate only at its gateway's next request.
-leases.removeIf(ConnectionLease::isAborted);
-long deadline = System.nanoTime() + grace.toNanos();
+    leases.removeIf(ConnectionLease::isAborted);
+    long deadline = System.nanoTime() + grace.toNanos();
     while (!leases.isEmpty() && deadline - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
     }

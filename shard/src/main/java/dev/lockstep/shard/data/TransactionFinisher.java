@@ -1,7 +1,7 @@
 package dev.lockstep.shard.data;
 
-import dev.lockstep.sql.Parameter;
 import dev.lockstep.core.Sql;
+import dev.lockstep.sql.Parameter;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.BoundStatement;
@@ -17,9 +17,9 @@ final class TransactionFinisher implements AutoCloseable {
   private static final String UNDEFINED_OBJECT = "42704";
 
   /** A function may have changed the setting, and an acknowledged commit must have replicated. */
-private static final String SYNCHRONOUS_COMMIT = "SET synchronous_commit = on;";
+  private static final String SYNCHRONOUS_COMMIT = "SET synchronous_commit = on;";
 
-private final DataService service;
+  private final DataService service;
   private final GatedSession session;
 
   /** The transaction that this link may have prepared and has not finished. */
@@ -52,19 +52,25 @@ private final DataService service;
           service.getResolver().requestScan();
         }
       }
-      case COMMIT_WITH_DECISION -> commitTransaction(lease, () -> commitWithDecision(lease.getConnection(), argument));
+      case COMMIT_WITH_DECISION ->
+          commitTransaction(lease, () -> commitWithDecision(lease.getConnection(), argument));
       case COMMIT_PREPARED -> finishPrepared(lease, "COMMIT PREPARED " + literal);
       case ROLLBACK_PREPARED -> finishPrepared(lease, "ROLLBACK PREPARED " + literal);
     }
   }
 
   private static void runSynchronously(ConnectionLease lease, String command) throws IOException {
-  lease.getConnection().runScript(SYNCHRONOUS_COMMIT + command);
-}
+    lease.getConnection().runScript(SYNCHRONOUS_COMMIT + command);
+  }
 
-/** The token is a parameter, because other clients can read the text of a running statement. */
-private void commitWithDecision(BackendConnection connection, String commitToken) throws IOException {
-    connection.sendBind(DecisionStore.RECORD_COMMIT, 0, "", BoundStatement.encodeBindings(List.of(Parameter.ofText(commitToken)), Formats.TEXT));
+  /** The token is a parameter, because other clients can read the text of a running statement. */
+  private void commitWithDecision(BackendConnection connection, String commitToken)
+      throws IOException {
+    connection.sendBind(
+        DecisionStore.RECORD_COMMIT,
+        0,
+        "",
+        BoundStatement.encodeBindings(List.of(Parameter.ofText(commitToken)), Formats.TEXT));
     connection.sendExecute("", 0);
     connection.sendSync();
     connection.sendQuery(SYNCHRONOUS_COMMIT + "COMMIT");
@@ -73,9 +79,10 @@ private void commitWithDecision(BackendConnection connection, String commitToken
     } finally {
       service.getDecisions().markRecordWritten();
     }
-}
+  }
 
-private void commitTransaction(ConnectionLease lease, ConnectionLease.CommitCommand command) throws IOException {
+  private void commitTransaction(ConnectionLease lease, ConnectionLease.CommitCommand command)
+      throws IOException {
     long startNanos = System.nanoTime();
     // A backend that was terminated while idle is a rollback, not a commit of unknown outcome.
     lease.getConnection().checkAlive();

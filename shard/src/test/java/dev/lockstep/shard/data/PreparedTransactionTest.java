@@ -1,17 +1,17 @@
 package dev.lockstep.shard.data;
 
-import java.time.Duration;
-import dev.lockstep.wire.link.LinkException;
-import static org.awaitility.Awaitility.await;
 import static dev.lockstep.wire.link.Access.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.GlobalTransactionId;
+import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.TransactionAction;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

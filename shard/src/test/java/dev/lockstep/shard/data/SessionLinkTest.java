@@ -1,6 +1,5 @@
 package dev.lockstep.shard.data;
 
-import java.util.stream.IntStream;
 import static dev.lockstep.shard.data.DataPathFixture.assertFailure;
 import static dev.lockstep.shard.data.DataPathFixture.runConcurrently;
 import static dev.lockstep.wire.link.Access.APPEND;
@@ -18,6 +17,7 @@ import dev.lockstep.wire.link.TransactionAction;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -114,7 +114,10 @@ class SessionLinkTest {
   void answersEachPipelinedWriteAndSkipsThoseAfterAnError() {
     try (ShardSession session = SHARD.openSession("BEGIN", "SAVEPOINT before_writes")) {
       String sql = "UPDATE items SET value = 1 / ($1 - 3) WHERE id <= $1";
-      List<Response> responses = IntStream.rangeClosed(1, 5).mapToObj(id -> session.executeStatement(SHARD.bindStatement(WRITE, sql, id))).toList();
+      List<Response> responses =
+          IntStream.rangeClosed(1, 5)
+              .mapToObj(id -> session.executeStatement(SHARD.bindStatement(WRITE, sql, id)))
+              .toList();
       assertThat(responses.get(0).awaitCompletion()).isEqualTo("UPDATE 1");
       assertThat(responses.get(1).awaitCompletion()).isEqualTo("UPDATE 2");
       assertThatThrownBy(responses.get(2)::awaitCompletion).hasMessage("division by zero");

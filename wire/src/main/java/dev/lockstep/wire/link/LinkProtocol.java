@@ -1,8 +1,8 @@
 package dev.lockstep.wire.link;
 
-import java.time.Duration;
 import dev.lockstep.wire.PayloadReader;
 import dev.lockstep.wire.PayloadWriter;
+import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;
 

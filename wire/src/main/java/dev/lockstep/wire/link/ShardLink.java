@@ -49,7 +49,7 @@ public final class ShardLink implements AutoCloseable {
     this.shardId = shardId;
     this.node = node;
     this.sslContext = sslContext;
-this.heartbeat = new SessionHeartbeat(this);
+    this.heartbeat = new SessionHeartbeat(this);
   }
 
   public int getShardId() {
@@ -59,9 +59,12 @@ this.heartbeat = new SessionHeartbeat(this);
   /** Returns a session for exclusive use; closing it returns its connection to the pool. */
   public ShardSession openSession(SessionOwner owner) {
     IdleConnection idle = idleConnections.pollFirst();
-    LinkConnection connection = idle == null ? openConnection(LinkProtocol.OPEN_SESSION, UUID.randomUUID().getLeastSignificantBits()) : idle.connection();
-heartbeat.addLink(connection.linkId());
-return new ShardSession(this, connection, owner);
+    LinkConnection connection =
+        idle == null
+            ? openConnection(LinkProtocol.OPEN_SESSION, UUID.randomUUID().getLeastSignificantBits())
+            : idle.connection();
+    heartbeat.addLink(connection.linkId());
+    return new ShardSession(this, connection, owner);
   }
 
   /**
@@ -175,14 +178,14 @@ return new ShardSession(this, connection, owner);
   }
 
   /** Ends the use of a session link, and pools it if it is {@code reusable}. */
-void releaseConnection(LinkConnection connection, boolean reusable) {
-  heartbeat.removeLink(connection.linkId());
-  if (reusable) {
-    idleConnections.addFirst(new IdleConnection(connection, System.nanoTime()));
-  } else {
-    closeSocket(connection.socket());
+  void releaseConnection(LinkConnection connection, boolean reusable) {
+    heartbeat.removeLink(connection.linkId());
+    if (reusable) {
+      idleConnections.addFirst(new IdleConnection(connection, System.nanoTime()));
+    } else {
+      closeSocket(connection.socket());
+    }
   }
-}
 
   void closeSocket(Socket socket) {
     sockets.remove(socket);
@@ -192,7 +195,7 @@ void releaseConnection(LinkConnection connection, boolean reusable) {
   @Override
   public void close() {
     closed = true;
-heartbeat.close();
+    heartbeat.close();
     sockets.forEach(this::closeSocket);
   }
 }

@@ -265,7 +265,9 @@ public final class ShardSession implements AutoCloseable {
     if (reservedBytes > 0) {
       owner.reserveMemory(-reservedBytes);
     }
-    link.releaseConnection(connection, !retired.getAndSet(true) && reusable && !inTransaction && pendingResponses.isEmpty());
+    link.releaseConnection(
+        connection,
+        !retired.getAndSet(true) && reusable && !inTransaction && pendingResponses.isEmpty());
     if (!pendingResponses.isEmpty()) {
       Thread.startVirtualThread(() -> link.sendCancel(connection.linkId()));
     }
