@@ -15,7 +15,7 @@ public final class PostgresException extends RuntimeException {
   public static final char MESSAGE_FIELD = 'M';
   private static final char SQL_STATE_FIELD = 'C';
   private static final char LOCALIZED_SEVERITY_FIELD = 'S';
-  private static final char SEVERITY_FIELD = 'V';
+  public static final char SEVERITY_FIELD = 'V';
 
   private final Map<Character, String> fields;
 

@@ -153,6 +153,11 @@ public final class ProtocolClient implements AutoCloseable {
     return this;
   }
 
+  ProtocolClient sendCopyData(byte[] data) {
+    writer.writeMessage(new Message(FrontendType.COPY_DATA, data));
+    return this;
+  }
+
   ProtocolClient runSync() throws IOException {
     return sendMessage(FrontendType.SYNC, "").readUntil(BackendType.READY_FOR_QUERY);
   }

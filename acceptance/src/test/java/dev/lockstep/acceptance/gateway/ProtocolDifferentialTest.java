@@ -12,6 +12,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.sql.Connection;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -203,6 +204,74 @@ class ProtocolDifferentialTest {
               .sendExecute("", 0)
               .runSync();
           client.runQueries("DEALLOCATE w\nDEALLOCATE w\nDEALLOCATE ALL");
+        });
+  }
+
+  @Test
+  void parsesConstantsUnderTheSettingsOfEachExecution() throws Exception {
+    assertSameReplies(
+        client -> {
+          for (String setting :
+              List.of("timezone = 'UTC'", "timezone = 'Asia/Tokyo'", "DateStyle = 'ISO, DMY'")) {
+            String value = "extract(epoch FROM timestamptz '01/02/2024 12:00')";
+            client.runQueries("SET " + setting);
+            client.sendStatement("SELECT " + value + " FROM t WHERE id = $1", "1").runSync();
+            client
+                .sendStatement(
+                    "UPDATE t SET note = " + value + " WHERE id = $1 RETURNING note", "1001")
+                .runSync();
+          }
+        });
+  }
+
+  @Test
+  void readsTheClockForEachExecutionOfARelativeTimeConstant() throws Exception {
+    assertSameReplies(
+        client -> {
+          for (String id : List.of("1090", "1091", "1092")) {
+            client.sendStatement("INSERT INTO t VALUES ($1, timestamptz 'now')", id).runSync();
+          }
+          client.runQueries(
+              """
+              SELECT count(DISTINCT note) FROM t WHERE id BETWEEN 1090 AND 1092
+              DELETE FROM t WHERE id BETWEEN 1090 AND 1092
+              """);
+        });
+  }
+
+  @Test
+  void omitsWarningsBelowClientMinMessages() throws Exception {
+    assertSameReplies(
+        client ->
+            client.runQueries(
+                """
+                SET client_min_messages = error
+                SHOW client_min_messages
+                DO $$ BEGIN RAISE WARNING 'omitted'; RAISE INFO 'sent'; END $$
+                COMMIT
+                RESET client_min_messages
+                SHOW client_min_messages
+                DO $$ BEGIN RAISE WARNING 'sent'; END $$
+                """));
+  }
+
+  /** PostgreSQL 18 changed the end-of-data marker, and 17 added ON_ERROR. */
+  @Test
+  void endsCopyInputWhereTheServerVersionDoes() throws Exception {
+    assertSameReplies(
+        client -> {
+          client.runCopy("COPY t (id) FROM STDIN CSV", "90\n\\.\n1090\n");
+          client.runCopy("COPY t (id, note) FROM STDIN", "91\ta\\.\n1091\tb\n92\tc\n");
+          client.runCopy("COPY t (id, note) FROM STDIN", "93\ta\\\\.\n1093\tb\n");
+          client.runCopy("COPY t (id) FROM STDIN", "94\\.\n1094\n");
+          client.runCopy("COPY t (id) FROM STDIN (ON_ERROR ignore)", "95\nx\n1095\n");
+          byte[] emptyFile = HexFormat.of().parseHex("5047434f50590aff0d0a000000000000000000ffff");
+          client
+              .sendQuery("COPY t FROM STDIN BINARY")
+              .sendCopyData(emptyFile)
+              .sendCopyData(emptyFile)
+              .sendMessage(FrontendType.COPY_DONE, "")
+              .readUntil(BackendType.READY_FOR_QUERY);
         });
   }
 

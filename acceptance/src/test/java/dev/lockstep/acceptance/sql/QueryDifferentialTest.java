@@ -34,7 +34,7 @@ class QueryDifferentialTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"queries.sql", "writes.sql"})
+  @ValueSource(strings = {"queries.sql", "writes.sql", "evaluation.sql"})
   void runsScript(String resourceName) throws Exception {
     try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
       session.compareScript(resourceName);

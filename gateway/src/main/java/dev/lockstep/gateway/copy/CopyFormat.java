@@ -16,7 +16,8 @@ public sealed interface CopyFormat permits BinaryFormat, LineFormat {
   int INCOMPLETE = -1;
 
   /** PostgreSQL must have accepted {@code options}. */
-  static CopyFormat fromOptions(Statement.CopyOptions options, List<String> columnNames) {
+  static CopyFormat fromOptions(
+      Statement.CopyOptions options, List<String> columnNames, int serverMajorVersion) {
     String encoding = options.values().getOrDefault("encoding", "UTF8");
     if (!SettingValidator.isUtf8(encoding)) {
       throw SqlException.createUnsupported(
@@ -24,7 +25,7 @@ public sealed interface CopyFormat permits BinaryFormat, LineFormat {
     }
     return switch (options.getFormat()) {
       case "binary" -> new BinaryFormat();
-      case "csv" -> new CsvFormat(options.values(), columnNames);
+      case "csv" -> new CsvFormat(options.values(), columnNames, serverMajorVersion < 18);
       default -> new TextFormat(options.values());
     };
   }
@@ -44,6 +45,11 @@ public sealed interface CopyFormat permits BinaryFormat, LineFormat {
   int findRowEnd(byte[] data, int start, int end);
 
   boolean isEndMarker(byte[] data, int start, int end);
+
+  /** Returns whether an end marker follows the fields of this row. */
+  default boolean hasTrailingEndMarker(byte[] data, int start, int end) {
+    return false;
+  }
 
   /** Returns one field of the row from {@code start} to {@code end}; NULL if it is missing. */
   Parameter decodeField(byte[] data, int start, int end, int columnIndex);

@@ -15,8 +15,11 @@ final class CsvFormat extends LineFormat {
   private final byte escape;
   private final List<Boolean> forcedQuotes;
 
-  CsvFormat(Map<String, String> options, List<String> columnNames) {
+  private final boolean hasEndMarker;
+
+  CsvFormat(Map<String, String> options, List<String> columnNames, boolean hasEndMarker) {
     super(options, ",", "");
+    this.hasEndMarker = hasEndMarker;
     String quoteText = options.getOrDefault("quote", "\"");
     quote = quoteText.getBytes(UTF_8)[0];
     escape = options.getOrDefault("escape", quoteText).getBytes(UTF_8)[0];
@@ -31,6 +34,11 @@ final class CsvFormat extends LineFormat {
                                 token.isSymbol("*")
                                     || (token.isIdentifier() && token.value().equals(name))))
             .toList();
+  }
+
+  @Override
+  public boolean isEndMarker(byte[] data, int start, int end) {
+    return hasEndMarker && super.isEndMarker(data, start, end);
   }
 
   @Override
@@ -93,6 +101,6 @@ final class CsvFormat extends LineFormat {
       }
     }
     return Arrays.equals(value, nullMarker)
-        || (forcedQuotes.size() == 1 && isEndMarker(value, 0, value.length));
+        || (forcedQuotes.size() == 1 && super.isEndMarker(value, 0, value.length));
   }
 }

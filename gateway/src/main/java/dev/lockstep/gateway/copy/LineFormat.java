@@ -3,21 +3,25 @@ package dev.lockstep.gateway.copy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.SqlException;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PayloadReader;
 import dev.lockstep.wire.PayloadWriter;
 import java.util.Arrays;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The syntax that COPY's text and CSV formats share: delimited fields in LF, CRLF or CR lines. */
 abstract sealed class LineFormat implements CopyFormat permits CsvFormat, TextFormat {
   final byte delimiter;
   final byte[] nullMarker;
+  private final byte @Nullable [] defaultMarker;
   private final boolean hasHeader;
 
   LineFormat(Map<String, String> options, String defaultDelimiter, String defaultNullMarker) {
     delimiter = options.getOrDefault("delimiter", defaultDelimiter).getBytes(UTF_8)[0];
     nullMarker = options.getOrDefault("null", defaultNullMarker).getBytes(UTF_8);
+    defaultMarker = options.containsKey("default") ? options.get("default").getBytes(UTF_8) : null;
     hasHeader = !options.getOrDefault("header", "false").matches("(?i)false|off|0");
   }
 
@@ -68,6 +72,11 @@ abstract sealed class LineFormat implements CopyFormat permits CsvFormat, TextFo
       fieldEnd = findSeparator(data, fieldStart, end, delimiter);
     }
     byte[] field = Arrays.copyOfRange(data, fieldStart, fieldEnd);
+    if (Arrays.equals(field, defaultMarker)) {
+      throw SqlException.createUnsupported(
+          "COPY cannot use the DEFAULT marker for a partition key",
+          "Supply the key, or copy into one partition.");
+    }
     return new Parameter(0, false, Arrays.equals(field, nullMarker) ? null : unescapeField(field));
   }
 

@@ -7,6 +7,8 @@ import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.key.KeyEvaluator;
+import dev.lockstep.sql.key.KeyPrecision;
+import dev.lockstep.wire.PostgresException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +21,7 @@ final class RowRouter {
   private final CopyFormat format;
   private final int keyIndex;
   private final int defaultShardId;
+  private final boolean ignoresInvalidRows;
   private Table table;
   private byte @Nullable [] lastKey;
   private int lastShardId;
@@ -39,7 +42,17 @@ final class RowRouter {
               .formatted(table.name(), table.keyColumn()),
           "Add the column, or copy into one partition.");
     }
-    this.format = CopyFormat.fromOptions(copy.options(), columnNames);
+    if (copy.options().values().containsKey("reject_limit")) {
+      throw SqlException.createUnsupported(
+          "COPY into \"%s\" cannot count rejected rows across shards".formatted(table.name()),
+          "Omit REJECT_LIMIT, or copy into one partition.");
+    }
+    this.ignoresInvalidRows = "ignore".equalsIgnoreCase(copy.options().values().get("on_error"));
+    this.format =
+        CopyFormat.fromOptions(
+            copy.options(),
+            columnNames,
+            session.getServices().settingValidator().getServerMajorVersion(session));
   }
 
   CopyFormat getFormat() {
@@ -49,14 +62,27 @@ final class RowRouter {
   int findShardId(byte[] data, int start, int end) {
     Parameter field = format.decodeField(data, start, end, keyIndex);
     if (!Arrays.equals(field.value(), lastKey)) {
-      OptionalLong key = KeyEvaluator.evaluateValue(field, table.keyType(), session);
+      OptionalLong key = evaluateKey(field);
       lastShardId =
           key.isEmpty()
               ? defaultShardId
-              : findPartition(key.getAsLong()).map(Partition::shardId).orElse(defaultShardId);
+              : findPartition(KeyPrecision.roundKey(table, key.getAsLong()))
+                  .map(Partition::shardId)
+                  .orElse(defaultShardId);
       lastKey = field.value();
     }
     return lastShardId;
+  }
+
+  private OptionalLong evaluateKey(Parameter field) {
+    try {
+      return KeyEvaluator.evaluateValue(field, table.keyType(), session);
+    } catch (PostgresException error) {
+      if (ignoresInvalidRows && error.getSqlState().startsWith("22")) {
+        return OptionalLong.empty();
+      }
+      throw error;
+    }
   }
 
   private Optional<Partition> findPartition(long key) {

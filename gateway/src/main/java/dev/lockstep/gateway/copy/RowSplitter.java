@@ -80,8 +80,13 @@ public final class RowSplitter {
         header = Arrays.copyOfRange(data, start, end);
       } else {
         handler.handleRow(data, start, end);
+        endMarkerSeen = format.hasTrailingEndMarker(data, start, end);
       }
       start = end;
+    }
+    if (start < data.length && format instanceof BinaryFormat) {
+      throw new PostgresException(
+          SqlState.BAD_COPY_FILE_FORMAT, "received copy data after EOF marker");
     }
   }
 

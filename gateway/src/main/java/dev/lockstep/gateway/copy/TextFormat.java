@@ -2,6 +2,7 @@ package dev.lockstep.gateway.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lockstep.sql.Parameter;
 import dev.lockstep.wire.PayloadWriter;
 import java.util.Map;
 import java.util.regex.MatchResult;
@@ -27,6 +28,30 @@ final class TextFormat extends LineFormat {
       offset += data[offset] == '\\' ? 2 : 1;
     }
     return Math.min(offset, end);
+  }
+
+  /** PostgreSQL 18 rejects such a row; earlier versions accept it and ignore all later input. */
+  @Override
+  public boolean hasTrailingEndMarker(byte[] data, int start, int end) {
+    return findTrailingEndMarker(data, start, end) < end;
+  }
+
+  @Override
+  public Parameter decodeField(byte[] data, int start, int end, int columnIndex) {
+    return super.decodeField(data, start, findTrailingEndMarker(data, start, end), columnIndex);
+  }
+
+  /** Returns the offset of the marker that ends a row, or {@code end}. */
+  private static int findTrailingEndMarker(byte[] data, int start, int end) {
+    int last = end - 1;
+    while (last > start && isLineBreak(data[last])) {
+      last--;
+    }
+    int first = last;
+    while (first > start && data[first - 1] == '\\') {
+      first--;
+    }
+    return data[last] == '.' && (last - first) % 2 == 1 ? last - 1 : end;
   }
 
   /** Exact for ASCII, which every valid partition key is. */

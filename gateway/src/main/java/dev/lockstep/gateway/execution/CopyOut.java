@@ -81,7 +81,11 @@ record CopyOut(Session session, QueryExecutor queries, Statement.CopyTo copy) {
       List<String> columnNames =
           Field.decodeRowDescription(rowDescription).stream().map(Field::name).toList();
       List<Message> emptyCopy = runEmptyCopy(columnNames);
-      CopyFormat format = CopyFormat.fromOptions(copy.options(), columnNames);
+      CopyFormat format =
+          CopyFormat.fromOptions(
+              copy.options(),
+              columnNames,
+              session.getServices().settingValidator().getServerMajorVersion(session));
       byte[] framing = emptyCopy.size() > 1 ? emptyCopy.getLast().body() : new byte[0];
       int headerLength = framing.length - (binary ? BinaryFormat.TRAILER_BYTES : 0);
       session.getChannel().sendMessage(emptyCopy.getFirst());

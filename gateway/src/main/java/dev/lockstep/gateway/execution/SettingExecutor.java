@@ -31,12 +31,10 @@ record SettingExecutor(Session session) {
 
   String executeSet(Statement.SetSetting statement) {
     if (statement.local() && session.getTransaction().isSingleStatement()) {
-      session
-          .getChannel()
-          .sendNotice(
-              "WARNING",
-              SqlState.NO_ACTIVE_SQL_TRANSACTION,
-              "SET LOCAL can only be used in transaction blocks");
+      session.sendNotice(
+          "WARNING",
+          SqlState.NO_ACTIVE_SQL_TRANSACTION,
+          "SET LOCAL can only be used in transaction blocks");
     }
     for (Statement.Assignment assignment : statement.assignments()) {
       if (Set.of("transaction_isolation", "transaction_read_only", "transaction_deferrable")
@@ -63,16 +61,17 @@ record SettingExecutor(Session session) {
     return "RESET";
   }
 
-  /** The search path on a shard includes internal namespaces, so the gateway shows its own. */
+  /** The gateway shows the settings that have another value on a shard. */
   Result executeShow(Statement.ShowSetting statement, Execution execution) {
-    if (SEARCH_PATH.equals(statement.name())) {
+    String name = String.valueOf(statement.name());
+    if (name.equals(SEARCH_PATH)
+        || (name.equals("client_min_messages") && session.getSettings().containsKey(name))) {
       Description description =
-          new Description(
-              List.of(), List.of(new Field(SEARCH_PATH, 0, 0, TEXT_OID, -1, -1, false)));
+          new Description(List.of(), List.of(new Field(name, 0, 0, TEXT_OID, -1, -1, false)));
       byte[] value =
           session
               .getSettings()
-              .getOrDefault(SEARCH_PATH, SessionSettings.DEFAULT_SEARCH_PATH)
+              .getOrDefault(name, SessionSettings.DEFAULT_SEARCH_PATH)
               .getBytes(UTF_8);
       Message row =
           Message.encode(BackendType.DATA_ROW, payload -> payload.writeShort(1).writeValue(value));

@@ -42,12 +42,8 @@ record TransactionExecutor(Session session) {
   private String executeBegin(Statement.Begin begin) {
     Transaction transaction = session.getTransaction();
     if (transaction.isExplicit()) {
-      session
-          .getChannel()
-          .sendNotice(
-              "WARNING",
-              SqlState.ACTIVE_SQL_TRANSACTION,
-              "there is already a transaction in progress");
+      session.sendNotice(
+          "WARNING", SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
     }
     transaction.beginBlock();
     if (!begin.modes().isEmpty()) {
@@ -59,13 +55,11 @@ record TransactionExecutor(Session session) {
   private String executeSetTransaction(Statement.SetTransaction set) {
     boolean setsConstraints = TokenRange.tokenize(set.sql()).containsKeywords("constraints");
     if (session.getTransaction().isSingleStatement()) {
-      session
-          .getChannel()
-          .sendNotice(
-              "WARNING",
-              SqlState.NO_ACTIVE_SQL_TRANSACTION,
-              "SET %s can only be used in transaction blocks"
-                  .formatted(setsConstraints ? "CONSTRAINTS" : "TRANSACTION"));
+      session.sendNotice(
+          "WARNING",
+          SqlState.NO_ACTIVE_SQL_TRANSACTION,
+          "SET %s can only be used in transaction blocks"
+              .formatted(setsConstraints ? "CONSTRAINTS" : "TRANSACTION"));
     } else {
       session.getTransaction().applyModes(set.sql());
     }
@@ -76,10 +70,8 @@ record TransactionExecutor(Session session) {
     String command = commits ? "COMMIT" : "ROLLBACK";
     Transaction transaction = chain ? getBlock(command + " AND CHAIN") : session.getTransaction();
     if (!transaction.isExplicit()) {
-      session
-          .getChannel()
-          .sendNotice(
-              "WARNING", SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
+      session.sendNotice(
+          "WARNING", SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
     }
     if (commits) {
       commitTransaction();

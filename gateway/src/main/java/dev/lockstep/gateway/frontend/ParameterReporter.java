@@ -45,7 +45,7 @@ final class ParameterReporter {
     defaults.put("session_authorization", session.getLogin());
     String serverVersion = session.getServices().settingValidator().getServerVersion(session);
     defaults.put("server_version", serverVersion);
-    if (Integer.parseInt(serverVersion.split("\\D", 2)[0]) >= 18) {
+    if (session.getServices().settingValidator().getServerMajorVersion(session) >= 18) {
       defaults.put("search_path", SessionSettings.DEFAULT_SEARCH_PATH);
     }
   }

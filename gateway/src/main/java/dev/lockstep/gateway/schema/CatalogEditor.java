@@ -19,6 +19,7 @@ import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.key.KeyEvaluator;
+import dev.lockstep.sql.key.KeyPrecision;
 import dev.lockstep.sql.query.ManagedRelation;
 import dev.lockstep.sql.route.Router;
 import java.time.Duration;
@@ -117,7 +118,9 @@ record CatalogEditor(Session session) {
         findUnshardedNames(statements.stream().map(create -> create.partition().name()).toList());
     Map<String, Long> bounds = new HashMap<>();
     Function<String, Long> evaluator =
-        expression -> KeyEvaluator.evaluateBound(expression, table.keyType(), session);
+        expression ->
+            KeyPrecision.roundKey(
+                table, KeyEvaluator.evaluateBound(expression, table.keyType(), session));
     List<CatalogCommand.NewPartition> partitions = new ArrayList<>();
     for (Statement.CreatePartition create : statements) {
       session.getCancellation().checkNotRequested();
@@ -151,12 +154,10 @@ record CatalogEditor(Session session) {
         }
         relations.add(relation);
       } else if (drop.ifExists()) {
-        session
-            .getChannel()
-            .sendNotice(
-                "NOTICE",
-                SqlState.SUCCESSFUL_COMPLETION,
-                "table \"" + name.name() + "\" does not exist, skipping");
+        session.sendNotice(
+            "NOTICE",
+            SqlState.SUCCESSFUL_COMPLETION,
+            "table \"" + name.name() + "\" does not exist, skipping");
       } else {
         throw createUndefinedRelation(name);
       }
@@ -203,7 +204,7 @@ record CatalogEditor(Session session) {
     if (!ifNotExists) {
       throw new SqlException(SqlState.DUPLICATE_TABLE, message, null);
     }
-    session.getChannel().sendNotice("NOTICE", SqlState.DUPLICATE_TABLE, message + ", skipping");
+    session.sendNotice("NOTICE", SqlState.DUPLICATE_TABLE, message + ", skipping");
   }
 
   /** Returns false if a concurrent command has taken the name of a relation that it creates. */

@@ -60,10 +60,8 @@ record ChangeRunner(Session session) {
     changes.submitChange(
         request,
         () -> {
-          session
-              .getChannel()
-              .sendNotice(
-                  "NOTICE", SqlState.SUCCESSFUL_COMPLETION, "change id: " + request.changeId());
+          session.sendNotice(
+              "NOTICE", SqlState.SUCCESSFUL_COMPLETION, "change id: " + request.changeId());
           session.getChannel().flush();
         });
     return changes.awaitOutcome(

@@ -7,7 +7,6 @@ import dev.lockstep.wire.FrontendType;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.MessageReader;
 import dev.lockstep.wire.MessageWriter;
-import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Response;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -112,13 +111,6 @@ public final class ClientChannel {
 
   public void sendEmptyMessage(byte type) {
     sendMessage(new Message(type, new byte[0]));
-  }
-
-  public void sendNotice(String severity, String sqlState, String text) {
-    sendMessage(
-        new PostgresException(sqlState, text)
-            .withSeverity(severity)
-            .toMessage(BackendType.NOTICE_RESPONSE));
   }
 
   /** Sends CommandComplete, or EmptyQueryResponse for an empty tag. */

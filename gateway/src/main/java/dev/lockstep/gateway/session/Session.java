@@ -6,6 +6,7 @@ import dev.lockstep.gateway.routing.PlannedQuery;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.key.EvaluationContext;
 import dev.lockstep.sql.route.Router;
+import dev.lockstep.wire.BackendType;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PostgresException;
@@ -108,7 +109,18 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
 
   @Override
   public void handleNotice(Message notice) {
-    channel.sendMessage(notice);
+    if (!settings.isNoticeSuppressed(
+        PostgresException.decode(notice).getField(PostgresException.SEVERITY_FIELD))) {
+      channel.sendMessage(notice);
+    }
+  }
+
+  /** Sends a notice that originates in the gateway. */
+  public void sendNotice(String severity, String sqlState, String text) {
+    handleNotice(
+        new PostgresException(sqlState, text)
+            .withSeverity(severity)
+            .toMessage(BackendType.NOTICE_RESPONSE));
   }
 
   /** Returns the current transaction; a new one starts after each commit or rollback. */

@@ -61,6 +61,11 @@ public final class SessionSettings {
     return values;
   }
 
+  /** Shards send warnings under any client_min_messages, because their agents depend on them. */
+  public boolean isNoticeSuppressed(@Nullable String severity) {
+    return "WARNING".equals(severity) && "error".equals(values.get("client_min_messages"));
+  }
+
   /** Returns the values for a batched write, or null if a setting requires a separate session. */
   public @Nullable Map<String, String> getBatchValues() {
     return batchValues;

@@ -45,6 +45,11 @@ public final class SettingValidator {
 
   /** Returns {@code value} as SHOW prints it, or null if it is the only permitted value. */
   public @Nullable String normalizeValue(Session session, String name, String value) {
+    if (name.equals("seed")) {
+      throw SqlException.createUnsupported(
+          "SET seed is not supported",
+          "Shard connections are pooled; generate repeatable values in the client.");
+    }
     Map<String, String> current = session.getSettings();
     if (name.length() + value.length() > MAX_SETTING_LENGTH
         || (current.size() >= MAX_SETTING_COUNT && !current.containsKey(name))) {
@@ -79,6 +84,10 @@ public final class SettingValidator {
       normalizedValues.put(assignment, normalized);
     }
     return normalized;
+  }
+
+  public int getServerMajorVersion(Session session) {
+    return Integer.parseInt(getServerVersion(session).split("\\D", 2)[0]);
   }
 
   public String getServerVersion(Session session) {

@@ -49,6 +49,8 @@ public record SessionSettings(Map<String, String> values) {
     Map<String, String> requested = new HashMap<>();
     clientSettings.forEach((name, value) -> requested.put(name.toLowerCase(Locale.ROOT), value));
     requested.keySet().retainAll(NAMES);
+    // The driver starts each session in the JVM's time zone; gateway sessions start in UTC.
+    requested.putIfAbsent("timezone", "UTC");
     requested.computeIfPresent(
         DATE_STYLE, (_, style) -> NON_ISO_STYLE.matcher(style).replaceAll("ISO"));
     String clientPath = requested.getOrDefault(SEARCH_PATH, "public");

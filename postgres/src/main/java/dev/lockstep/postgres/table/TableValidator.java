@@ -9,6 +9,7 @@ import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.ChangePlanner;
+import dev.lockstep.postgres.change.plan.RelativeTimeCheck;
 import dev.lockstep.postgres.change.plan.SwapObstacles;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.TokenRange;
@@ -72,16 +73,9 @@ public final class TableValidator {
       connection.setAutoCommit(false);
       // The last shard has the start value that is most likely to exceed a sequence's limit.
       SequenceStride stride = new SequenceStride(shardCount - 1, shardCount);
+      RelativeTimeCheck.checkScript(
+          connection, sql, script -> ddl.createTable(connection, script, stride));
       ddl.createTable(connection, sql, stride);
-      List<TableInspector.Relation> firstResult = TableInspector.readRelations(connection, ddl);
-      connection.rollback();
-      ddl.createTable(connection, sql, stride);
-      if (!firstResult.equals(TableInspector.readRelations(connection, ddl))) {
-        throw SqlFailures.createRefusal(
-            "the definition of \""
-                + name
-                + "\" would differ between shards: use now() instead of the constant 'now'");
-      }
       SwapObstacles.checkTable(
           connection, new TableLayout(scratch, name, scratch, scratch, scratch));
       checkSelfContained(connection, ddl);

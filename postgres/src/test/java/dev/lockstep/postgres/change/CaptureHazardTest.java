@@ -402,6 +402,19 @@ class CaptureHazardTest {
     table.abortAndCompare(change);
   }
 
+  @Test
+  void verificationDetectsValuesExchangedBetweenRows() throws Exception {
+    ChangeExecution change = table.startThrottledChange(DDL, 500);
+    String shadow = table.getLayout().qualifyShadow("p0");
+    waitUntil(() -> table.queryNumber("SELECT count(*) FROM " + shadow + " WHERE id <= 6") == 2);
+    change.setControls(new ChangeControls(true, 500, false));
+    table.queryValues("UPDATE " + shadow + " SET v = 9 - id WHERE id <= 6 RETURNING id");
+    change.setControls(ChangeControls.DEFAULT);
+    assertThat(TableFixture.waitForOutcome(change).failure())
+        .asString()
+        .contains("verification failed");
+  }
+
   private void waitUntilReplayed(String partition) throws SQLException {
     String log =
         table

@@ -9,6 +9,7 @@ import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.SQLException;
 import java.util.Map;
+import java.util.TimeZone;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,8 @@ class ChangePlanningTest {
           0A000 | replaces           | ALTER TABLE t ADD x regclass DEFAULT 't'::regclass
           0A000 | identity sequence  | ALTER TABLE t ALTER id RESTART WITH 1
           0A000 | ONLY               | ALTER TABLE ONLY t ALTER n SET DEFAULT 1
+          0A000 | between shards     | ALTER TABLE t ADD x timestamptz DEFAULT 'now'
+          0A000 | between shards     | ALTER TABLE t ADD x date CHECK (x < 'Tomorrow 10:00')
           0A000 | not supported      | ALTER TABLE t RENAME TO u
           0A000 | not supported      | ALTER TABLE t DETACH PARTITION p0
           0A000 | not supported      | ALTER TABLE t ADD x int, ENABLE ROW LEVEL SECURITY
@@ -113,6 +116,33 @@ class ChangePlanningTest {
     assertThat(schema.indexes())
         .extracting(TableSchema.Index::name)
         .containsExactly("t_pkey", "t_x_idx");
+  }
+
+  @Test
+  void timeZoneDefaultsToUtcInAnyJvmTimeZone() throws Exception {
+    TimeZone original = TimeZone.getDefault();
+    TimeZone.setDefault(TimeZone.getTimeZone("Asia/Tokyo"));
+    try {
+      assertThat(
+              table
+                  .planChange("ALTER TABLE t ADD x timestamptz DEFAULT '2030-01-01'", Map.of())
+                  .constants())
+          .containsValue("'2030-01-01 00:00:00+00'");
+    } finally {
+      TimeZone.setDefault(original);
+    }
+  }
+
+  @Test
+  void relativeTimeWordsAreAcceptedAsText() throws Exception {
+    assertThat(
+            table
+                .planChange(
+                    "ALTER TABLE t ADD x text DEFAULT 'today', ADD y date DEFAULT"
+                        + " 'now'::text::date",
+                    Map.of())
+                .constants())
+        .containsValue("'today'");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.server.PostgresLogin;
+import dev.lockstep.sql.RelativeTime;
 import dev.lockstep.wire.BackendType;
 import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.FrontendType;
@@ -45,12 +46,13 @@ final class BackendConnection implements AutoCloseable {
   /** Above the size of any RowDescription or ParameterDescription. */
   private static final int MAX_MESSAGE_BYTES = 320 << 10;
 
-  /** The versions are part of the key because a prepared statement cannot change its types. */
+  /** A prepared statement can change neither its types nor the values of its constants. */
   private record StatementKey(
       String sql,
       List<Integer> parameterTypes,
       List<Versions.TableVersion> tables,
-      long ddlGeneration) {}
+      long ddlGeneration,
+      String parseContext) {}
 
   private final PostgresLogin login;
   private final Socket socket;
@@ -253,9 +255,17 @@ final class BackendConnection implements AutoCloseable {
   private String prepareStatement(StatementTemplate template, long ddlGeneration) {
     StatementKey key =
         new StatementKey(
-            template.sql(), template.parameterTypes(), template.versions().tables(), ddlGeneration);
+            template.sql(),
+            template.parameterTypes(),
+            template.versions().tables(),
+            ddlGeneration,
+            settings.getParseContext());
     String name = statementNames.get(key);
     if (name == null) {
+      if (RelativeTime.containsConstant(template.sql())) {
+        sendUnnamedParse(template);
+        return "";
+      }
       while (statementNames.size() >= MAX_PREPARED_STATEMENTS
           || statementNames.keySet().stream().mapToInt(cached -> cached.sql().length()).sum()
               > MAX_TOTAL_SQL_LENGTH) {
@@ -269,7 +279,7 @@ final class BackendConnection implements AutoCloseable {
   }
 
   void sendUnnamedParse(StatementTemplate template) {
-    sendParse("", new StatementKey(template.sql(), template.parameterTypes(), List.of(), -1));
+    sendParse("", new StatementKey(template.sql(), template.parameterTypes(), List.of(), -1, ""));
   }
 
   private void sendParse(String name, StatementKey key) {

@@ -24,6 +24,22 @@ final class BackendSettings {
   private static final String LOCK_UNUSED_CATALOG =
       "LOCK TABLE pg_catalog.pg_ts_template IN ACCESS SHARE MODE;";
 
+  /** The settings that determine the values of constants in a cached statement or plan. */
+  private static final List<String> PARSE_SETTINGS =
+      List.of(
+          "array_nulls",
+          "bytea_output",
+          "datestyle",
+          "extra_float_digits",
+          "intervalstyle",
+          "lc_monetary",
+          "timezone",
+          "timezone_abbreviations",
+          "transform_null_equals",
+          "xmloption");
+
+  private String parseContext = "";
+
   /** Maps each name to the SQL text of its value. */
   private Map<String, String> appliedValues = Map.of();
 
@@ -59,6 +75,13 @@ final class BackendSettings {
         SEARCH_PATH,
         formatSearchPath(
             newSettings.getOrDefault(SEARCH_PATH, DEFAULT_SEARCH_PATH), newNamespaces));
+    // Only a WARNING reports a commit that has not replicated. The gateway filters the others.
+    values.replace("client_min_messages", "'error'", "'warning'");
+    parseContext =
+        PARSE_SETTINGS.stream()
+            .filter(values::containsKey)
+            .map(name -> name + values.get(name))
+            .collect(Collectors.joining());
     Set<String> names = new HashSet<>(appliedValues.keySet());
     names.addAll(values.keySet());
     names.removeIf(name -> Objects.equals(values.get(name), appliedValues.get(name)));
@@ -72,6 +95,11 @@ final class BackendSettings {
     swapped = false;
     rolledBack = false;
     return script;
+  }
+
+  /** Returns a value that is equal for settings under which PostgreSQL reads constants equally. */
+  String getParseContext() {
+    return parseContext;
   }
 
   /** Records a rollback, which may have reverted any setting modified since the last reset. */

@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class SessionLinkTest {
@@ -152,10 +154,12 @@ class SessionLinkTest {
     }
   }
 
-  @Test
-  void neverAcknowledgesOrShowsAnUnreplicatedCommit() throws Exception {
-    try (ShardSession writer = SHARD.openSession("BEGIN");
+  @ParameterizedTest
+  @ValueSource(strings = {"notice", "error"})
+  void neverAcknowledgesOrShowsAnUnreplicatedCommit(String messageLevel) throws Exception {
+    try (ShardSession writer = SHARD.openSession(Map.of("client_min_messages", messageLevel));
         ShardSession reader = SHARD.openSession()) {
+      writer.executeSql("BEGIN");
       SHARD.queryValue(writer, WRITE, "DELETE FROM items");
       setReplicating(false);
       Response commit = writer.endTransaction(TransactionAction.COMMIT, "");

@@ -2,6 +2,7 @@ package dev.lockstep.sql.key;
 
 import dev.lockstep.core.model.KeyType;
 import dev.lockstep.sql.ParameterMapper;
+import dev.lockstep.sql.RelativeTime;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.Token.Kind;
 import dev.lockstep.sql.TokenCursor;
@@ -9,7 +10,6 @@ import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.query.Words;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +22,7 @@ final class ConstantParser {
   private static final int MAX_TOKEN_COUNT = 200;
 
   private static final Constant OPAQUE = new Constant.Opaque();
-  private static final Pattern RELATIVE_TIME =
-      Pattern.compile("now|today|tomorrow|yesterday", Pattern.CASE_INSENSITIVE);
+
   private static final Set<String> OTHER_TYPES =
       Words.parseSet("interval time timetz text varchar numeric decimal float4 float8 real");
   private static final Set<String> INTERVAL_FIELDS =
@@ -48,13 +47,6 @@ final class ConstantParser {
     ConstantParser parser = new ConstantParser(tokens);
     Constant constant = parser.parseOperations("+-");
     return parser.cursor.isAtEnd() ? constant : null;
-  }
-
-  /** Returns whether date or timestamp input {@code text} could depend on the clock. */
-  static boolean isRelativeTime(String text) {
-    return text.chars()
-            .anyMatch(character -> character > 'Z' || character == 'O' || character == 'Y')
-        && RELATIVE_TIME.matcher(text).find();
   }
 
   private @Nullable Constant parseOperations(String operators) {
@@ -105,7 +97,7 @@ final class ConstantParser {
 
   private @Nullable Constant parseString() {
     String text = cursor.readToken().value();
-    return isRelativeTime(text) ? null : new Constant.Untyped(text);
+    return RelativeTime.containsKeyword(text) ? null : new Constant.Untyped(text);
   }
 
   private static Constant parseNumber(String text) {

@@ -6,6 +6,7 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.KeyType;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.ParameterMapper;
+import dev.lockstep.sql.RelativeTime;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
@@ -136,12 +137,31 @@ public final class KeyEvaluator {
       byte[] value = parameter.value();
       String text = value == null ? "0" : new String(value, UTF_8);
       boolean typeUncertain = parameter.typeOid() == 0 && repeatedParameters.contains(number);
-      if (ConstantParser.isRelativeTime(text)
+      if (RelativeTime.containsKeyword(text)
           || (typeUncertain && !isTypeIndependent(expression, parameter, text))) {
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether each item of a list has the value that it has when compared with a key alone.
+   * PostgreSQL gives the untyped items the common type of the list, which can differ from {@code
+   * type}.
+   */
+  boolean hasIndependentItems(List<KeyExpression> items, KeyType type) {
+    boolean hasUntypedItem = false;
+    boolean hasOtherType = false;
+    for (KeyExpression item : items) {
+      switch (folder.foldConstant(item.getConstant())) {
+        case Constant.Untyped _, Constant.Placeholder _ -> hasUntypedItem = true;
+        case Constant.Typed typed ->
+            hasOtherType |= typed.type() != type && !KeyTypes.isInteger(type);
+        default -> hasOtherType |= !(item.getConstant() instanceof Constant.Null);
+      }
+    }
+    return !hasUntypedItem || !hasOtherType;
   }
 
   private static boolean isTypeIndependent(KeyExpression expression, Parameter value, String text) {

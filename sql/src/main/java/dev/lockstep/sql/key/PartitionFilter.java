@@ -31,6 +31,9 @@ public final class PartitionFilter {
 
   private record Disjunction(List<Condition> operands) implements Condition {}
 
+  private record ValueList(List<KeyExpression> items, Disjunction equalities)
+      implements Condition {}
+
   private static final Condition UNCONSTRAINED = new Conjunction(List.of());
   private static final Map<String, String> COMMUTATORS =
       Map.of("=", "=", "<", ">", "<=", ">=", ">", "<", ">=", "<=");
@@ -85,6 +88,11 @@ public final class PartitionFilter {
         if (value != null) {
           return value.applyComparison(operator).findSegments(table.partitions());
         }
+      }
+      case ValueList(List<KeyExpression> items, Disjunction equalities) -> {
+        return findSegments(
+            evaluator.hasIndependentItems(items, table.keyType()) ? equalities : UNCONSTRAINED,
+            evaluator);
       }
       case Conjunction(List<Condition> operands) -> {
         indexes.set(0, 2 * table.partitions().size() + 1);
@@ -152,10 +160,15 @@ public final class PartitionFilter {
   }
 
   private Condition parseList(TokenRange left, TokenRange list) {
-    return Expressions.isQuery(list)
-        ? UNCONSTRAINED
-        : new Disjunction(
-            list.splitAtCommas().stream().map(item -> parseComparison(left, "=", item)).toList());
+    if (Expressions.isQuery(list)) {
+      return UNCONSTRAINED;
+    }
+    List<TokenRange> items = list.splitAtCommas();
+    Disjunction equalities =
+        new Disjunction(items.stream().map(item -> parseComparison(left, "=", item)).toList());
+    return isKeyColumn(left)
+        ? new ValueList(items.stream().map(KeyExpression::new).toList(), equalities)
+        : equalities;
   }
 
   private Condition parseComparison(TokenRange left, String operator, TokenRange right) {

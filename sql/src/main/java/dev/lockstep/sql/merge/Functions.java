@@ -43,6 +43,26 @@ public final class Functions {
         index -> tokens.get(index).isWord("over") && tokens.get(index - 1).isSymbol(")"));
   }
 
+  /**
+   * Returns whether a subquery calls a volatile function and has no column qualified by {@code
+   * relationName}. PostgreSQL may evaluate it once per statement, and so once per shard.
+   */
+  public static boolean containsVolatileSubquery(TokenRange tokens, String relationName) {
+    return tokens.containsIndex(
+        index ->
+            tokens.get(index).isSymbol("(")
+                && isVolatileSubquery(tokens.getGroupContent(index), relationName));
+  }
+
+  private static boolean isVolatileSubquery(TokenRange content, String relationName) {
+    return Expressions.isQuery(content)
+        && containsVolatileCall(content)
+        && !content.containsIndex(
+            index ->
+                content.get(index).value().equals(relationName)
+                    && content.get(index + 1).isSymbol("."));
+  }
+
   static boolean containsVolatileCall(TokenRange tokens) {
     return tokens.containsIndex(
         index ->

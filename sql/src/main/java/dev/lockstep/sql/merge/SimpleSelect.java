@@ -41,7 +41,9 @@ record SimpleSelect(Source source, List<TokenRange> items, List<String> names, R
         || source.reference().columnsRenamed()
         || from.splitAtCommas().size() > 1
         || from.containsIndex(index -> from.isKeyword(index, "join"))
-        || Functions.containsWindowCall(block.tokens())) {
+        || Functions.containsWindowCall(block.tokens())
+        || Functions.containsVolatileSubquery(
+            block.tokens(), source.reference().getExposedName())) {
       return null;
     }
     List<TokenRange> items = parseItems(source, outputNames);

@@ -1,7 +1,9 @@
 package dev.lockstep.sql.route;
 
 import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.key.KeyEvaluator;
+import dev.lockstep.sql.merge.Functions;
 import dev.lockstep.sql.query.ResolvedQuery;
 import java.util.BitSet;
 import java.util.List;
@@ -33,6 +35,12 @@ final class FilterResolver implements RouteResolver {
           query, filters.toShardLists(shardIdsBySource), parameters, evaluator);
     }
     filters.checkMultiShardWrite(shardIds);
+    if (Functions.containsVolatileSubquery(
+        query.syntax().tokens(), query.sources().getFirst().reference().getExposedName())) {
+      throw SqlException.createUnsupported(
+          "a write on several shards cannot have an uncorrelated subquery with a volatile function",
+          "Pass its value as a parameter, or qualify its references to the table's columns.");
+    }
     return new Route.MultiShardWrite(
         shardIds.stream()
             .mapToObj(shardId -> new ShardStatement(shardId, sql, parameters))

@@ -7,6 +7,7 @@ import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.key.KeyCodec;
+import dev.lockstep.sql.key.KeyPrecision;
 import dev.lockstep.sql.key.KeyTypes;
 import dev.lockstep.sql.query.InsertStatement;
 import dev.lockstep.sql.query.ManagedRelation;
@@ -40,7 +41,9 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
    */
   public int findShard(OptionalLong key, RoutingContext context) {
     Optional<Partition> partition =
-        key.isEmpty() ? Optional.empty() : getTable().findPartition(key.getAsLong());
+        key.isEmpty()
+            ? Optional.empty()
+            : getTable().findPartition(KeyPrecision.roundKey(getTable(), key.getAsLong()));
     if (partition.isPresent()) {
       return partition.get().shardId();
     }

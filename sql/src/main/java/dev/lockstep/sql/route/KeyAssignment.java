@@ -6,6 +6,7 @@ import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.key.KeyEvaluator;
 import dev.lockstep.sql.key.KeyExpression;
+import dev.lockstep.sql.key.KeyPrecision;
 import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.RelationReference;
 import dev.lockstep.sql.query.ResolvedQuery.Source;
@@ -60,7 +61,10 @@ record KeyAssignment(Table table, KeyExpression value) {
     if (value.isConstant()) {
       OptionalLong key = evaluator.evaluateKey(value, table.keyType());
       destinations =
-          key.isEmpty() ? List.of() : table.findPartition(key.getAsLong()).stream().toList();
+          key.isEmpty()
+              ? List.of()
+              : table.findPartition(KeyPrecision.roundKey(table, key.getAsLong())).stream()
+                  .toList();
     }
     for (Partition destination : destinations) {
       if (shardIds.stream().anyMatch(shardId -> shardId != destination.shardId())) {

@@ -11,9 +11,6 @@ import dev.lockstep.postgres.change.plan.AlterAction;
 import dev.lockstep.postgres.change.plan.ColumnDefinition;
 import dev.lockstep.postgres.change.plan.DdlStatement;
 import dev.lockstep.postgres.change.plan.IndexDefinition;
-import dev.lockstep.postgres.change.plan.ShadowDdl;
-import dev.lockstep.sql.Token;
-import dev.lockstep.sql.TokenRange;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -131,10 +128,10 @@ final class StatementProbe {
     if (statement.kind() != DdlStatement.Kind.CREATE_INDEX) {
       checkCounters(before);
       checkNewColumns(statement, before.columnCount());
-      checkRepeatability(statement);
+      checkDependencies();
       return List.of();
     }
-    checkRepeatability(statement);
+    checkDependencies();
     List<IndexDefinition> indexes =
         IndexDefinition.readIndexes(connection, layout.getShadowTable()).stream()
             .filter(index -> !before.relationNames().contains(index.name()))
@@ -169,13 +166,7 @@ final class StatementProbe {
   }
 
   /** The swap runs the statement later, and must then succeed with the same result everywhere. */
-  private void checkRepeatability(DdlStatement statement) throws SQLException {
-    for (Token token : TokenRange.tokenize(statement.text()).asList()) {
-      if (ShadowDdl.isRelativeTime(token)) {
-        throw new CopyRequiredException(
-            "'%s' could denote a different time on each shard".formatted(token.value()));
-      }
-    }
+  private void checkDependencies() throws SQLException {
     for (String dependency : readDependencies()) {
       if (!liveDependencies.contains(dependency)) {
         throw new CopyRequiredException(

@@ -16,6 +16,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * Validates a change by running it on an empty copy of the table, in a transaction that rolls back.
@@ -66,6 +67,15 @@ public final class ChangePlanner {
           connection,
           "CREATE TABLE " + probe + " PARTITION OF " + scratch.getShadowTable() + " DEFAULT");
 
+      RelativeTimeCheck.checkScript(
+          connection,
+          statements.stream().map(DdlStatement::text).collect(Collectors.joining(";")),
+          script ->
+              ShadowDdl.applyStatements(
+                  connection,
+                  scratch,
+                  DdlStatement.parseStatements(List.of(script), layout),
+                  PlanConstants.createForPlanning()));
       PlanConstants constants = PlanConstants.createForPlanning();
       RowMapping mapping = ShadowDdl.applyStatements(connection, scratch, statements, constants);
       checkMapping(connection, scratch, mapping);

@@ -31,6 +31,13 @@ public record RowMapping(
     List<String> sourceKey,
     List<String> loggedColumns,
     boolean requiresLocatorIndex) {
+  /**
+   * A record's hash is linear in the hashes of its fields. Without the outer hash, a sum over rows
+   * would miss a value that two rows have exchanged.
+   */
+  private static final String HASH_PREFIX = "hashint8extended(hash_record_extended(ROW(";
+
+  private static final String HASH_SUFFIX = "), 0), 0)";
 
   /**
    * Derives the mapping from the columns before and after the DDL.
@@ -64,7 +71,7 @@ public record RowMapping(
         target.stream()
             .filter(isVerified)
             .map(RowMapping::buildHashInput)
-            .collect(joining(", ", "hash_record_extended(ROW(", "), 0)")),
+            .collect(joining(", ", HASH_PREFIX, HASH_SUFFIX)),
         sourceKey,
         List.copyOf(loggedColumns),
         !usesTargetKey);

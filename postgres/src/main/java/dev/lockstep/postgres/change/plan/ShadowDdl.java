@@ -8,13 +8,12 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.RowPipeline.Term;
-import dev.lockstep.sql.Token;
+import dev.lockstep.sql.RelativeTime;
 import dev.lockstep.sql.TokenRange;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -30,8 +29,6 @@ import java.util.stream.IntStream;
 public final class ShadowDdl {
   private static final String QUERY_VOLATILE_FUNCTION =
       "SELECT EXISTS (SELECT FROM pg_proc WHERE proname = ANY (?::name[]) AND provolatile = 'v')";
-  private static final Set<String> RELATIVE_TIME_LITERALS =
-      Set.of("now", "today", "tomorrow", "yesterday");
 
   private final Connection connection;
   private final TableLayout layout;
@@ -142,14 +139,8 @@ public final class ShadowDdl {
             isDeterministic(change.using()));
   }
 
-  /** Returns whether {@code token} is a literal such as 'now', whose value depends on the clock. */
-  public static boolean isRelativeTime(Token token) {
-    return token.kind() == Token.Kind.STRING
-        && RELATIVE_TIME_LITERALS.contains(token.value().strip().toLowerCase(Locale.ROOT));
-  }
-
   private boolean isDeterministic(TokenRange expression) throws SQLException {
-    if (expression.asList().stream().anyMatch(ShadowDdl::isRelativeTime)) {
+    if (expression.asList().stream().anyMatch(RelativeTime::isConstant)) {
       return false;
     }
     String[] functionNames =

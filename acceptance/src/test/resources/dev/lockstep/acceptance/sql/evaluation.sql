@@ -1,0 +1,22 @@
+-- A key is rounded to its column's precision before a partition is selected, and so is a bound.
+CREATE TABLE ticks (at timestamp(0) PRIMARY KEY, note text) PARTITION BY RANGE (at)
+CREATE TABLE ticks_0 PARTITION OF ticks FOR VALUES FROM (MINVALUE) TO ('1999-01-01')
+CREATE TABLE ticks_1 PARTITION OF ticks FOR VALUES FROM ('1999-01-01') TO ('2024-01-02')
+CREATE TABLE ticks_2 PARTITION OF ticks FOR VALUES FROM ('2024-01-02') TO ('2024-01-03 00:00:00.2')
+CREATE TABLE ticks_3 PARTITION OF ticks FOR VALUES FROM ('2024-01-03') TO (MAXVALUE)
+INSERT INTO ticks VALUES ('2024-01-01 23:59:59.5') RETURNING at
+INSERT INTO ticks VALUES ('1998-12-31 23:59:59.5'), ('1998-12-31 23:59:59.6'), ('infinity'), ('-infinity'), ('2024-01-03') RETURNING at
+UPDATE ticks SET at = '2024-01-01 23:59:59.9' WHERE at = '2024-01-02' RETURNING at
+SELECT at, tableoid::regclass::text FROM ticks
+
+-- The untyped items of a list take the common type of all items.
+INSERT INTO ticks VALUES ('2024-01-02 04:00')
+SELECT at FROM ticks WHERE at IN ('2024-01-01 23:00-05', timestamptz '2023-01-01 00:00Z')
+SELECT at FROM ticks WHERE at = ANY (ARRAY['2024-01-01 23:00-05', timestamptz '2023-01-01 00:00Z'])
+
+-- An uncorrelated subquery is evaluated once, even if it is volatile.
+SELECT count(DISTINCT r) FROM (SELECT (SELECT random()) r FROM ticks) sample
+SELECT DISTINCT ON ((SELECT random())) 1 FROM ticks
+UPDATE ticks SET note = (SELECT gen_random_uuid()) -- unsupported
+UPDATE ticks SET note = (SELECT gen_random_uuid() WHERE ticks.at IS NOT NULL)
+DROP TABLE ticks
