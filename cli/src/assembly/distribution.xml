@@ -23,4 +23,11 @@
       </includes>
     </fileSet>
   </fileSets>
+  <files>
+    <file>
+      <source>${project.parent.basedir}/cluster/src/main/resources/jvm-options.txt</source>
+      <outputDirectory>lib</outputDirectory>
+      <lineEnding>unix</lineEnding>
+    </file>
+  </files>
 </assembly>

@@ -1,10 +1,13 @@
 package dev.lockstep.wire;
 
+import dev.lockstep.wire.io.EventLoop;
+import dev.lockstep.wire.io.PolledSocket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,7 +15,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts TCP connections and serves each on its own virtual thread. */
+/** Accepts TCP connections and serves each on its own thread of the {@link EventLoop}. */
 public final class SocketListener implements AutoCloseable {
   /** Serves one connection; the listener closes the socket afterwards. */
   @FunctionalInterface
@@ -24,7 +27,7 @@ public final class SocketListener implements AutoCloseable {
   private static final int BACKLOG = 4096;
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
 
-  private final ServerSocket serverSocket = new ServerSocket();
+  private final ServerSocket serverSocket = ServerSocketChannel.open().socket();
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final Handler handler;
 
@@ -43,9 +46,9 @@ public final class SocketListener implements AutoCloseable {
   private void acceptConnections() {
     while (!serverSocket.isClosed()) {
       try {
-        Socket socket = serverSocket.accept();
+        Socket socket = PolledSocket.wrapChannel(serverSocket.getChannel().accept());
         sockets.add(socket);
-        Thread.startVirtualThread(() -> serveSocket(socket));
+        EventLoop.startThread(() -> serveSocket(socket));
       } catch (IOException failure) {
         if (!serverSocket.isClosed()) {
           LOG.warn("accept on port {} failed: {}", serverSocket.getLocalPort(), failure.toString());

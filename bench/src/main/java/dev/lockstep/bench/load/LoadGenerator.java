@@ -1,10 +1,11 @@
 package dev.lockstep.bench.load;
 
 import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.metadata.Query;
-import dev.lockstep.postgres.ConnectionSource;
+import dev.lockstep.wire.io.EventLoop;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -12,11 +13,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -49,20 +52,21 @@ public final class LoadGenerator implements AutoCloseable {
 
   private final EventTable table;
   private final Settings settings;
-  private final List<? extends ConnectionSource> servers;
+  private final List<SqlEndpoint> servers;
   private final WriteLedger ledger;
   private final LatencyLog latencies = new LatencyLog();
   private final Queue<String> violations = new ConcurrentLinkedQueue<>();
   private final Map<String, Long> errorCounts = new ConcurrentSkipListMap<>();
   private final Map<String, String> errorMessages = new ConcurrentHashMap<>();
-  private final ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService workers =
+      Executors.newThreadPerTaskExecutor(EventLoop.getThreadFactory());
   private final AtomicLong nextOperation = new AtomicLong();
-  private final long startNanos;
+  private final Semaphore connectedWorkers = new Semaphore(0);
+  private final CompletableFuture<Long> scheduleStart = new CompletableFuture<>();
   private volatile long stopNanos = Long.MAX_VALUE;
 
-  /** Starts the traffic on a table that holds only its initial rows. */
-  public LoadGenerator(
-      EventTable table, Settings settings, List<? extends ConnectionSource> servers) {
+  /** Opens the connections, then starts the traffic on a table that holds only its initial rows. */
+  public LoadGenerator(EventTable table, Settings settings, List<SqlEndpoint> servers) {
     if (settings.writesPerSecond() > 0 && table.rowsPerPartition() == 0) {
       throw new IllegalArgumentException("traffic requires at least one row per partition");
     }
@@ -70,9 +74,10 @@ public final class LoadGenerator implements AutoCloseable {
     this.settings = settings;
     this.servers = servers;
     this.ledger = new WriteLedger(table);
-    this.startNanos = System.nanoTime();
-    IntStream.range(0, settings.writesPerSecond() == 0 ? 0 : settings.connectionCount())
-        .forEach(index -> workers.execute(() -> runWorker(index)));
+    int workerCount = settings.writesPerSecond() == 0 ? 0 : settings.connectionCount();
+    IntStream.range(0, workerCount).forEach(index -> workers.execute(() -> runWorker(index)));
+    connectedWorkers.acquireUninterruptibly(workerCount);
+    scheduleStart.complete(System.nanoTime());
   }
 
   public LatencyLog getWriteLatencies() {
@@ -116,7 +121,7 @@ public final class LoadGenerator implements AutoCloseable {
 
   private void runWorker(int workerIndex) {
     for (int attempt = workerIndex; System.nanoTime() < stopNanos; attempt++) {
-      try (Connection connection = servers.get(attempt % servers.size()).openConnection()) {
+      try (Connection connection = openConnection(servers.get(attempt % servers.size()))) {
         connection.setNetworkTimeout(Runnable::run, NETWORK_TIMEOUT_MILLIS);
         runOperations(connection);
       } catch (SQLException failure) {
@@ -126,9 +131,19 @@ public final class LoadGenerator implements AutoCloseable {
     }
   }
 
+  /** A failed attempt counts too, so that an unreachable gateway does not prevent the start. */
+  private Connection openConnection(SqlEndpoint server) throws SQLException {
+    try {
+      return server.openConnection(Map.of("socketFactory", PolledSocketFactory.class.getName()));
+    } finally {
+      connectedWorkers.release();
+    }
+  }
+
   private void runOperations(Connection connection) throws SQLException {
     EventClient client =
         new EventClient(connection, table, settings.rowsPerInsert(), ledger, violations::add);
+    long startNanos = scheduleStart.join();
     double intervalNanos = 1e9 * WRITES_PER_CYCLE / CYCLE_LENGTH / settings.writesPerSecond();
     while (!connection.isClosed()) {
       long operation = nextOperation.getAndIncrement();
@@ -151,11 +166,11 @@ public final class LoadGenerator implements AutoCloseable {
   /** Returns false if the traffic stops before {@code scheduledNanos}. */
   private boolean waitUntil(long scheduledNanos) {
     while (scheduledNanos < stopNanos) {
-      long remainingNanos = scheduledNanos - System.nanoTime();
-      if (remainingNanos <= 0) {
+      long nowNanos = System.nanoTime();
+      if (scheduledNanos <= nowNanos) {
         return true;
       }
-      LockSupport.parkNanos(Math.min(remainingNanos, RECONNECT_DELAY_NANOS));
+      EventLoop.parkUntil(Math.min(scheduledNanos, nowNanos + RECONNECT_DELAY_NANOS));
     }
     return false;
   }

@@ -17,11 +17,13 @@ import dev.lockstep.wire.PayloadWriter;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.Sockets;
 import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.io.PolledSocket;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -90,10 +92,18 @@ final class BackendConnection implements AutoCloseable {
   }
 
   private static Socket openSocket(PostgresLogin login) throws IOException {
-    Socket socket = new Socket(InetAddress.getAllByName(login.host())[0], login.port());
-    Sockets.configureSocket(socket);
-    socket.setSoTimeout(LOGIN_TIMEOUT_MILLIS);
-    return socket;
+    Socket socket = new PolledSocket();
+    try {
+      socket.connect(
+          new InetSocketAddress(InetAddress.getAllByName(login.host())[0], login.port()),
+          LOGIN_TIMEOUT_MILLIS);
+      Sockets.configureSocket(socket);
+      socket.setSoTimeout(LOGIN_TIMEOUT_MILLIS);
+      return socket;
+    } catch (IOException failure) {
+      socket.close();
+      throw failure;
+    }
   }
 
   int getBackendPid() {

@@ -4,41 +4,31 @@ import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.SharedWriter;
 import dev.lockstep.wire.link.StatementTemplate;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Groups concurrent autocommit writes into transactions. A write never waits for a batch to fill:
- * batches form only while the connections of its queue are busy.
- *
- * <p>Inserts share one queue with concurrent batches. A write that locks an existing row goes to
- * the queue that its row hash selects, and each such queue runs one batch at a time. Batches
- * therefore do not wait for each other's row locks, however busy a key is. Thread-safe.
+ * Groups concurrent autocommit writes into transactions, which run concurrently as the {@link
+ * WriteQueue} allows. On an idle shard a write starts at once. Thread-safe.
  */
 final class WriteBatcher {
+  static final int MAX_CONCURRENT_BATCHES = WriteQueue.MAX_CONCURRENCY;
   private static final int MAX_MERGER_COUNT = 64;
-  private static final int ROW_QUEUE_COUNT = 3;
-  private static final int BASE_APPEND_CONCURRENCY = 2;
-  private static final int MAX_APPEND_CONCURRENCY = 8;
-  static final int MAX_CONCURRENT_BATCHES = ROW_QUEUE_COUNT + MAX_APPEND_CONCURRENCY;
 
   private final DataService service;
   private final ConnectionPool pool;
   private final Map<StatementTemplate, InsertMerger> mergers = new ConcurrentHashMap<>();
 
-  /** The row queues, then the append queue. */
-  private final List<WriteQueue> queues = new ArrayList<>();
+  private final WriteQueue queue = new WriteQueue();
+  private final AtomicBoolean startScheduled = new AtomicBoolean();
 
   WriteBatcher(DataService service, ConnectionPool pool) {
     this.service = service;
     this.pool = pool;
-    for (int index = 0; index < ROW_QUEUE_COUNT; index++) {
-      queues.add(new WriteQueue(1, 1));
-    }
-    queues.add(new WriteQueue(BASE_APPEND_CONCURRENCY, MAX_APPEND_CONCURRENCY));
   }
 
   /** Returns the same instance for equal templates, so that different gateways' writes merge. */
@@ -54,11 +44,7 @@ final class WriteBatcher {
 
   /** Queues a write; it runs after the next call of {@link #startBatches}. */
   void enqueueWrite(WriteRequest request) {
-    int queueIndex =
-        request.locksExistingRows()
-            ? Math.floorMod(request.rowHash(), ROW_QUEUE_COUNT)
-            : ROW_QUEUE_COUNT;
-    if (!queues.get(queueIndex).offerWrite(request)) {
+    if (!queue.offerWrite(request)) {
       rejectWrite(
           request,
           new LinkException(
@@ -69,25 +55,34 @@ final class WriteBatcher {
   }
 
   void startBatches() {
-    queues.forEach(this::startBatches);
-  }
-
-  private void startBatches(WriteQueue queue) {
     while (true) {
-      List<WriteRequest> requests = queue.beginBatch();
+      List<WriteRequest> requests = queue.beginBatch(System.nanoTime());
       if (requests.isEmpty()) {
+        scheduleStart();
         return;
       }
-      Thread.startVirtualThread(() -> runBatch(queue, requests));
+      Thread.startVirtualThread(() -> runBatch(requests));
     }
   }
 
-  private void runBatch(WriteQueue queue, List<WriteRequest> requests) {
+  private void scheduleStart() {
+    long delayNanos = queue.getStartDelayNanos(System.nanoTime());
+    if (delayNanos != WriteQueue.NO_START && startScheduled.compareAndSet(false, true)) {
+      Thread.startVirtualThread(
+          () -> {
+            LockSupport.parkNanos(delayNanos);
+            startScheduled.set(false);
+            startBatches();
+          });
+    }
+  }
+
+  private void runBatch(List<WriteRequest> requests) {
     try {
       new WriteBatch(service, pool, requests, this::deferWrite).commitWrites();
     } finally {
-      queue.endBatch();
-      startBatches(queue);
+      queue.endBatch(requests);
+      startBatches();
     }
     // Each flush has its own thread, so a gateway that does not read delays no other.
     List<SharedWriter> writers =

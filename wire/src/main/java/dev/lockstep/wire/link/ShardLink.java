@@ -5,6 +5,7 @@ import dev.lockstep.wire.Message;
 import dev.lockstep.wire.MessageReader;
 import dev.lockstep.wire.MessageWriter;
 import dev.lockstep.wire.Sockets;
+import dev.lockstep.wire.io.PolledSocket;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -118,7 +119,7 @@ public final class ShardLink implements AutoCloseable {
   }
 
   LinkConnection openConnection(byte linkType, long linkId) {
-    Socket socket = new Socket();
+    Socket socket = createSocket();
     sockets.add(socket);
     try {
       if (closed) {
@@ -146,6 +147,14 @@ public final class ShardLink implements AutoCloseable {
       return new LinkConnection(linkId, socket, reader, tls.getOutputStream());
     } catch (IOException failure) {
       closeSocket(socket);
+      throw createFailure(LinkException.Kind.ABORTED, failure);
+    }
+  }
+
+  private Socket createSocket() {
+    try {
+      return new PolledSocket();
+    } catch (IOException failure) {
       throw createFailure(LinkException.Kind.ABORTED, failure);
     }
   }

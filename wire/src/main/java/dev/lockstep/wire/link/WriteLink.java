@@ -4,6 +4,7 @@ import dev.lockstep.wire.BackendType;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PayloadReader;
 import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.io.EventLoop;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.ArrayList;
@@ -14,7 +15,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,7 @@ final class WriteLink {
   private record Definition(StatementTemplate template, Map<String, String> settings) {}
 
   private static final int BUSY_REQUEST_COUNT = 32;
-  private static final long LINGER_NANOS = 200_000;
+  private static final long FLUSH_INTERVAL_NANOS = Integer.getInteger("x.flush", 350) * 1000L;
 
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final ShardLink link;
@@ -38,6 +38,7 @@ final class WriteLink {
   /** Guarded by the writer's lock. */
   private final @Nullable Definition[] slots = new Definition[LinkProtocol.TEMPLATE_SLOT_COUNT];
 
+  private volatile long lastFlushNanos = System.nanoTime();
   private volatile boolean closed;
 
   WriteLink(ShardLink link, LinkConnection connection) {
@@ -83,12 +84,18 @@ final class WriteLink {
     }
   }
 
-  /** On a busy link, one thread sends the requests that arrive within {@link #LINGER_NANOS}. */
+  /**
+   * One thread sends the requests of all clients that are runnable. A busy link is flushed at most
+   * once in {@link #FLUSH_INTERVAL_NANOS}, because each packet wakes the agent.
+   */
+  @SuppressWarnings("ThreadPriorityCheck") // The yield moves a virtual thread to the queue's tail.
   private void flushRequests() {
     if (flushScheduled.compareAndSet(false, true)) {
       if (pendingReplies.size() >= BUSY_REQUEST_COUNT) {
-        LockSupport.parkNanos(LINGER_NANOS);
+        EventLoop.parkUntil(lastFlushNanos + FLUSH_INTERVAL_NANOS);
       }
+      Thread.yield();
+      lastFlushNanos = System.nanoTime();
       flushScheduled.set(false);
       writer.flush();
     }

@@ -1,0 +1,28 @@
+package dev.lockstep.wire.io;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.channels.SocketChannel;
+
+/**
+ * A TCP socket that the {@link EventLoop} polls. Any thread can use it, with at most one reader and
+ * one writer at a time; the event loop's own threads do so without a context switch.
+ */
+public final class PolledSocket extends Socket {
+  /** Creates an unconnected socket. */
+  public PolledSocket() throws IOException {
+    this(SocketChannel.open());
+  }
+
+  private PolledSocket(SocketChannel channel) throws IOException {
+    super(new PolledSocketImpl(channel));
+  }
+
+  /** Returns a socket that owns the connected {@code channel}. */
+  public static Socket wrapChannel(SocketChannel channel) throws IOException {
+    Socket socket = new PolledSocket(channel);
+    // Socket has no other method that sets its state to connected.
+    socket.connect(channel.getRemoteAddress());
+    return socket;
+  }
+}
