@@ -62,11 +62,8 @@ the gateway does not know now excludes a write from coalescing.
 
 ## Open, found by reading and not reproduced
 
-- A routine still sees one shard if it computes an internal namespace's name or receives it as a
-  parameter, runs through an operator that procedural code or an extension created, is called as
-  `table.routine` in a coalesced write, or reads an adopted table.
-- A routine in an inserted partition key does not see the writes of the client's transaction. A write
-  that releases its lock early, as some writes to system catalogs do, is not detected in it.
+- The remaining ways in which a routine saw one shard were later reproduced and closed; the name-based
+  guard described above is gone. See [routine-isolation.md](routine-isolation.md).
 - Between a vote and its swap, a new dependent object or conflicting DDL on an adopted server makes
   the swap fail until it is undone.
 - The sessions of a change have `public` on their path. On an adopted server, a role that can create

@@ -47,6 +47,14 @@ class ShardIsolationTest {
           CREATE TABLE targets AS SELECT 'items'::text AS target;
           CREATE FUNCTION count_target(anyelement) RETURNS bigint LANGUAGE plpgsql AS
             'BEGIN RETURN count_rows($1.target); END';
+          CREATE FUNCTION count_items(anyelement) RETURNS bigint LANGUAGE plpgsql AS
+            'BEGIN RETURN count_rows(''items''); END';
+          CREATE FUNCTION count_internal(suffix text) RETURNS bigint LANGUAGE sql IMMUTABLE AS
+            'SELECT count_rows(''lockstep_'' || suffix)';
+          CREATE PROCEDURE scan_internal() LANGUAGE plpgsql AS
+            'BEGIN COMMIT; EXECUTE ''TABLE lockstep_'' || ''t1.items''; END';
+          DO 'BEGIN CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = count_rows); END';
+          CREATE VIEW item_xml AS SELECT query_to_xml('TABLE items', true, true, '');
           CREATE TABLE resets (id int);
           CREATE CONSTRAINT TRIGGER clear AFTER INSERT ON resets INITIALLY DEFERRED
             FOR EACH ROW EXECUTE FUNCTION clear_items()
@@ -72,6 +80,16 @@ class ShardIsolationTest {
         "SELECT count_rows('items')",
         "SELECT count_rows('items') FROM items WHERE id = 1",
         "TABLE item_count",
+        "TABLE item_xml",
+        "SELECT ### 'items'",
+        "SELECT ('items'::text).count_rows",
+        "UPDATE items SET amount = ### 'items' WHERE id = 1",
+        "UPDATE items SET amount = items.count_items WHERE id = 1",
+        "SELECT query_to_xml('TABLE items', true, true, '') FROM items WHERE id = 1001",
+        "SELECT ts_stat('SELECT to_tsvector(id::text) FROM items') FROM items WHERE id = 2001",
+        "SELECT count_rows('items'::regclass::text)",
+        "SELECT count_rows(oid::regclass::text) FROM pg_class WHERE relname = 'items'",
+        "BEGIN; ALTER FUNCTION count_rows SECURITY INVOKER; SELECT ### 'items'",
         "SELECT 1::item_limit",
         "SELECT '{1}'::item_limit[]",
         "INSERT INTO limits VALUES (1)",
@@ -121,11 +139,23 @@ class ShardIsolationTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT count_rows('items'::regclass::text)",
         "SELECT count_rows('lockstep_t1.items')",
+        "SELECT count_internal('t1.items')",
+        "SELECT count_internal('t1.items_0') FROM items WHERE id = 1",
         "SELECT query_to_xml('TABLE LOCKSTEP_T1.items', true, true, '')",
-        "BEGIN; CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = count_rows)",
-        "SELECT count_rows(oid::regclass::text) FROM pg_class WHERE relname = 'items'",
+        "SELECT schema_to_xml('public', true, true, '')",
+        "SELECT count_internal('transaction.decision_v1')",
+        "CALL scan_internal()",
+        "DO $$ BEGIN EXECUTE 'TABLE lockstep_' || 't1.it' || 'ems'; END $$"
+      })
+  void routineCannotAccessAnInternalNamespace(String sql) {
+    assertSqlState("42501", () -> Jdbc.execute(connection, sql));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; CREATE OPERATOR #### (RIGHTARG = text, FUNCTION = count_rows)",
         "BEGIN; CREATE TABLE archive (item lockstep_t1.items)",
         "BEGIN; CREATE INDEX items ON labels (id)",
         "BEGIN; SELECT items INTO archive FROM items WHERE id = 1",
@@ -167,8 +197,11 @@ class ShardIsolationTest {
         CREATE TABLE visits (id int UNIQUE INITIALLY DEFERRED);
         CREATE FUNCTION add_visits() RETURNS int LANGUAGE sql AS
           'INSERT INTO visits VALUES (1), (1) RETURNING id';
-        CREATE VIEW visit AS SELECT add_visits()
+        CREATE VIEW visit AS SELECT add_visits();
+        CREATE FUNCTION add_visits(int) RETURNS int LANGUAGE sql AS 'SELECT add_visits()';
+        DO 'BEGIN CREATE OPERATOR #@ (RIGHTARG = int, FUNCTION = add_visits); END'
         """);
+    assertSqlState("23505", () -> Jdbc.execute(connection, "BEGIN; SELECT #@ 1; COMMIT"));
     assertSqlState("23505", () -> Jdbc.execute(connection, "BEGIN; TABLE visit; COMMIT"));
     assertSqlState(
         "23505",
@@ -197,18 +230,20 @@ class ShardIsolationTest {
     Jdbc.execute(connection, "CREATE SEQUENCE merge_ids");
     String query = "SELECT nextval('merge_ids'), %s(sum(merged.id + amount)) FROM merged, labels";
     assertSqlState("0A000", () -> Jdbc.execute(connection, query.formatted("add_total")));
+    Jdbc.execute(connection, "ALTER SEQUENCE merge_ids RESTART");
     assertThat(queryText(connection, query.formatted("abs"))).isEqualTo("1");
+    assertThat(queryText(connection, "SELECT count(*) FROM totals")).isEqualTo("0");
   }
 
   @Test
-  void routineInAPartitionKeyCanUseASequenceButCannotWrite() throws SQLException {
+  void routineInAPartitionKeyIsPartOfTheTransaction() throws SQLException {
     Jdbc.execute(connection, GatewayFixture.getTableDdl("keyed"));
     Jdbc.execute(
         connection,
         """
         CREATE TABLE issued (id int);
         CREATE SEQUENCE key_ids START 1000;
-        CREATE FUNCTION issue_id() RETURNS int LANGUAGE sql AS 'INSERT INTO issued VALUES (1) RETURNING id';
+        CREATE FUNCTION issue_id() RETURNS int LANGUAGE sql AS 'INSERT INTO issued SELECT 2000 + count(*) FROM issued RETURNING id';
         CREATE FUNCTION generate_id() RETURNS bigint LANGUAGE sql AS
           'SELECT nextval(''key_ids'') + count(*) FROM labels'
         """);
@@ -216,10 +251,18 @@ class ShardIsolationTest {
         .isEqualTo("1000");
     assertThat(queryText(connection, "INSERT INTO keyed VALUES (generate_id()) RETURNING id"))
         .isEqualTo("1002");
-    assertSqlState(
-        "0A000", () -> Jdbc.execute(connection, "BEGIN; INSERT INTO keyed VALUES (issue_id())"));
+    Jdbc.execute(connection, "BEGIN; INSERT INTO labels SELECT generate_series(1, 100)");
+    assertThat(queryText(connection, "INSERT INTO keyed VALUES (generate_id()) RETURNING id"))
+        .isEqualTo("1103");
+    String insert = "INSERT INTO keyed VALUES (issue_id()) RETURNING id";
+    Jdbc.execute(connection, "ROLLBACK; BEGIN");
+    assertThat(queryText(connection, insert)).isEqualTo("2000");
+    assertThat(queryText(connection, insert)).isEqualTo("2001");
     Jdbc.execute(connection, "ROLLBACK");
-    assertThat(queryText(connection, "SELECT count(*) FROM issued")).isEqualTo("0");
+    assertThat(queryText(connection, insert)).isEqualTo("2000");
+    Jdbc.execute(connection, "INSERT INTO keyed VALUES (2001)");
+    assertSqlState("23505", () -> Jdbc.execute(connection, insert));
+    assertThat(queryText(connection, "SELECT count(*) FROM issued")).isEqualTo("1");
   }
 
   @Test

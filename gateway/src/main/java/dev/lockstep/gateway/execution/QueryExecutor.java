@@ -151,6 +151,7 @@ final class QueryExecutor {
     StatementTraits traits = execution.getTraits();
     Map<String, String> batchSettings = session.getSessionSettings().getBatchValues();
     if (transaction.isSingleStatement()
+        && participants.isEmpty()
         && batchSettings != null
         && query.batchKey() != null
         && isBatchable(execution, query, statement)) {

@@ -12,6 +12,7 @@ import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.Versions;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The view of a session that routing and cross-shard reads have during one attempt. */
@@ -86,8 +87,17 @@ record StatementContext(Session session, Versions versions) implements QueryCont
   @Override
   public List<@Nullable String> evaluateQuery(
       String sql, List<Parameter> parameters, boolean requiresShardZero) {
+    return translateRejection(() -> session.evaluateQuery(sql, parameters, requiresShardZero));
+  }
+
+  @Override
+  public List<@Nullable String> evaluateVolatileQuery(String sql, List<Parameter> parameters) {
+    return translateRejection(() -> session.evaluateVolatileQuery(sql, parameters));
+  }
+
+  private static <T> T translateRejection(Supplier<T> query) {
     try {
-      return session.evaluateQuery(sql, parameters, requiresShardZero);
+      return query.get();
     } catch (PostgresException error) {
       throw Rejections.isRejection(error) ? Rejections.toSqlException(error) : error;
     }

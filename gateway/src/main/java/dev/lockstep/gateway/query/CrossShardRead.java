@@ -122,25 +122,12 @@ final class CrossShardRead {
             : tables.getSession();
     BoundStatement statement = collector.getFinalBinder().bindStatement(sql, getFormats(0));
     if (tables != null) {
-      preventRoutineWrites(session, statement);
+      tables.preventWrites(
+          route.query().syntax().tokens().asList().stream()
+              .anyMatch(token -> token.isWord("nextval")));
     }
     List<ShardPortal> portals = List.of(new ShardPortal(session, statement, fetchSize));
     return new RowCursor(fields, portals, List.of(), new Window(0, Long.MAX_VALUE), tables);
-  }
-
-  /** The transaction of {@code session} is rolled back, which would discard a routine's writes. */
-  private void preventRoutineWrites(ShardSession session, BoundStatement statement) {
-    if (route.query().syntax().tokens().asList().stream()
-        .noneMatch(token -> token.isWord("nextval"))) {
-      session.executeSql("SET TRANSACTION READ ONLY");
-      return;
-    }
-    session.describeStatement(statement.template()).awaitCompletion();
-    if (session.hasRunRoutine()) {
-      throw SqlException.createUnsupported(
-          "a cross-shard query of this size cannot combine nextval with a user-defined routine",
-          "Call them in separate statements, or add conditions to the WHERE clause.");
-    }
   }
 
   private boolean requiresClientSession() {

@@ -27,6 +27,7 @@ final class MergeTables implements AutoCloseable {
   private final ShardSession session;
   private int tableCount;
   private long totalBytes;
+  private boolean writable = true;
 
   /** Takes ownership of {@code session}. */
   MergeTables(ShardSession session) {
@@ -72,6 +73,26 @@ final class MergeTables implements AutoCloseable {
     if (chunk.writeBytes(row.body()).size() >= CHUNK_BYTES) {
       session.sendCopyData(chunk.toByteArray());
       chunk.clear();
+    }
+  }
+
+  /**
+   * Must precede the final query, because the rollback would discard a routine's writes. READ ONLY
+   * forbids nextval, so a query that calls it relies on {@link #checkNoWrites}.
+   */
+  void preventWrites(boolean callsNextval) {
+    writable = callsNextval;
+    if (!writable) {
+      session.executeSql("SET TRANSACTION READ ONLY");
+    }
+  }
+
+  /** Throws 0A000 if the final query has written so far. */
+  void checkNoWrites() {
+    if (writable && !session.isClosed() && WriteLocks.holdsWriteLock(session)) {
+      throw SqlException.createUnsupported(
+          "a routine cannot write in a cross-shard query of this size",
+          "Call it in a separate statement, or add conditions to the WHERE clause.");
     }
   }
 

@@ -51,6 +51,7 @@ public final class RowCursor implements AutoCloseable {
     while (maxRowCount == 0 || rowCount < maxRowCount) {
       Message row = rowIndex < window.end() ? merger.readRow() : null;
       if (row == null) {
+        checkNoWrites();
         discardRows();
         return rowCount;
       } else if (rowIndex++ >= window.start()) {
@@ -59,7 +60,14 @@ public final class RowCursor implements AutoCloseable {
       }
     }
     portals.forEach(ShardPortal::releaseSession);
+    checkNoWrites();
     return rowCount;
+  }
+
+  private void checkNoWrites() {
+    if (mergeTables != null) {
+      mergeTables.checkNoWrites();
+    }
   }
 
   /** Closes the shards' portals before the end of the client's transaction, which must be open. */

@@ -91,6 +91,10 @@ public final class Participants {
     requireNonNull(participants.get(shardId)).written = true;
   }
 
+  boolean hasJoined(int shardId) {
+    return participants.containsKey(shardId);
+  }
+
   public boolean hasWritten(int shardId) {
     Participant participant = participants.get(shardId);
     return participant != null && participant.written;
@@ -188,7 +192,7 @@ public final class Participants {
     }
     List<Participant> writers =
         participants.values().stream()
-            .filter(participant -> participant.written || participant.session.hasRunRoutine())
+            .filter(participant -> participant.written || participant.session.hasTransactionId())
             .toList();
     new AtomicCommit(session)
         .commitSessions(writers.stream().map(participant -> participant.session).toList());

@@ -19,6 +19,7 @@ import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -179,26 +180,53 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
   @Override
   public List<@Nullable String> evaluateQuery(
       String sql, List<Parameter> parameters, boolean requiresShardZero) {
+    return evaluateOutsideTransaction(sql, parameters, requiresShardZero).orElseThrow();
+  }
+
+  /** Shard 0 joins the client's transaction only if the result or the effects depend on that. */
+  @Override
+  public List<@Nullable String> evaluateVolatileQuery(String sql, List<Parameter> parameters) {
+    Participants participants = getTransaction().getParticipants();
+    if (!participants.hasJoined(HOME_SHARD_ID)
+        && !getTransaction().getIsolationLevel().equals("repeatable read")) {
+      Optional<List<@Nullable String>> values = evaluateOutsideTransaction(sql, parameters, true);
+      if (values.isPresent()) {
+        return values.get();
+      }
+    }
+    participants.completeDeferredWrites();
+    ShardSession shardSession = participants.getWriteSession(HOME_SHARD_ID);
+    List<@Nullable String> values =
+        new EvaluationQuery(shardSession, bindQuery(sql, parameters, true)).readValues();
+    participants.markAttemptApplied();
+    return values;
+  }
+
+  private BoundStatement bindQuery(
+      String sql, List<Parameter> parameters, boolean dependsOnCatalog) {
+    Versions versions =
+        dependsOnCatalog
+            ? PlannedQuery.getVersions(services.statements().getRouter().getCatalog(), List.of())
+            : Versions.NONE;
+    return new BoundStatement(
+        new StatementTemplate(
+            sql, BoundStatement.getTypes(parameters), versions, Access.READ, !parameters.isEmpty()),
+        BoundStatement.encodeBindings(parameters, Formats.TEXT));
+  }
+
+  /** Returns empty, and leaves no effect on any table, if the query writes. */
+  private Optional<List<@Nullable String>> evaluateOutsideTransaction(
+      String sql, List<Parameter> parameters, boolean requiresShardZero) {
     Backoff backoff = new Backoff();
-    byte[] bindings = BoundStatement.encodeBindings(parameters, Formats.TEXT);
     for (int attempt = 0; ; attempt++) {
-      Versions versions =
-          requiresShardZero
-              ? PlannedQuery.getVersions(services.statements().getRouter().getCatalog(), List.of())
-              : Versions.NONE;
-      StatementTemplate template =
-          new StatementTemplate(
-              sql,
-              BoundStatement.getTypes(parameters),
-              versions,
-              Access.READ,
-              !parameters.isEmpty());
       try (ShardSession shardSession =
           openShardSession(
               requiresShardZero ? HOME_SHARD_ID : attempt % services.shards().getShardCount())) {
         EvaluationQuery query =
-            new EvaluationQuery(shardSession, new BoundStatement(template, bindings));
-        return requiresShardZero ? query.readValuesWithoutWrites() : query.readValues();
+            new EvaluationQuery(shardSession, bindQuery(sql, parameters, requiresShardZero));
+        return requiresShardZero
+            ? query.readValuesWithoutWrites()
+            : Optional.of(query.readValues());
       } catch (LinkException failure) {
         awaitRetry(backoff, failure);
       }

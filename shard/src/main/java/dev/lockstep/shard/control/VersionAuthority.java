@@ -1,5 +1,6 @@
 package dev.lockstep.shard.control;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.participant.VersionGate;
 import dev.lockstep.postgres.state.StoredState.StoredTable;
@@ -83,6 +84,13 @@ record VersionAuthority(
   @Override
   public boolean confirmPrimary() {
     return views.holdsServingLease() || replication.confirmReplication(REPLICATION_TIMEOUT);
+  }
+
+  @Override
+  public List<String> getTableNames() {
+    return state.getStored().tables().values().stream()
+        .map(table -> Sql.qualifyName(table.getNamespace(), table.name()))
+        .toList();
   }
 
   @Override

@@ -57,6 +57,7 @@ final class BackendConnection implements AutoCloseable {
       String parseContext) {}
 
   private final PostgresLogin login;
+  private final TableGate gate;
   private final Socket socket;
   private final MessageReader reader;
   private final MessageWriter writer;
@@ -70,12 +71,15 @@ final class BackendConnection implements AutoCloseable {
       new LinkedHashMap<>(16, 0.75f, true);
   private final Deque<StatementKey> unconfirmedStatements = new ArrayDeque<>();
   private long statementCount;
+  private long lastSwapCount;
   private byte transactionStatus = 'I';
   private boolean replicationWaitCancelled;
   private boolean lexicalSettingChanged;
   private boolean beginUnconfirmed;
 
-  BackendConnection(PostgresLogin login) throws IOException {
+  BackendConnection(PostgresLogin login, TableGate gate) throws IOException {
+    this.gate = gate;
+    this.lastSwapCount = gate.getSwapCount();
     this.login = login;
     this.socket = openSocket(login);
     try {
@@ -129,13 +133,38 @@ final class BackendConnection implements AutoCloseable {
     return cancelled;
   }
 
-  void applySettings(Map<String, String> clientSettings, List<String> namespaces, long swapCount)
+  void applySettings(Map<String, String> clientSettings, List<String> namespaces)
       throws IOException {
-    settings.recordSwapCount(swapCount);
-    String script =
-        isTransactionFailed() ? "" : settings.buildUpdateScript(clientSettings, namespaces);
+    if (isTransactionFailed()) {
+      return;
+    }
+    long swapCount = gate.getSwapCount();
+    if (swapCount != lastSwapCount) {
+      // A backend that resolved its path while the namespaces were renamed can keep the retired
+      // one.
+      acceptInvalidations();
+      settings.invalidateSearchPath();
+      lastSwapCount = swapCount;
+    }
+    String script = settings.buildUpdateScript(clientSettings, namespaces);
     if (!script.isEmpty()) {
       runScript(script);
+    }
+  }
+
+  boolean hasSetting(String name) {
+    return settings.mayBeSet(name);
+  }
+
+  /**
+   * Makes the next statement see all committed DDL, without taking a snapshot. A backend processes
+   * cache invalidations when a transaction starts, and when it takes a lock that it does not hold.
+   */
+  void acceptInvalidations() throws IOException {
+    if (isInTransaction()) {
+      runScript(
+          "SAVEPOINT lockstep_refresh; LOCK pg_catalog.pg_ts_template IN ACCESS SHARE MODE;"
+              + " ROLLBACK TO lockstep_refresh; RELEASE lockstep_refresh");
     }
   }
 
@@ -150,7 +179,7 @@ final class BackendConnection implements AutoCloseable {
   /** Removes the session state that a statement can leave behind, also through a function. */
   void resetSession() throws IOException {
     runScript(
-        "RESET ALL;CLOSE ALL;UNLISTEN *;DISCARD TEMP;DISCARD SEQUENCES;SELECT"
+        "RESET ROLE;RESET ALL;CLOSE ALL;UNLISTEN *;DISCARD TEMP;DISCARD SEQUENCES;SELECT"
             + " pg_catalog.pg_advisory_unlock_all();"
             + settings.buildRestoreScript());
   }
@@ -200,7 +229,8 @@ final class BackendConnection implements AutoCloseable {
     }
   }
 
-  private void readResponse(Consumer<Message> rowConsumer) throws IOException {
+  /** Like {@link #awaitReady}, and passes each DataRow to {@code rowConsumer}. */
+  void readResponse(Consumer<Message> rowConsumer) throws IOException {
     Message error = null;
     for (Message message = readMessage();
         message.type() != BackendType.READY_FOR_QUERY;

@@ -18,12 +18,6 @@ final class BackendSettings {
   private static final String SEARCH_PATH = "search_path";
   private static final String DEFAULT_SEARCH_PATH = "\"$user\", public";
 
-  /**
-   * A new lock makes an open transaction process its pending invalidations, and takes no snapshot.
-   */
-  private static final String LOCK_UNUSED_CATALOG =
-      "LOCK TABLE pg_catalog.pg_ts_template IN ACCESS SHARE MODE;";
-
   /** The settings that determine the values of constants in a cached statement or plan. */
   private static final List<String> PARSE_SETTINGS =
       List.of(
@@ -47,21 +41,12 @@ final class BackendSettings {
   private @Nullable Map<String, String> clientSettings;
   private List<String> namespaces = List.of();
   private boolean rolledBack;
-  private long lastSwapCount;
-  private boolean swapped;
 
-  /**
-   * Makes the next update assign the search path again if a swap has ended since the last one. A
-   * backend that was resolving its path while the namespaces were renamed can keep the retired one.
-   */
-  void recordSwapCount(long swapCount) {
-    if (swapCount != lastSwapCount) {
-      lastSwapCount = swapCount;
-      swapped = true;
-      clientSettings = null;
-      appliedValues = new HashMap<>(appliedValues);
-      appliedValues.remove(SEARCH_PATH);
-    }
+  /** Makes the next update assign the search path again. */
+  void invalidateSearchPath() {
+    clientSettings = null;
+    appliedValues = new HashMap<>(appliedValues);
+    appliedValues.remove(SEARCH_PATH);
   }
 
   /** Returns the SET statements that establish the given state; empty if it is in effect. */
@@ -89,10 +74,7 @@ final class BackendSettings {
     appliedValues = values;
     clientSettings = newSettings;
     namespaces = newNamespaces;
-    String script =
-        (swapped ? LOCK_UNUSED_CATALOG : "")
-            + formatAssignments(rolledBack ? modifiedNames : names);
-    swapped = false;
+    String script = formatAssignments(rolledBack ? modifiedNames : names);
     rolledBack = false;
     return script;
   }
@@ -100,6 +82,11 @@ final class BackendSettings {
   /** Returns a value that is equal for settings under which PostgreSQL reads constants equally. */
   String getParseContext() {
     return parseContext;
+  }
+
+  /** Returns whether the setting {@code name} can differ from its default. */
+  boolean mayBeSet(String name) {
+    return appliedValues.containsKey(name) || (rolledBack && modifiedNames.contains(name));
   }
 
   /** Records a rollback, which may have reverted any setting modified since the last reset. */

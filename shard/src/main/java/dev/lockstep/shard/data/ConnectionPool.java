@@ -20,6 +20,7 @@ final class ConnectionPool implements AutoCloseable {
   private record IdleConnection(BackendConnection connection, long releaseNanos) {}
 
   private final PrimaryContext primary;
+  private final TableGate gate;
   private final int capacity;
   private final Semaphore permits;
   private final Set<BackendConnection> connections = ConcurrentHashMap.newKeySet();
@@ -27,7 +28,8 @@ final class ConnectionPool implements AutoCloseable {
   private volatile long retirementNanos = System.nanoTime();
   private volatile boolean closed;
 
-  ConnectionPool(PrimaryContext primary, int capacity) {
+  ConnectionPool(PrimaryContext primary, TableGate gate, int capacity) {
+    this.gate = gate;
     this.primary = primary;
     this.capacity = capacity;
     this.permits = new Semaphore(capacity, true);
@@ -45,7 +47,7 @@ final class ConnectionPool implements AutoCloseable {
       return idle.connection();
     }
     try {
-      BackendConnection connection = new BackendConnection(primary.applicationLogin());
+      BackendConnection connection = new BackendConnection(primary.applicationLogin(), gate);
       connections.add(connection);
       if (closed) {
         connection.close();

@@ -7,8 +7,10 @@ import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.PeriodicTask;
 import dev.lockstep.shard.PrimaryContext;
+import dev.lockstep.wire.Message;
 import dev.lockstep.wire.MessageReader;
 import dev.lockstep.wire.MessageWriter;
+import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.Sockets;
 import dev.lockstep.wire.link.LinkProtocol;
 import dev.lockstep.wire.link.SharedWriter;
@@ -24,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Serves client statements while a local replica is the primary of its shard. Thread-safe. */
 public final class DataService implements AutoCloseable {
@@ -37,6 +40,8 @@ public final class DataService implements AutoCloseable {
 
   /** The first message of a link. */
   record LinkHeader(byte type, int version, long linkId) {}
+
+  private static final int CATALOG_CONNECTIONS = 4;
 
   private final int shardId;
   private final PostgresLogin agentLogin;
@@ -55,7 +60,8 @@ public final class DataService implements AutoCloseable {
   private final SessionRegistry sessions = new SessionRegistry();
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final boolean hostsUserObjects;
-  private volatile RoutineNames routineNames = RoutineNames.NONE;
+  private final ConnectionPool catalogPool;
+  private final @Nullable IndirectAccessGuard accessGuard;
   private volatile boolean closed;
 
   DataService(
@@ -71,7 +77,7 @@ public final class DataService implements AutoCloseable {
       maxConnections = Jdbc.queryOne(connection, "SHOW max_connections", row -> row.getInt(1));
     }
     this.shardId = primary.shardId();
-    this.hostsUserObjects = shardId == 0 && !primary.isExternal();
+    this.hostsUserObjects = shardId == 0 || primary.isExternal();
     this.agentLogin = primary.agentLogin();
     this.latencyMonitor = latencyMonitor;
     this.requestMemory = requestMemory;
@@ -79,10 +85,13 @@ public final class DataService implements AutoCloseable {
     sessionPool =
         new ConnectionPool(
             primary,
+            gate,
             primary.isExternal()
                 ? maxConnections / 4
                 : Math.max(maxConnections / 4, maxConnections - RESERVED_CONNECTIONS));
-    batchPool = new ConnectionPool(primary, WriteBatcher.MAX_CONCURRENT_BATCHES);
+    batchPool = new ConnectionPool(primary, gate, WriteBatcher.MAX_CONCURRENT_BATCHES);
+    catalogPool = new ConnectionPool(primary, gate, CATALOG_CONNECTIONS);
+    accessGuard = primary.isExternal() ? new IndirectAccessGuard(catalogPool, authority) : null;
     decisions = new DecisionStore(primary);
     PeerShards peers = new PeerShards(node);
     resolver = new PreparedTransactionResolver(peers, primary);
@@ -165,6 +174,7 @@ public final class DataService implements AutoCloseable {
     sessions.expireSilentSessions(MAINTENANCE_INTERVAL);
     sessionPool.closeIdleConnections();
     batchPool.closeIdleConnections();
+    catalogPool.closeIdleConnections();
     decisions.deleteObsoleteRecords();
   }
 
@@ -185,17 +195,30 @@ public final class DataService implements AutoCloseable {
     return sessions.getSessions();
   }
 
-  /** Returns whether clients' routines and tables exist here beside internal namespaces. */
+  /** Returns whether clients' routines and tables can exist on this shard. */
   boolean hostsUserObjects() {
     return hostsUserObjects;
   }
 
-  RoutineNames getRoutineNames() {
-    return routineNames;
+  /** Returns null on a server of Lockstep's own, where privileges isolate the routines. */
+  @Nullable IndirectAccessGuard getAccessGuard() {
+    return accessGuard;
   }
 
-  void setRoutineNames(RoutineNames names) {
-    routineNames = names;
+  /** Retires what was derived from the definitions of unpartitioned objects. */
+  void recordDdl() {
+    ddlGeneration.incrementAndGet();
+    if (accessGuard != null) {
+      accessGuard.invalidateCache();
+    }
+  }
+
+  /** Records the ErrorResponse of a client's statement. */
+  void recordError(Message error) {
+    // After an error of class 42, a direct client may create the object that was missing.
+    if (accessGuard != null && PostgresException.decode(error).getSqlState().startsWith("42")) {
+      accessGuard.invalidateCache();
+    }
   }
 
   boolean isClosed() {
@@ -244,6 +267,7 @@ public final class DataService implements AutoCloseable {
     collector.close();
     sessionPool.close();
     batchPool.close();
+    catalogPool.close();
     sockets.forEach(Sockets::closeQuietly);
   }
 }

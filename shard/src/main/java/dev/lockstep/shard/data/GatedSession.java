@@ -37,7 +37,7 @@ final class GatedSession implements AutoCloseable {
   }
 
   private final DataService service;
-  private final SearchPathSelector searchPath;
+  private final RoutineIsolation routines;
   private final Set<Long> writtenTableIds = new HashSet<>();
   private final Set<Long> bindingTableIds = new HashSet<>();
   private final Set<Long> restartableTableIds = new HashSet<>();
@@ -55,7 +55,7 @@ final class GatedSession implements AutoCloseable {
 
   GatedSession(DataService service) {
     this.service = service;
-    this.searchPath = new SearchPathSelector(service);
+    this.routines = new RoutineIsolation(service);
   }
 
   void setClientId(long clientId) {
@@ -119,12 +119,11 @@ final class GatedSession implements AutoCloseable {
   }
 
   /**
-   * Admits a statement, applies {@code settings} and returns the statement to run.
+   * Admits a statement and applies {@code settings}.
    *
    * @param ddlExecuted whether the open transaction has run DDL
    */
-  StatementTemplate admitStatement(
-      StatementTemplate template, Map<String, String> settings, boolean ddlExecuted)
+  void admitStatement(StatementTemplate template, Map<String, String> settings, boolean ddlExecuted)
       throws IOException, InterruptedException {
     Admission admission = service.getAdmission();
     Versions versions = template.versions();
@@ -151,29 +150,11 @@ final class GatedSession implements AutoCloseable {
         restartableTableIds.addAll(tableIds);
       }
     }
-    BackendConnection connection = holder.getConnection();
-    if (!service.hostsUserObjects()
-        || !versions.dependsOnCatalog()
-        || connection.isTransactionFailed()) {
-      connection.applySettings(
-          settings, admission.getLiveNamespaces(), service.getGate().getSwapCount());
-      return template;
-    }
-    RoutineNames routines = service.getRoutineNames();
-    long ddlGeneration = service.getDdlGeneration().get();
-    // A query before LOCK TABLE would take the transaction's snapshot too early.
-    if ((ddlExecuted || routines.ddlGeneration() != ddlGeneration)
-        && SearchPathSelector.isQuery(template)) {
-      routines = RoutineNames.readNames(connection, ddlGeneration);
-      if (hasNoSnapshot) {
-        service.setRoutineNames(routines);
-      }
-    }
-    return searchPath.applySearchPath(connection, template, settings, routines);
+    routines.prepareConnection(holder.getConnection(), template, settings, ddlExecuted);
   }
 
-  SearchPathSelector getSearchPath() {
-    return searchPath;
+  RoutineIsolation getRoutines() {
+    return routines;
   }
 
   /**
@@ -208,7 +189,7 @@ final class GatedSession implements AutoCloseable {
     if (!connection.isTransactionFailed()
         && partitionAttached.getAndSet(false)
         && !isFirstStatement) {
-      connection.queryValues(PartitionCacheRefresh.ACCEPT_INVALIDATIONS);
+      connection.acceptInvalidations();
     }
   }
 
@@ -265,7 +246,7 @@ final class GatedSession implements AutoCloseable {
     rowsReturned = false;
     bindingTableIds.addAll(writtenTableIds);
     writtenTableIds.clear();
-    searchPath.endTransaction();
+    routines.endTransaction();
     swapCountAtSnapshot = NO_SNAPSHOT;
   }
 
@@ -274,7 +255,7 @@ final class GatedSession implements AutoCloseable {
     if (!isInTransaction()) {
       return 'I';
     }
-    return searchPath.hasRunRoutine() ? LinkProtocol.STATUS_ROUTINE_EXECUTED : (byte) 'T';
+    return routines.hasTransactionId() ? LinkProtocol.STATUS_TRANSACTION_ID_ASSIGNED : (byte) 'T';
   }
 
   boolean hasWrittenTables() {

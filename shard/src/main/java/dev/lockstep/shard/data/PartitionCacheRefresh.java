@@ -14,11 +14,6 @@ import java.time.Duration;
  * @param table the quoted, qualified name of the partitioned table
  */
 public record PartitionCacheRefresh(DataService service, String table) {
-  /**
-   * An open transaction processes invalidations only when it takes a lock that it does not hold.
-   */
-  static final String ACCEPT_INVALIDATIONS =
-      "SELECT pg_catalog.pg_relation_size('pg_catalog.pg_transform')";
 
   /**
    * Lets most statements end, which spares their connections. Correctness does not depend on it.

@@ -32,4 +32,7 @@ public interface ServingAuthority {
 
   /** Returns the live namespaces of all tables. Called for every statement. */
   List<String> getLiveNamespaces();
+
+  /** Returns the quoted, qualified names of all tables. */
+  List<String> getTableNames();
 }

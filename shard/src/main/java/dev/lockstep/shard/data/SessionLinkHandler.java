@@ -143,7 +143,7 @@ final class SessionLinkHandler {
     answerSkippedRequests(failure);
     session.exitAfterResponse();
     if (ddlExecuted) {
-      service.getDdlGeneration().incrementAndGet();
+      service.recordDdl();
       ddlExecuted = session.isInTransaction() || finisher.hasPreparedTransaction();
     }
   }
@@ -198,7 +198,7 @@ final class SessionLinkHandler {
         sendExecutions(connection, template, request, payload);
       }
       case LinkProtocol.FETCH -> {
-        session.getSearchPath().restoreIsolation(connection, settings);
+        session.getRoutines().prepareFetch(connection, settings);
         connection.sendExecute(payload.readString(), payload.readInt());
       }
       case LinkProtocol.CLOSE_PORTAL ->
@@ -213,7 +213,9 @@ final class SessionLinkHandler {
     if (request.type() != LinkProtocol.COPY) {
       connection.sendSync();
     }
+    session.getRoutines().sendWriteProbe(connection);
     relayResponse(connection);
+    session.getRoutines().readWriteProbe(connection);
     if (beginPending && !session.isInTransaction()) {
       // The statements that the gateway has pipelined behind it would otherwise autocommit.
       throw new LinkException(
@@ -225,8 +227,8 @@ final class SessionLinkHandler {
 
   private StatementTemplate admitTemplate(PayloadReader payload)
       throws IOException, InterruptedException {
-    StatementTemplate template =
-        session.admitStatement(StatementTemplate.decode(payload), settings, ddlExecuted);
+    StatementTemplate template = StatementTemplate.decode(payload);
+    session.admitStatement(template, settings, ddlExecuted);
     beginPending = template.sql().startsWith("BEGIN");
     return template;
   }
@@ -280,8 +282,10 @@ final class SessionLinkHandler {
         message.type() != BackendType.READY_FOR_QUERY;
         message = readAfterLargeRows(connection)) {
       switch (message.type()) {
-        case BackendType.ERROR_RESPONSE ->
-            relayMessage(session.isDeadlocked() ? DEADLOCK_ERROR : message);
+        case BackendType.ERROR_RESPONSE -> {
+          service.recordError(message);
+          relayMessage(session.isDeadlocked() ? DEADLOCK_ERROR : message);
+        }
         case BackendType.BIND_COMPLETE -> session.exitAfterBind();
         case BackendType.COPY_IN_RESPONSE -> relayCopyInput(connection, message);
         case BackendType.COMMAND_COMPLETE -> {
@@ -365,7 +369,7 @@ final class SessionLinkHandler {
       throws IOException, InterruptedException {
     ConnectionLease lease = session.acquireLease();
 
-    session.getSearchPath().restoreIsolation(lease.getConnection(), settings);
+    session.getRoutines().restoreRole(lease.getConnection(), settings);
     try {
       finisher.endTransaction(lease, action, argument);
     } catch (PostgresException error) {

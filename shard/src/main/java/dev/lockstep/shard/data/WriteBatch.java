@@ -70,6 +70,7 @@ final class WriteBatch {
         request -> request.getVersions().tables().forEach(table -> tableIds.add(table.tableId())));
     try (ConnectionLease lease = new ConnectionLease(pool, service.getAdmission())) {
       service.getAdmission().checkServing();
+      returnUncheckedWrites();
       service.getGate().enterTables(lease, tableIds);
       try {
         unanswered.removeIf(this::deferUnlessCurrent);
@@ -93,6 +94,23 @@ final class WriteBatch {
     }
   }
 
+  /** On an external server, a write that can run a routine is checked in a session. */
+  private void returnUncheckedWrites() throws IOException {
+    IndirectAccessGuard guard = service.getAccessGuard();
+    if (guard == null) {
+      return;
+    }
+    Set<String> acceptedSql = new HashSet<>();
+    for (int index = unanswered.size() - 1; index >= 0; index--) {
+      String sql = unanswered.get(index).statement().template().sql();
+      if (acceptedSql.contains(sql) || guard.isSelfContained(sql)) {
+        acceptedSql.add(sql);
+      } else {
+        returnToGateway(index);
+      }
+    }
+  }
+
   private boolean deferUnlessCurrent(WriteRequest request) {
     if (service.getAdmission().checkVersions(request.getVersions())
         == ServingAuthority.Verdict.CURRENT) {
@@ -107,10 +125,7 @@ final class WriteBatch {
    */
   private int runTransaction(ConnectionLease lease, int writeCount) throws IOException {
     BackendConnection connection = lease.getConnection();
-    connection.applySettings(
-        Map.copyOf(settings),
-        service.getAdmission().getLiveNamespaces(),
-        service.getGate().getSwapCount());
+    connection.applySettings(Map.copyOf(settings), service.getAdmission().getLiveNamespaces());
     WritePipeline.Responses responses =
         executeWrites(connection, unanswered.subList(0, writeCount));
     if (responses.failure() != null) {
@@ -154,7 +169,10 @@ final class WriteBatch {
       case Failure.Rejected _ when writeIndex > 0 -> {
         return writeIndex;
       }
-      case Failure.Rejected(Message error) -> answerWrites(1, error);
+      case Failure.Rejected(Message error) -> {
+        service.recordError(error);
+        answerWrites(1, error);
+      }
       case Failure.LimitExceeded _ -> returnToGateway(writeIndex);
       case Failure.TableLocked _ when tableLockTimeoutCount < MAX_TABLE_LOCK_TIMEOUTS ->
           tableLockTimeoutCount++;

@@ -8,6 +8,7 @@ import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.postgres.server.PostgresRole;
+import dev.lockstep.postgres.table.RoutineRole;
 import dev.lockstep.shard.PrimaryContext;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -179,7 +180,11 @@ final class PrimaryRole extends ReplicaRole {
             server.getLogin(PostgresRole.APPLICATION),
             server.getDataDirectory(),
             replication);
-    return retryWhileRunning(() -> environment.lifecycle().start(context));
+    return retryWhileRunning(
+        () -> {
+          RoutineRole.installRole(server.getLogin(PostgresRole.ADMIN));
+          return environment.lifecycle().start(context);
+        });
   }
 
   private <T> T retryWhileRunning(Callable<T> action) throws IOException, InterruptedException {

@@ -8,17 +8,14 @@ import org.junit.jupiter.api.Test;
 
 class BackendSettingsTest {
   @Test
-  void assignsTheSearchPathOnceAfterEachSwap() {
+  void assignsTheSearchPathOnceAfterAnInvalidation() {
     var settings = new BackendSettings();
     var namespaces = List.of("lockstep_t1");
     String expected = settings.buildUpdateScript(Map.of(), namespaces);
     assertThat(expected).contains("search_path");
 
-    settings.recordSwapCount(1);
-    assertThat(settings.buildUpdateScript(Map.of(), namespaces))
-        .startsWith("LOCK TABLE")
-        .endsWith(expected);
-    settings.recordSwapCount(1);
+    settings.invalidateSearchPath();
+    assertThat(settings.buildUpdateScript(Map.of(), namespaces)).isEqualTo(expected);
     assertThat(settings.buildUpdateScript(Map.of(), namespaces)).isEmpty();
   }
 }

@@ -12,6 +12,7 @@ import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.postgres.server.TemporaryPostgres;
+import dev.lockstep.postgres.table.RoutineRole;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.shard.PrimaryContext;
 import dev.lockstep.shard.Replication;
@@ -78,6 +79,7 @@ final class DataPathFixture
   @Override
   public void beforeAll(ExtensionContext context) throws Exception {
     postgres.start();
+    RoutineRole.installRole(postgres.getAdminLogin());
     executeAsAdmin("GRANT CREATE ON DATABASE lockstep TO lockstep_app");
     ClusterLayout layout = ClusterLayout.ofLocalNodes(1, 1, 1, 1, 1);
     ports = new PortReservation(layout.getPortCount());
@@ -273,6 +275,11 @@ final class DataPathFixture
   @Override
   public boolean confirmPrimary() {
     return true;
+  }
+
+  @Override
+  public List<String> getTableNames() {
+    return List.of("live.items");
   }
 
   @Override

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Subqueries that replace the system tables which identify relations by OID. They show the live
- * namespaces as {@code public} and omit Lockstep's own objects.
+ * namespaces as {@code public} and the routine role's relations as the client's, and omit
+ * Lockstep's own objects.
  */
 final class CatalogTables {
   /** The tables that get rows for the relations of other shards. */
@@ -81,7 +82,10 @@ final class CatalogTables {
           "SELECT * FROM pg_catalog.pg_namespace WHERE nspname !~ '^lockstep($|_)'";
       case "pg_class" ->
           """
-          SELECT oid, relname, %s AS relnamespace, reltype, reloftype, relowner, relam, relfilenode,
+          SELECT oid, relname, %s AS relnamespace, reltype, reloftype,
+            CASE relowner WHEN (SELECT pg_catalog.to_regrole('lockstep_routine')::oid)
+              THEN pg_catalog.to_regrole('lockstep_app')::oid ELSE relowner END AS relowner,
+            relam, relfilenode,
             reltablespace, relpages, reltuples, relallvisible, reltoastrelid, relhasindex,
             relisshared, relpersistence, relkind, relnatts, relchecks, relhasrules, relhastriggers,
             relhassubclass, relrowsecurity, relforcerowsecurity, relispopulated, relreplident,

@@ -103,7 +103,10 @@ final class CatalogView {
     """
         .formatted(
             CatalogTables.renameNamespaces(
-                "pg_catalog.json_strip_nulls(pg_catalog.to_json(v))::text"),
+"""
+pg_catalog.replace(pg_catalog.json_strip_nulls(pg_catalog.to_json(v))::text,
+  'owner":"lockstep_routine"', 'owner":"lockstep_app"')
+"""),
             viewName,
             renderVisibilityFilter()
                 + (names.isEmpty() ? "" : " AND " + tableColumn + " IN (" + nameList + ")"));

@@ -93,8 +93,9 @@ public final class KeyEvaluator {
     for (KeyExpression expression : expressions) {
       sql.add(formatHexEncoding(mapper.renderText(expression.getTokens()), type));
     }
-    boolean requiresShardZero = !expressions.stream().allMatch(KeyExpression::isConstant);
-    return context.evaluateQuery(sql.toString(), mapper.getParameters(), requiresShardZero);
+    return expressions.stream().allMatch(KeyExpression::isConstant)
+        ? context.evaluateQuery(sql.toString(), mapper.getParameters(), false)
+        : context.evaluateVolatileQuery(sql.toString(), mapper.getParameters());
   }
 
   /**

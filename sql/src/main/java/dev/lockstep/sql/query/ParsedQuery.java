@@ -1,6 +1,7 @@
 package dev.lockstep.sql.query;
 
 import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenCursor;
 import dev.lockstep.sql.TokenRange;
 import java.util.List;
@@ -19,6 +20,14 @@ public record ParsedQuery(TokenRange tokens, TokenRange body, List<RelationRefer
   private static final Set<String> UTILITY_COMMANDS =
       Set.of("create", "declare", "execute", "refresh");
   private static final Set<String> LOCK_STRENGTHS = Set.of("update", "share", "no", "key");
+
+  private static final Set<String> QUERY_COMMANDS =
+      Words.parseSet("select values table with insert update delete merge explain");
+
+  /** Returns whether the statement that starts with {@code firstToken} is a query. */
+  public static boolean startsQuery(Token firstToken) {
+    return firstToken.isAnyWord(QUERY_COMMANDS) || firstToken.isSymbol("(");
+  }
 
   /** Parses the tokens of a {@code Statement.Query}. */
   public static ParsedQuery parseQuery(TokenRange tokens) {

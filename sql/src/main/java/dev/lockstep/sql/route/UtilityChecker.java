@@ -24,7 +24,7 @@ record UtilityChecker(NameResolver names) {
 
   void checkStatement(TokenRange tokens) {
     if (tokens.matchesWords(0, "create", "operator")) {
-      // IN, LIKE and joins call operators without naming them, so a shard cannot isolate the call.
+      // An overload would exist on shard 0 only, and other shards would resolve another operator.
       throw SqlException.createUnsupported(
           "CREATE OPERATOR is not supported", "Call the operator's function by name.");
     }

@@ -27,8 +27,8 @@ public final class LinkProtocol {
   /** An agent rolls back a session after this long without a request or a heartbeat. */
   public static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(10);
 
-  /** In ReadyForQuery: the open transaction can have run a routine, and so can have written. */
-  public static final byte STATUS_ROUTINE_EXECUTED = 'R';
+  /** In ReadyForQuery: the open transaction has written, possibly through a routine in a read. */
+  public static final byte STATUS_TRANSACTION_ID_ASSIGNED = 'R';
 
   public static final byte OPEN_SESSION = 'o';
   public static final byte OPEN_WRITES = 'w';

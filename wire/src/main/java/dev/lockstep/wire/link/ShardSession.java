@@ -43,7 +43,7 @@ public final class ShardSession implements AutoCloseable {
   private @Nullable Map<String, String> sentSettings;
   private long reservedBytes;
   private boolean inTransaction;
-  private boolean routineExecuted;
+  private boolean transactionIdAssigned;
   private boolean reusable = true;
   private volatile boolean closed;
 
@@ -185,9 +185,9 @@ public final class ShardSession implements AutoCloseable {
     }
   }
 
-  /** Returns whether the open transaction can have written through a routine. */
-  public boolean hasRunRoutine() {
-    return routineExecuted;
+  /** Returns true if a routine has written in the open transaction; other writes may count too. */
+  public boolean hasTransactionId() {
+    return transactionIdAssigned;
   }
 
   public boolean hasPendingResponses() {
@@ -209,7 +209,7 @@ public final class ShardSession implements AutoCloseable {
     }
     if (message.type() == BackendType.READY_FOR_QUERY) {
       inTransaction = message.body()[0] != 'I';
-      routineExecuted = message.body()[0] == LinkProtocol.STATUS_ROUTINE_EXECUTED;
+      transactionIdAssigned = message.body()[0] == LinkProtocol.STATUS_TRANSACTION_ID_ASSIGNED;
       pendingResponses.remove();
       return null;
     } else if (message.type() == LinkProtocol.FAILURE) {

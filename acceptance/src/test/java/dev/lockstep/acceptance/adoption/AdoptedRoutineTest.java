@@ -1,0 +1,183 @@
+package dev.lockstep.acceptance.adoption;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.cluster.ClusterLayout;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.external.Fleet;
+import dev.lockstep.testkit.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Through a gateway, a routine of an adopted server must not read that server's partitions. */
+@Timeout(180)
+class AdoptedRoutineTest {
+  private static final String OBJECTS =
+      """
+      CREATE EXTENSION tablefunc;
+      CREATE EXTENSION pg_trgm;
+      SET ROLE lockstep_app;
+      CREATE FUNCTION count_events() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM EVENTS';
+      CREATE FUNCTION count_atomic() RETURNS bigint RETURN (SELECT count(*) FROM events);
+      CREATE FUNCTION count_nested(anyelement) RETURNS bigint LANGUAGE plpgsql AS
+        'BEGIN RETURN count_events(); END';
+      CREATE FUNCTION count_rows(name text) RETURNS bigint LANGUAGE plpgsql AS
+        'DECLARE n bigint; BEGIN EXECUTE ''SELECT count(*) FROM '' || name INTO n; RETURN n; END';
+      CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = count_rows);
+      CREATE VIEW all_events AS TABLE events;
+      CREATE VIEW event_xml AS SELECT query_to_xml('TABLE events', true, true, '');
+      CREATE DOMAIN event_limit AS int CHECK (VALUE <= count_events());
+      CREATE TYPE source AS ENUM ('events');
+      CREATE FUNCTION count_source(source) RETURNS bigint RETURN count_events();
+      CREATE CAST (source AS bigint) WITH FUNCTION count_source AS IMPLICIT;
+      CREATE TABLE sources AS SELECT 'events'::source AS origin;
+      CREATE FUNCTION match_count(int, int) RETURNS boolean RETURN count_events() = $1;
+      CREATE OPERATOR ~~ (LEFTARG = int, RIGHTARG = int, FUNCTION = match_count);
+      CREATE TABLE accounts (id int PRIMARY KEY);
+      CREATE TABLE totals (id int REFERENCES accounts ON DELETE CASCADE);
+      INSERT INTO accounts VALUES (1);
+      INSERT INTO totals VALUES (1);
+      CREATE FUNCTION check_total() RETURNS trigger LANGUAGE plpgsql AS
+        'BEGIN PERFORM FROM events; RETURN NULL; END';
+      CREATE TRIGGER check_total AFTER INSERT OR DELETE ON totals EXECUTE FUNCTION check_total();
+      CREATE TABLE labels (id int UNIQUE INITIALLY DEFERRED);
+      CREATE FUNCTION add_labels() RETURNS int LANGUAGE sql AS
+        'INSERT INTO labels VALUES (1), (1) RETURNING id';
+      CREATE FUNCTION count_labels() RETURNS bigint LANGUAGE plpgsql AS
+        'BEGIN /* not events */ RAISE DEBUG ''events''; RETURN count(*) FROM labels; END';
+      CREATE FUNCTION double_id(events) RETURNS bigint LANGUAGE sql AS 'SELECT 2 * $1.id';
+      CREATE FUNCTION note() RETURNS bigint RETURN count_events();
+      """;
+
+  private static final List<PlainServer> SERVERS = new ArrayList<>();
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void adoptServers(@TempDir Path directory) throws Exception {
+    SERVERS.add(new PlainServer(0, "public"));
+    SERVERS.add(new PlainServer(1, "public"));
+    Path shardFile =
+        Files.write(
+            directory.resolve("shards.txt"), SERVERS.stream().map(PlainServer::formatUrl).toList());
+    cluster =
+        new TestCluster(ClusterLayout.ofLocalNodes(2, 1, 1, 1, 1), Fleet.parseFile(shardFile));
+    assertThat(cluster.runCli("adopt", shardFile.toString(), "events").exitCode()).isZero();
+    for (PlainServer server : SERVERS) {
+      server.executeAsAdmin(OBJECTS);
+    }
+  }
+
+  @AfterAll
+  static void stopServers() throws IOException {
+    if (cluster != null) {
+      cluster.close();
+    }
+    for (PlainServer server : SERVERS) {
+      server.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count_events()",
+        "SELECT count_atomic()",
+        "SELECT count_nested(id) FROM events WHERE bucket = 2 AND id = -1",
+        "SELECT count_nested(max(id)) FROM events",
+        "SELECT count_rows('eve' || 'nts')",
+        "SELECT ### 'events'",
+        "SELECT ('events'::text).count_rows",
+        "SELECT 1 LIKE 1",
+        "SELECT count(*) FROM all_events",
+        "TABLE event_xml",
+        "SELECT query_to_xml('TABLE events', true, true, '')",
+        "SELECT * FROM crosstab('SELECT note, note, note FROM events') AS result (a text, b text)",
+        "SELECT 1::event_limit",
+        "SELECT int8abs(origin) FROM sources",
+        "INSERT INTO totals VALUES (NULL)",
+        "BEGIN; DELETE FROM accounts",
+        "BEGIN; CREATE TABLE snapshot AS SELECT count_events()",
+        "UPDATE events SET amount = events.count_nested WHERE bucket = 2 AND id = -1",
+        "INSERT INTO events (bucket, id, amount) VALUES (2, 1, ### 'events')",
+        "DO $$ BEGIN PERFORM count_events(); END $$",
+        "DO $$ BEGIN EXECUTE 'TABLE eve' || 'nts'; END $$"
+      })
+  void refusesIndirectAccess(String sql) {
+    assertSqlState("0A000", sql);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "SELECT count_labels() | 0",
+        "SELECT count(*) FROM totals WHERE id = 1 | 1",
+        "SELECT events.double_id FROM events WHERE bucket = 2 AND id = -2 | -4",
+        "SELECT events.note FROM events WHERE bucket = 2 AND id = -2 AND note % 'loaded' | loaded",
+        "UPDATE events SET amount = count_labels() WHERE bucket = 2 AND id = -2 RETURNING amount |"
+            + " 0"
+      })
+  void runsRoutinesThatCannotAccessTheTable(String sql, String expected) throws SQLException {
+    try (Connection connection = cluster.connectToGateway()) {
+      assertThat(Jdbc.queryList(connection, sql, row -> row.getString(1)))
+          .containsExactly(expected);
+    }
+  }
+
+  @Test
+  void followsDirectDdl() throws SQLException {
+    String update = "UPDATE events SET amount = events.compute_rank WHERE bucket = 0 AND id = -3";
+    String definition =
+        "SET ROLE lockstep_app; CREATE OR REPLACE FUNCTION compute_rank(events) RETURNS bigint"
+            + " RETURN ";
+    assertSqlState("42703", update);
+    SERVERS.getFirst().executeAsAdmin(definition + "count_events()");
+    assertSqlState("0A000", update);
+    SERVERS.getFirst().executeAsAdmin(definition + "1");
+    executeSql(update);
+    SERVERS.getFirst().executeAsAdmin(definition + "count_events()");
+    assertSqlState("0A000", update);
+    executeSql("DROP FUNCTION compute_rank");
+  }
+
+  @Test
+  void followsDdlOfTheOpenTransaction() {
+    assertSqlState(
+        "0A000", "BEGIN; ALTER FUNCTION count_events() RENAME TO renamed; SELECT renamed()");
+  }
+
+  @Test
+  void reportsTheFailedCommitOfAWriteInsideARead() {
+    assertSqlState(
+        "23505", "BEGIN; SELECT add_labels() FROM events WHERE bucket = 2 AND id = -1; COMMIT");
+  }
+
+  private static void executeSql(String sql) throws SQLException {
+    try (Connection connection = cluster.connectToGateway()) {
+      Jdbc.execute(connection, sql);
+    }
+  }
+
+  private static void assertSqlState(String expectedState, String sql) {
+    assertThatThrownBy(() -> executeSql(sql))
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            error ->
+                assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo(expectedState));
+  }
+}

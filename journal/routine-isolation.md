@@ -1,0 +1,67 @@
+# Keeping routines away from sharded tables
+
+## Problem
+
+A routine runs inside one PostgreSQL, so a sharded table shows it only that shard's rows. The first
+guard ([source-audit.md](source-audit.md)) took the live namespaces off the search path of a statement
+that contained a routine's name. Each review found another way to run a routine without its name.
+
+New cases were run against that guard first, through JDBC. 13 statements of `ShardIsolationTest`
+succeeded although they had to fail. One acknowledged COMMIT had rolled back, and one partition key was
+computed without the transaction's rows. On adopted servers, which had no guard, 24 of 29 cases failed
+(`AdoptedRoutineTest`). Four of these ways were not known before: `('items'::text).routine`,
+`query_to_xml` in a view, `query_to_xml` or `ts_stat` on any shard but 0, and a view that is created
+directly on an adopted table.
+
+## Options
+
+| Option | Against it |
+|---|---|
+| The gateway qualifies every name, and live namespaces leave the path | A computed qualified name still resolves. `regclass` output and error positions change for every query. |
+| Read `pg_locks` after the statement | An exception block releases its locks, and the statement's own locks hide the routine's. |
+| Compare scan counters | A scan that is pruned to no local partition counts nothing, and that is the wrong answer. |
+| Row security that routines fail | `COPY FROM` refuses such tables, and every write pays for it. |
+| Refuse routines whose access the catalog does not show | Refuses `EXECUTE`, which migrations use. Chosen for adopted servers, where Lockstep can create no role. |
+| Every function is SECURITY DEFINER for a role without USAGE on internal namespaces | Needs a superuser. SQL functions are no longer inlined, and `current_user` differs. Chosen. |
+
+Only the last two were built; the others were rejected by reasoning.
+
+## Own servers
+
+PostgreSQL switches the role in its function manager, so it does not matter what calls the function. An
+event trigger converts each new or altered function, also those of extensions. Queries and batched
+writes do no work for it. `DO`, `CALL` and DDL have no such switch, so the agent sets the role for them.
+
+The function manager does not read `prosecdef` for a built-in OID. `query_to_xml` and its relatives are
+therefore replaced by copies with new OIDs. A view from before the upgrade that calls one fails with
+42501 until it is created again.
+
+**Not closed.** `RESET ROLE` in a `DO` block or procedure returns to the login role. Preventing it needs
+a second login, and so a second connection that cannot share the client's transaction.
+
+## Adopted servers
+
+One recursive query follows `pg_depend`, rules, policies, casts and, for a write, triggers, defaults,
+constraints and cascades. It starts from every object that any token of the statement can denote, and
+is repeated with the tokens of each string body that it reaches. Unknown code is refused.
+
+Direct clients run DDL unseen, so the query runs for each statement that names a routine or an
+unpartitioned table. For other statements, a result per set of names is refreshed in the background
+twice a second.
+
+**Wrong guess.** Treating all operators that syntax can imply as present in every statement let one
+overload of `~~` refuse everything. Pattern operators now need their keyword.
+
+## Writes inside reads
+
+The names had a second use: a shard whose read ran a routine joined the atomic commit. An operator
+escaped that too. In a transaction on a shard with routines, the agent now pipelines
+`pg_current_xact_id_if_assigned()` behind each query until it has a value. That is exact, adds no round
+trip, and spares a routine that only reads the two-phase commit.
+
+## Partition keys
+
+Evaluating every non-constant key in the client's transaction would make each `serial` insert a
+transaction on shard 0, and a two-phase commit whenever `nextval` takes a transaction id. So a key is
+evaluated outside while shard 0 has not joined, as there is nothing to miss. If that evaluation took a
+write lock, it is rolled back and repeated inside.

@@ -1,0 +1,53 @@
+package dev.lockstep.postgres.table;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.server.TemporaryPostgres;
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RoutineRoleTest {
+  @Test
+  void isolatesExistingFunctionsAndThoseOfExtensions() throws Exception {
+    try (TemporaryPostgres postgres = new TemporaryPostgres().start();
+        Connection agent = postgres.getAgentLogin().openConnection();
+        Connection client = postgres.getApplicationLogin().openConnection()) {
+      TableDdl.ofManagedTable(1, "items")
+          .createTable(
+              agent,
+              "CREATE TABLE items (id int PRIMARY KEY) PARTITION BY RANGE (id)",
+              new SequenceStride(0, 1));
+      Jdbc.execute(
+          client,
+          """
+          CREATE TABLE labels (id serial);
+          CREATE FUNCTION execute_sql(text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; END';
+          SELECT execute_sql('TABLE lockstep_t1.items')
+          """);
+
+      RoutineRole.installRole(postgres.getAdminLogin());
+      RoutineRole.installRole(postgres.getAdminLogin());
+
+      Jdbc.execute(
+          client,
+          "SELECT execute_sql('INSERT INTO labels DEFAULT VALUES; ALTER TABLE labels ADD name"
+              + " text')");
+      assertAccessDenied(client, "SELECT execute_sql('TABLE lockstep_t1.items')");
+      Jdbc.execute(agent, "CREATE EXTENSION tablefunc");
+      for (String sql :
+          List.of(
+              "SELECT * FROM crosstab('SELECT id, id, id FROM %s') AS result (a int, b int)",
+              "SELECT table_to_xml('%s', true, true, '')")) {
+        Jdbc.execute(client, sql.formatted("labels"));
+        assertAccessDenied(client, sql.formatted("lockstep_t1.items"));
+      }
+    }
+  }
+
+  private static void assertAccessDenied(Connection connection, String sql) {
+    assertThatThrownBy(() -> Jdbc.execute(connection, sql))
+        .hasMessageContaining("permission denied for schema lockstep_t1");
+  }
+}

@@ -1,0 +1,125 @@
+package dev.lockstep.shard.data;
+
+import dev.lockstep.postgres.table.RoutineRole;
+import dev.lockstep.sql.Lexer;
+import dev.lockstep.sql.Token;
+import dev.lockstep.sql.query.ParsedQuery;
+import dev.lockstep.wire.DataRows;
+import dev.lockstep.wire.Formats;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.StatementTemplate;
+import dev.lockstep.wire.link.Versions;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Keeps the routines of one session from seeing only this shard's partitions, and detects their
+ * writes. Functions switch to the {@link RoutineRole} by themselves; this class selects it for DO,
+ * CALL and pass-through DDL, which therefore cannot depend on a sharded table either. Not
+ * thread-safe.
+ */
+final class RoutineIsolation {
+  private static final String ROLE = "role";
+  private static final StatementTemplate WRITE_PROBE =
+      new StatementTemplate(
+          "SELECT pg_catalog.pg_current_xact_id_if_assigned()",
+          List.of(),
+          Versions.NONE,
+          Access.READ,
+          true);
+  private static final byte[] NO_BINDINGS = BoundStatement.encodeBindings(List.of(), Formats.TEXT);
+
+  private final DataService service;
+  private boolean probeRequired;
+  private boolean transactionIdAssigned;
+
+  RoutineIsolation(DataService service) {
+    this.service = service;
+  }
+
+  /**
+   * Applies {@code settings}, the role and the search path for {@code template}.
+   *
+   * @throws dev.lockstep.sql.SqlException 0A000 from {@link IndirectAccessGuard}
+   */
+  void prepareConnection(
+      BackendConnection connection,
+      StatementTemplate template,
+      Map<String, String> settings,
+      boolean ddlExecuted)
+      throws IOException, InterruptedException {
+    probeRequired = false;
+    if (service.hostsUserObjects()
+        && template.versions().dependsOnCatalog()
+        && !connection.isTransactionFailed()) {
+      Token command = Lexer.readFirstToken(template.sql());
+      boolean isQuery = ParsedQuery.startsQuery(command);
+      IndirectAccessGuard guard = service.getAccessGuard();
+      if (guard != null) {
+        guard.checkStatement(template.sql(), connection, ddlExecuted);
+      } else if (!isQuery && !command.isWord("copy") && template.versions().tables().isEmpty()) {
+        Map<String, String> routineSettings = new HashMap<>(settings);
+        routineSettings.put(ROLE, RoutineRole.NAME);
+        connection.applySettings(routineSettings, List.of());
+        return;
+      }
+      // A gateway commits every shard on which it has appended rows.
+      probeRequired = isQuery && template.access() != Access.APPEND && mayWriteUnseen(connection);
+    }
+    connection.applySettings(settings, service.getAdmission().getLiveNamespaces());
+  }
+
+  /** Must precede a fetch from a suspended portal. */
+  void prepareFetch(BackendConnection connection, Map<String, String> settings) throws IOException {
+    restoreRole(connection, settings);
+    probeRequired = service.hostsUserObjects() && mayWriteUnseen(connection);
+  }
+
+  /** Must precede a commit, because the routine role cannot take part in a two-phase commit. */
+  void restoreRole(BackendConnection connection, Map<String, String> settings) throws IOException {
+    if (connection.hasSetting(ROLE)) {
+      connection.applySettings(settings, service.getAdmission().getLiveNamespaces());
+    }
+  }
+
+  private boolean mayWriteUnseen(BackendConnection connection) {
+    return connection.isInTransaction() && !transactionIdAssigned;
+  }
+
+  /** Pipelines a test for a transaction id behind the Sync of a request, if that needs one. */
+  void sendWriteProbe(BackendConnection connection) {
+    if (probeRequired) {
+      connection.sendBind(WRITE_PROBE, 0, "", NO_BINDINGS);
+      connection.sendExecute("", 0);
+      connection.sendSync();
+    }
+  }
+
+  /** Must follow the response of each request for which {@link #sendWriteProbe} was called. */
+  void readWriteProbe(BackendConnection connection) throws IOException {
+    if (!probeRequired) {
+      return;
+    }
+    probeRequired = false;
+    boolean requestFailed = connection.isTransactionFailed();
+    try {
+      connection.readResponse(row -> transactionIdAssigned = DataRows.decodeText(row, 0) != null);
+    } catch (PostgresException error) {
+      if (!requestFailed) {
+        throw error;
+      }
+    }
+  }
+
+  boolean hasTransactionId() {
+    return transactionIdAssigned;
+  }
+
+  void endTransaction() {
+    transactionIdAssigned = false;
+  }
+}
