@@ -3,6 +3,7 @@ package dev.lockstep.metadata;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import org.apache.ratis.conf.Parameters;
@@ -10,6 +11,8 @@ import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServices;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
@@ -19,9 +22,9 @@ import org.apache.ratis.server.leader.LogAppender;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The gRPC transport of Ratis with a {@link VoteGate} on both directions. Ratis instantiates this
- * class by name. It depends on internals of Ratis 3.3.1, so an upgrade must pass the disk loss
- * tests.
+ * The gRPC transport of Ratis with a {@link VoteGate} on both directions, and a {@link
+ * FollowerGuard} on incoming requests. Ratis instantiates this class by name. It depends on
+ * internals of Ratis 3.3.1, so an upgrade must pass the disk loss tests.
  */
 public final class GatedRpcType implements RpcType {
   static final String GATE_PARAMETER = "lockstep.vote-gate";
@@ -50,8 +53,20 @@ public final class GatedRpcType implements RpcType {
 
     @Override
     public GrpcServices newRaftServerRpc(RaftServer server) {
-      services = (GrpcServicesImpl) super.newRaftServerRpc(applyGate(RaftServer.class, server));
-      return applyGate(GrpcServices.class, services);
+      FollowerGuard guard = new FollowerGuard(server);
+      RaftServer guardedServer =
+          applyGate(
+              RaftServer.class,
+              (_, method, arguments) ->
+                  switch (method.getName()) {
+                    case "appendEntriesAsync" ->
+                        guard.appendEntries((AppendEntriesRequestProto) arguments[0]);
+                    case "requestVote" -> guard.requestVote((RequestVoteRequestProto) arguments[0]);
+                    default -> method.invoke(server, arguments);
+                  });
+      services = (GrpcServicesImpl) super.newRaftServerRpc(guardedServer);
+      return applyGate(
+          GrpcServices.class, (_, method, arguments) -> method.invoke(services, arguments));
     }
 
     @Override
@@ -75,12 +90,12 @@ public final class GatedRpcType implements RpcType {
           });
     }
 
-    private <T> T applyGate(Class<T> type, T target) {
+    private <T> T applyGate(Class<T> type, InvocationHandler target) {
       return type.cast(
           Proxy.newProxyInstance(
               type.getClassLoader(),
               new Class<?>[] {type},
-              (_, method, arguments) -> {
+              (proxy, method, arguments) -> {
                 if (arguments != null
                     && arguments[0] != null
                     && !gate.permitsMessage(arguments[0])) {
@@ -88,7 +103,7 @@ public final class GatedRpcType implements RpcType {
                       method.getName() + " is refused until this replica has verified its disk");
                 }
                 try {
-                  return method.invoke(target, arguments);
+                  return target.invoke(proxy, method, arguments);
                 } catch (InvocationTargetException failure) {
                   throw failure.getTargetException();
                 }

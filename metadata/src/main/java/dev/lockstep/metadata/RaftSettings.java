@@ -86,7 +86,9 @@ final class RaftSettings {
     RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "1ms,10, 200ms,2000000000");
   }
 
-  private static void configureLog(RaftProperties properties) {
+  static void configureLog(RaftProperties properties) {
+    // Otherwise a heartbeat can match a queued entry, and commit the stale entry that it replaces.
+    RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
     RaftServerConfigKeys.Log.Appender.setBufferByteLimit(
         properties, SizeInBytes.valueOf(MAX_COMMAND_BYTES + 1_024L));
     RaftServerConfigKeys.Log.setWriteBufferSize(

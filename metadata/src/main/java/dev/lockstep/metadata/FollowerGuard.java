@@ -1,0 +1,89 @@
+package dev.lockstep.metadata;
+
+import dev.lockstep.rpc.DurableFiles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.IOUtils;
+import org.apache.ratis.util.ProtoUtils;
+
+/**
+ * Runs a replica's appends and votes one at a time, and answers each only once it is durable.
+ * Heartbeats do not wait. Thread-safe.
+ *
+ * <p>Without it, a Ratis 3.3.1 follower can acknowledge entries that it never appended, that it has
+ * not synced, or that a candidate with its vote lacks. See journal/upstream-source-audit.md.
+ */
+final class FollowerGuard {
+  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(10);
+  private static final long FLUSH_POLL_NANOS = 500_000;
+
+  private final RaftServer server;
+  private final ReentrantLock lock = new ReentrantLock(true);
+
+  FollowerGuard(RaftServer server) {
+    this.server = server;
+  }
+
+  CompletableFuture<AppendEntriesReplyProto> appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    if (request.getEntriesCount() == 0) {
+      return server.appendEntriesAsync(request);
+    }
+    lock.lock();
+    try {
+      AppendEntriesReplyProto reply =
+          IOUtils.getFromFuture(server.appendEntriesAsync(request), () -> "appendEntries");
+      if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+        awaitFlush(getDivision(request.getServerRequest()).getRaftLog(), reply.getMatchIndex());
+      }
+      return CompletableFuture.completedFuture(reply);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    if (request.getPreVote()) {
+      return server.requestVote(request);
+    }
+    lock.lock();
+    try {
+      RequestVoteReplyProto reply = server.requestVote(request);
+      // Ratis stores a vote by a rename, and does not sync the directory.
+      DurableFiles.syncPath(
+          getDivision(request.getServerRequest())
+              .getRaftStorage()
+              .getStorageDir()
+              .getCurrentDir()
+              .toPath());
+      return reply;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private RaftServer.Division getDivision(RaftRpcRequestProto request) throws IOException {
+    return server.getDivision(ProtoUtils.toRaftGroupId(request.getRaftGroupId()));
+  }
+
+  private static void awaitFlush(RaftLog log, long index) throws IOException {
+    long deadlineNanos = System.nanoTime() + FLUSH_TIMEOUT.toNanos();
+    while (log.getFlushIndex() < index) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException(
+            "log entry %d was not synced within %d s".formatted(index, FLUSH_TIMEOUT.toSeconds()));
+      }
+      LockSupport.parkNanos(FLUSH_POLL_NANOS);
+    }
+  }
+}
