@@ -27,21 +27,8 @@ checked when planning, at Begin and at the vote.
 A partition that a cron job attached between the vote and the swap had no shadow, so it would have
 been retired and dropped with its rows. Such a partition is now copied just before the swap.
 
-## Snapshots that predate the vote
-
-A direct REPEATABLE READ transaction holds no lock until it first uses the table. The swap used to
-wait 1 s for it and then proceed, after which it missed rows of the copy.
-
-| Option | Against it |
-|---|---|
-| A row security policy that raises 40001 | Superusers bypass it, and it alters the table's definition |
-| Wait without a bound | One idle transaction blocks a committed change, and gateways with it |
-| Wait 3 s, then terminate | PostgreSQL does not show which tables a session will use, so unrelated reports end too. Chosen: an error can be retried, and missing rows go unnoticed. |
-
-`backend_xmin` alone cannot identify these snapshots, because one long writer holds back the xmin of
-every new one; the start time of the transaction bounds the set. The fix exposed a second case: a
-partition attached after the vote was copied in the swap's own transaction, so even a snapshot newer
-than the vote missed its rows. That copy now commits before the wait. See `AdoptedCutoverTest`.
+Old snapshots and direct DDL have their own entries: [adopted-snapshots.md](adopted-snapshots.md) and
+[direct-ddl.md](direct-ddl.md).
 
 ## The mirror function's search path
 
@@ -49,23 +36,36 @@ The mirror function is SECURITY DEFINER and searched `public`, where a client co
 in the conversion. Removing `public` alone would break conversions that use its types and functions,
 and keys such as `ltree`, whose `=` is there. So PostgreSQL parses each query as a view and deparses it
 under `pg_catalog`, as `pg_dump` does. A routine's string body cannot be bound this way and could fail
-client writes only after the vote, so Begin refuses it unless it sets its own path. The agent's own
-sessions still use the client's path, which the DDL needs.
+client writes only after the vote, so Begin refuses it unless it sets its own path.
 
-## Direct DDL after the vote
+The agent's own sessions had the same hole: a client's `format(text, name)` is a better match than the
+built-in variadic one, and ran as the agent in the first catalog query. Qualifying every function and
+operator in those queries would fail again with the next query that someone writes. Instead the sessions
+run under `pg_catalog`, and `ClientSearchPath` sets the client's path around the client's statements
+only. That broke log replay for an `ltree` key, so key comparisons now name the operator of the type's
+default B-tree class.
 
-The swap used to undo it silently, including an added column and its values.
+## Attaching a partition
 
-| Option | Against it |
+A backend that uses the table during `ATTACH PARTITION` can keep the old partition list
+([chaos-audit.md](chaos-audit.md)). The first idea was to repeat the second invalidation until every
+overlapping transaction had ended. That only narrows the race, and does nothing for an open transaction
+with a prepared statement, which processes no invalidations: in the test it counted 300 of 301 rows.
+Only ACCESS EXCLUSIVE on the parent excludes both, so adopted tables take it, as `PARTITION OF` does.
+A long query now delays the new partition. It delays nobody else: the agent does not queue behind a
+transaction older than 500 ms, and serves the newer catalog version meanwhile.
+
+## Free disk space
+
+| Option | Assessment |
 |---|---|
-| Refuse it with an event trigger | Needs a superuser |
-| Hold a lock from the vote to the swap | Ends with the agent's session, and does not block GRANT |
-| Run the change natively in the swap | Blocks all clients for a table rewrite |
-| Compare fingerprints and copy again | Gateways wait for a whole copy, even after a GRANT, and direct writes can violate the new schema meanwhile. Chosen: it reuses the build and loses nothing. |
+| Allocate a ballast table to see whether it fits | The probe itself can fill the disk and stop WAL writes |
+| `COPY ... FROM PROGRAM 'df'` | Needs a privilege equal to superuser, which hosted services do not grant |
+| A declared capacity less `pg_database_size` | Chosen. Misses other files on the volume. |
+| The backend's working directory in `/proc` | Chosen where no capacity is declared. Same host only; the system identifier in `pg_control` shows that it is this server. |
 
-The old checkpoints are dropped in the transaction that creates the new ones, because their existence
-is the only record that an in-place change fell back to a copy. Dependent objects and conflicting DDL
-still block the swap. In-place changes have no such check.
+With neither, a change of over 1 GiB is refused. Refusing every change would have made small tables
+need the parameter too.
 
 ## Lost state
 
@@ -80,3 +80,8 @@ normal code. Two things had to change around it:
 
 The test restores a copy of the data directory from before two commits, one by copy and one in place,
 and then reads every row through a gateway.
+
+`ExternalFailoverTest` uses real streaming standbys at other ports, multi-host URLs, `cluster init
+--external` and `node run`. One primary is frozen with its connections open during the copy, and the
+other is stopped between its vote and its swap. None of these paths had been run before; the test
+passed without a fix.

@@ -40,6 +40,29 @@ rows, on PostgreSQL 15 and 18, with writes through both the log and the mirror.
   removed before the oracle looked. The design permits that, so the oracle now evaluates the DDL after
   every write; a rejection still needs a state that native DDL rejects.
 - `USING t.column` was assumed to be valid. PostgreSQL rejects it on the control table.
-- Open: seed 207 failed on PostgreSQL 18. With two identical indexes, a type change attached the
-  partition indexes to the opposite parents than on the control table. Rows and definitions were equal.
-  The likely cause is that PostgreSQL pairs identical indexes in catalog order.
+- Seed 207 on PostgreSQL 18 attached two identical partition indexes to the opposite parents. We
+  blamed the type change. `AttachPartitionEnsureIndexes` gives each parent index, oldest first, the
+  oldest matching index of the partition, and the copy built them in parallel, so their age was a race.
+  The match ignores `DESC`, so different definitions could be exchanged too. Indexes on the same columns
+  are now built one after another, in their parents' order.
+
+**Intermediate schemas.** PostgreSQL validates rows after each statement; the shadow has only the last
+schema. `ADD CHECK (n >= 0)` followed by `DROP CONSTRAINT`, or by `ALTER n TYPE int USING abs(n)`,
+rejected nothing. Nor did a failing conversion of a column that was dropped later.
+
+| Option | Assessment |
+|---|---|
+| Refuse such changes | `ADD CHECK; SET NOT NULL; DROP CONSTRAINT` is a common migration. |
+| A validation query per partition | Misses the writes after it. |
+| A function in the projection that raises the error | Cannot check uniqueness. |
+| Auxiliary shadow columns that store the expression and carry the constraint | Chosen. Copy, replay and mirror need no change, and the SQLSTATE is PostgreSQL's. The swap drops them. |
+
+A requirement is identified by its object and by how often each input column has been computed. Only
+those in neither the first nor the last schema get columns, so ordinary changes pay nothing.
+
+**Names.** Each table has its own namespace, so PostgreSQL saw no collision with another table's
+relations. Comparing the final index names would refuse `CREATE INDEX IF NOT EXISTS` and generated names,
+where PostgreSQL skips or appends a number. Planning instead adds a placeholder for each colliding name
+and runs the DDL again. The check for `CREATE TABLE` is on shard 0 and not in the metadata state machine,
+where a new rejection would change the replay of existing logs; two concurrent `CREATE TABLE` statements
+can therefore still take one index name.

@@ -64,12 +64,8 @@ the gateway does not know now excludes a write from coalescing.
 
 - The remaining ways in which a routine saw one shard were later reproduced and closed; the name-based
   guard described above is gone. See [routine-isolation.md](routine-isolation.md).
-- Between a vote and its swap, a new dependent object or conflicting DDL on an adopted server makes
-  the swap fail until it is undone.
-- The sessions of a change have `public` on their path. On an adopted server, a role that can create
-  functions there could overload a name that a catalog query or, before Begin, the conversion uses.
-- An index name is not compared with those of unpartitioned tables, and `CREATE TABLE` does not check
-  the index names of its constraints.
+- Between a vote and its swap, a foreign key or conflicting DDL on an adopted server makes the swap
+  fail until it is undone ([direct-ddl.md](direct-ddl.md)).
 
 ## Checked without a finding
 

@@ -1,12 +1,11 @@
 package dev.lockstep.cluster;
 
 import dev.lockstep.postgres.ConnectionSource;
+import dev.lockstep.postgres.server.PostgresLogin;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Map;
-import java.util.Properties;
 
 /** A login at a gateway or at a shard's PostgreSQL, over verified TLS. */
 public record SqlEndpoint(
@@ -21,18 +20,23 @@ public record SqlEndpoint(
 
   /** Opens a connection with additional pgjdbc properties. */
   public Connection openConnection(Map<String, String> driverProperties) throws SQLException {
-    Properties properties = new Properties();
-    properties.setProperty("user", user);
-    properties.setProperty("password", password);
-    properties.setProperty("sslmode", "verify-full");
-    properties.setProperty("sslrootcert", caCertificateFile.toString());
-    properties.putAll(driverProperties);
-    return DriverManager.getConnection(getJdbcUrl(), properties);
+    return toLogin().openConnection(driverProperties);
   }
 
   /** Returns the JDBC URL, without credentials. */
   public String getJdbcUrl() {
-    return "jdbc:postgresql://" + host + ":" + port + "/" + DATABASE;
+    return toLogin().getJdbcUrl();
+  }
+
+  private PostgresLogin toLogin() {
+    return new PostgresLogin(
+        host,
+        port,
+        DATABASE,
+        user,
+        password,
+        Map.of("sslmode", "verify-full", "sslrootcert", caCertificateFile.toString()),
+        "");
   }
 
   /** Returns the libpq URL. */

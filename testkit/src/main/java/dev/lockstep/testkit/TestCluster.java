@@ -118,10 +118,15 @@ public final class TestCluster implements AutoCloseable {
 
   /** Returns a builder for the {@code lockstep} command on this cluster. */
   public ProcessBuilder createCliProcess(String... arguments) {
+    return createCliProcess(getConnection().directory(), List.of(arguments));
+  }
+
+  /** Returns a builder for the {@code lockstep} command on the cluster in {@code directory}. */
+  public static ProcessBuilder createCliProcess(Path directory, List<String> arguments) {
     ProcessBuilder builder =
         JvmOptions.createProcessBuilder(
-            List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"), List.of(arguments));
-    builder.environment().put("LOCKSTEP_CLUSTER", getConnection().directory().toString());
+            List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"), arguments);
+    builder.environment().put("LOCKSTEP_CLUSTER", directory.toString());
     return builder;
   }
 

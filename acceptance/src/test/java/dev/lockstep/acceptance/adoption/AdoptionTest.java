@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.cluster.ClusterLayout;
+import dev.lockstep.core.metadata.Query;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.external.Fleet;
 import dev.lockstep.rpc.NodeRole;
@@ -244,7 +245,7 @@ class AdoptionTest {
     runCli(0, "adopt", shardFile, "events");
     try (Connection superuser = servers.getLast().connectAsAdmin()) {
       // The agent cannot terminate this reader, so the shard stays PREPARED.
-      Jdbc.execute(superuser, "BEGIN; SELECT count(*) FROM events");
+      Jdbc.execute(superuser, "BEGIN; LOCK TABLE events IN ACCESS SHARE MODE");
       runCli(0, "alter", "-c", "ALTER TABLE events ALTER amount TYPE bigint");
       servers
           .getLast()
@@ -265,6 +266,74 @@ class AdoptionTest {
       assertThat(queryLong(superuser, "SELECT sum(amount) FROM events WHERE bucket = 6"))
           .isEqualTo(42);
     }
+  }
+
+  @Test
+  void servesGatewaysWhileItWaitsForDirectClients() throws Exception {
+    startFleet("public");
+    runCli(0, "adopt", shardFile, "events");
+    try (Connection report = servers.getFirst().connectAsApplication();
+        Connection gateway = cluster.connectToGateway()) {
+      Jdbc.execute(report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      runCli(0, "alter", "--id", "drained", "--detach", "-c", REWRITE.formatted("events"));
+      waitForStatus("snapshots that predate the copy");
+      cluster.getNode("shard-0").kill();
+      cluster.startNodes("shard-0");
+      Jdbc.execute(gateway, "INSERT INTO events (bucket) VALUES (0)");
+      waitForStatus("snapshots that predate the copy");
+      Jdbc.execute(report, "SELECT 1; COMMIT");
+      runCli(0, "wait", "drained");
+
+      Jdbc.execute(report, "BEGIN; SELECT count(*) FROM events");
+      try (ExecutorService executor = Executors.newCachedThreadPool();
+          Connection operator = cluster.connectToGateway()) {
+        Future<?> creation =
+            executor.submit(
+                () -> {
+                  Jdbc.execute(
+                      operator,
+                      "CREATE TABLE events_6 PARTITION OF events FOR VALUES FROM (6) TO (7)");
+                  return true;
+                });
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(
+                () ->
+                    cluster
+                            .getConnection()
+                            .metadata()
+                            .query(new Query.GetCatalog())
+                            .tables()
+                            .getFirst()
+                            .partitions()
+                            .size()
+                        == 7);
+        try (Connection other = cluster.connectToGateway()) {
+          assertThat(queryLong(other, "SELECT count(doubled) FROM events")).isEqualTo(12_001);
+        }
+        assertThat(creation).isNotDone();
+        Jdbc.execute(report, "COMMIT");
+        creation.get();
+      }
+      Jdbc.execute(report, "INSERT INTO events (bucket) VALUES (6)");
+    }
+  }
+
+  @Test
+  void refusesAChangeThatExceedsTheDeclaredDiskCapacity() throws Exception {
+    startFleet("public");
+    Files.write(
+        Path.of(shardFile),
+        servers.stream().map(server -> server.formatUrl() + "&disk_capacity=20MB").toList());
+    runCli(0, "adopt", shardFile, "events");
+    assertThat(runCli(2, "alter", "-c", REWRITE.formatted("events")).toString()).contains("free");
+  }
+
+  private void waitForStatus(String expectedText) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> assertThat(runCli(0, "status").stdout()).contains("RUNNING", expectedText));
   }
 
   private void runChangeWithTakeover(String changeId, String ddl, int expectedExitCode)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.server.PostgresLogin;
+import dev.lockstep.postgres.server.PostgresServer;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import dev.lockstep.testkit.CommandOutput;
 import java.io.IOException;
@@ -71,6 +72,10 @@ final class PlainServer implements AutoCloseable {
         (ROLES + TABLES).replace("{schema}", schema)
             + PARTITION.replace("{n}", Integer.toString(2 * shardId))
             + PARTITION.replace("{n}", Integer.toString(2 * shardId + 1)));
+  }
+
+  PostgresServer getServer() {
+    return postgres.getServer();
   }
 
   String formatUrl() {
@@ -159,7 +164,7 @@ final class PlainServer implements AutoCloseable {
     for (List<String> command : commands) {
       assertThat(CommandOutput.runProcess(new ProcessBuilder(command)).exitCode()).isZero();
     }
-    postgres.getServer().start(Map.of());
+    postgres.getServer().start(Map.of("wal_keep_size", "1GB"));
   }
 
   private static String runProgram(PostgresLogin login, String name, String... arguments)

@@ -90,6 +90,29 @@ class SchemaStatementTest {
   }
 
   @Test
+  void shardedAndUnpartitionedTablesShareOneNamespace() throws Exception {
+    try (Connection connection = GATEWAY.createTable("named")) {
+      Jdbc.execute(
+          connection,
+          "CREATE TABLE moved (id int PRIMARY KEY); ALTER TABLE moved RENAME TO moved_old");
+      for (String ddl :
+          List.of(
+              "CREATE INDEX moved_pkey ON named (note)",
+              "CREATE INDEX named_pkey ON moved_old (id)",
+              "ALTER INDEX moved_pkey RENAME TO named_pkey",
+              "CREATE TABLE plain (id int CONSTRAINT named_pkey PRIMARY KEY)",
+              "CREATE TABLE split (id int CONSTRAINT named_pkey PRIMARY KEY) PARTITION BY RANGE"
+                  + " (id)")) {
+        assertSqlState("42P07", () -> Jdbc.execute(connection, ddl));
+      }
+      Jdbc.execute(connection, GatewayFixture.getTableDdl("moved"));
+      assertThat(
+              queryText(connection, "SELECT indexname FROM pg_indexes WHERE tablename = 'moved'"))
+          .isEqualTo("moved_pkey1");
+    }
+  }
+
+  @Test
   void reportsAnAbortedChange() throws Exception {
     try (Connection connection = GATEWAY.createTable("aborted")) {
       Jdbc.execute(connection, "INSERT INTO aborted VALUES (1, '1'), (2001, 'not a number')");

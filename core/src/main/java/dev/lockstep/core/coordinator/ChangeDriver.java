@@ -86,6 +86,9 @@ final class ChangeDriver {
     }
     for (ShardReport report : reports) {
       Step step = ChangePlanner.planStep(epoch, active, report);
+      if (step == null) {
+        step = ChangePlanner.planDrain(epoch, transition, report);
+      }
       if (step != null
           || report.phase() == ShardPhase.COPYING
           || report.phase() == ShardPhase.READY) {

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * reports.
  */
 final class ChangePlanner {
+  private static final String OLD_SNAPSHOTS = "old snapshots";
+
   private ChangePlanner() {}
 
   /** Returns the step that the shard of {@code report} requires, or null if it requires none. */
@@ -59,6 +61,15 @@ final class ChangePlanner {
     };
   }
 
+  /** Returns the step with which a ready shard drains old snapshots, if the vote waits for that. */
+  static @Nullable Step planDrain(long epoch, Transition transition, ShardReport report) {
+    return transition instanceof Transition.Wait(String condition, _)
+            && condition.equals(OLD_SNAPSHOTS)
+            && report.requiresDrain()
+        ? new Step.Drain(epoch, report.changeId())
+        : null;
+  }
+
   private static Transition planVote(ActiveChange active, ChangeObservations observations) {
     ChangeControls controls = active.change().controls();
     if (!observations.unreachableShardIds().isEmpty()) {
@@ -72,9 +83,18 @@ final class ChangePlanner {
     if (!copying.isEmpty()) {
       return new Transition.Wait("the copy and index builds", copying);
     }
-    return controls.postponed()
-        ? new Transition.Wait("the cutover command", List.of())
-        : new Transition.OpenVote();
+    if (controls.postponed()) {
+      return new Transition.Wait("the cutover command", List.of());
+    }
+    // This wait has no bound, so it must precede the vote and its timeout.
+    List<Integer> draining =
+        observations.reports().stream()
+            .filter(ShardReport::requiresDrain)
+            .map(ShardReport::shardId)
+            .toList();
+    return draining.isEmpty()
+        ? new Transition.OpenVote()
+        : new Transition.Wait(OLD_SNAPSHOTS, draining);
   }
 
   private static Transition planDecision(

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param failure if not null, a no vote with its reason
  * @param waitingFor what currently delays the shard, such as a lock or standby lag
+ * @param requiresDrain whether direct clients may hold snapshots in which the copy lacks rows
  */
 public record ShardReport(
     int shardId,
@@ -16,9 +17,10 @@ public record ShardReport(
     ShardPhase phase,
     @Nullable String failure,
     @Nullable String waitingFor,
-    List<PartitionProgress> partitions) {
+    List<PartitionProgress> partitions,
+    boolean requiresDrain) {
   /** Returns a report with no failure and no partition progress. */
   public static ShardReport of(int shardId, String changeId, ShardPhase phase) {
-    return new ShardReport(shardId, changeId, phase, null, null, List.of());
+    return new ShardReport(shardId, changeId, phase, null, null, List.of(), false);
   }
 }

@@ -15,6 +15,9 @@ public sealed interface Step {
   /** Marks the shard as changing and starts the copy. */
   record Begin(long epoch, String changeId) implements ChangeStep {}
 
+  /** Starts mirroring an adopted table, and polls for the snapshots that predate the mirroring. */
+  record Drain(long epoch, String changeId) implements ChangeStep {}
+
   /** Requests the shard's vote. */
   record Prepare(long epoch, String changeId) implements ChangeStep {}
 

@@ -44,7 +44,9 @@ public final class Participant {
     }
     ShardAction action = getAction(changeStep);
     boolean due =
-        action == ShardAction.PREPARE ? phase == ShardPhase.READY : action.isLegalFrom(phase);
+        action == ShardAction.DRAIN || action == ShardAction.PREPARE
+            ? phase == ShardPhase.READY
+            : action.isLegalFrom(phase);
     return due ? new StepVerdict.Perform(action) : new StepVerdict.Acknowledge();
   }
 
@@ -77,7 +79,7 @@ public final class Participant {
   private static boolean isAuthorized(Step.ChangeStep step, ShardChange change) {
     boolean running = change.intent() != null && change.decision() == null;
     return switch (step) {
-      case Step.Begin _ -> running;
+      case Step.Begin _, Step.Drain _ -> running;
       case Step.Prepare _ -> running && change.phase() == ChangePhase.VOTING;
       case Step.Commit _ -> hasOutcome(change, Outcome.COMMIT);
       case Step.Abort _ -> hasOutcome(change, Outcome.ABORT);
@@ -87,6 +89,7 @@ public final class Participant {
   private static ShardAction getAction(Step.ChangeStep step) {
     return switch (step) {
       case Step.Begin _ -> ShardAction.BEGIN;
+      case Step.Drain _ -> ShardAction.DRAIN;
       case Step.Prepare _ -> ShardAction.PREPARE;
       case Step.Commit _ -> ShardAction.SWAP;
       case Step.Abort _ -> ShardAction.ROLL_BACK;

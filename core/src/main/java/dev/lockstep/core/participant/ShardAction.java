@@ -5,6 +5,7 @@ import dev.lockstep.core.model.ShardPhase;
 /** A durable transition of one change on one shard. */
 public enum ShardAction {
   BEGIN(ShardPhase.COPYING),
+  DRAIN(ShardPhase.COPYING),
   PREPARE(ShardPhase.PREPARED),
   SWAP(ShardPhase.COMMITTED),
   /** From IDLE this only writes the tombstone that stops a late Begin. */
@@ -24,7 +25,7 @@ public enum ShardAction {
   public boolean isLegalFrom(ShardPhase phase) {
     return switch (this) {
       case BEGIN -> phase == ShardPhase.IDLE;
-      case PREPARE -> phase == ShardPhase.COPYING || phase == ShardPhase.READY;
+      case DRAIN, PREPARE -> phase == ShardPhase.COPYING || phase == ShardPhase.READY;
       case SWAP -> phase == ShardPhase.PREPARED;
       case ROLL_BACK -> phase != ShardPhase.COMMITTED && phase != ShardPhase.ABORTED;
     };

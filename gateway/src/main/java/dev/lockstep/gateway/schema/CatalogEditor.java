@@ -102,14 +102,17 @@ record CatalogEditor(Session session) {
             new CatalogCommand.CreatePartitions(generateRequestId(), table.tableId(), partitions)));
     Set<String> names =
         partitions.stream().map(CatalogCommand.NewPartition::name).collect(Collectors.toSet());
-    syncShards(
+    List<Integer> shardIds =
         getRouter().getCatalog().findTable(table.tableId()).stream()
             .flatMap(updated -> updated.partitions().stream())
             .filter(partition -> names.contains(partition.name()))
             .map(Partition::shardId)
             .distinct()
-            .toList(),
-        SYNC_TIMEOUT);
+            .toList();
+    if (!syncShards(shardIds, table.isAdopted() ? Backoff.HOLD_TIMEOUT : SYNC_TIMEOUT)
+        && table.isAdopted()) {
+      throw createUnappliedError("a new partition of \"" + table.name() + "\"");
+    }
   }
 
   private List<CatalogCommand.NewPartition> evaluatePartitions(
@@ -179,14 +182,19 @@ record CatalogEditor(Session session) {
     if (!syncShards(
         partition == null ? getAllShardIds() : List.of(partition.shardId()),
         Backoff.HOLD_TIMEOUT)) {
-      throw new SqlException(
-          SqlState.STATEMENT_COMPLETION_UNKNOWN,
-          "the drop of \"%s\" is recorded, but a shard has not applied it within %d s"
-              .formatted(
-                  partition == null ? relation.table().name() : partition.name(),
-                  Backoff.HOLD_TIMEOUT.toSeconds()),
-          "It completes when the shard is available and no transaction uses the table.");
+      throw createUnappliedError(
+          "the drop of \""
+              + (partition == null ? relation.table().name() : partition.name())
+              + "\"");
     }
+  }
+
+  private static SqlException createUnappliedError(String subject) {
+    return new SqlException(
+        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+        "%s is recorded, but a shard has not applied it within %d s"
+            .formatted(subject, Backoff.HOLD_TIMEOUT.toSeconds()),
+        "It completes when the shard is available and no transaction uses the table.");
   }
 
   /** Returns those of {@code names} that relations in schema public of the home shard have. */

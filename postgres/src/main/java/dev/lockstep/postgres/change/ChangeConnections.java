@@ -79,7 +79,7 @@ public final class ChangeConnections implements AutoCloseable {
             + "SET application_name = "
             + quoteLiteral(layout.workNamespace())
             + ";"
-            + settings.buildApplyStatement();
+            + ClientSearchPath.confineSettings(settings, layout).buildApplyStatement();
   }
 
   /** Runs {@code query} on a connection in autocommit mode. */

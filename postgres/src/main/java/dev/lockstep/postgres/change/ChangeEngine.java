@@ -67,7 +67,8 @@ public final class ChangeEngine {
       return copy;
     }
     InPlaceChange inPlace = new InPlaceChange(environment, intent, layout);
-    return StrategySelector.allowsFallback(intent.plan())
+    // Direct DDL after the vote can leave an adopted table no other way to complete the change.
+    return adoptedNamespace != null || StrategySelector.allowsFallback(intent.plan())
         ? new FallbackChange(environment, intent, inPlace, copy)
         : inPlace;
   }

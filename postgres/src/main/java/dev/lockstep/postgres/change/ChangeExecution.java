@@ -36,6 +36,18 @@ public interface ChangeExecution extends AutoCloseable {
   /** Reports that the vote is open and will time out. Idempotent; never blocks. */
   default void observeOpenVote() {}
 
+  /** Returns whether the vote should wait for {@link #drainSnapshots}. Never blocks. */
+  default boolean requiresDrain() {
+    return false;
+  }
+
+  /**
+   * Keeps a ready copy complete for every new snapshot, as {@link #prepare} does, and checks
+   * whether the older snapshots have ended. The caller repeats it; only the first call runs {@code
+   * hook}.
+   */
+  default void drainSnapshots(TransactionHook hook) throws SQLException, InterruptedException {}
+
   /**
    * Makes the yes vote true under every later write, and ends the background work. It may end write
    * transactions that block it for longer than a grace period.

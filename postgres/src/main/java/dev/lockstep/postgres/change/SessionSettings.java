@@ -64,7 +64,8 @@ public record SessionSettings(Map<String, String> values) {
     List<Map.Entry<String, String>> effective =
         Jdbc.queryList(
             connection,
-            "SELECT name, current_setting(name) FROM unnest(?::text[]) name",
+            "SELECT name, pg_catalog.current_setting(name) FROM"
+                + " pg_catalog.unnest(?::pg_catalog.text[]) name",
             row -> Map.entry(row.getString(1), row.getString(2)),
             (Object) NAMES.toArray(String[]::new));
     return new SessionSettings(
@@ -91,11 +92,11 @@ public record SessionSettings(Map<String, String> values) {
 
   /** Returns a statement that applies these settings for the rest of a session. */
   public String buildApplyStatement() {
-    return "SELECT set_config('standard_conforming_strings', 'on', false)"
+    return "SELECT pg_catalog.set_config('standard_conforming_strings', 'on', false)"
         + values.entrySet().stream()
             .map(
                 setting ->
-                    ", set_config(%s, %s, false)"
+                    ", pg_catalog.set_config(%s, %s, false)"
                         .formatted(
                             quoteLiteral(setting.getKey()), quoteLiteral(setting.getValue())))
             .collect(joining());

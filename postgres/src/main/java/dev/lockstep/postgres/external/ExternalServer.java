@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.server.PostgresLogin;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
@@ -12,27 +13,35 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's PostgreSQL that Lockstep neither runs nor replicates.
  *
  * @param candidates the agent's login at each host that can become the primary
  * @param applicationUser the role under which gateways run client SQL
+ * @param diskCapacityBytes the declared space for its databases and WAL, or 0
  */
 public record ExternalServer(
-    List<PostgresLogin> candidates, String applicationUser, String applicationPassword) {
+    List<PostgresLogin> candidates,
+    String applicationUser,
+    String applicationPassword,
+    long diskCapacityBytes) {
+  private static final Pattern SIZE = Pattern.compile("(?i)([1-9][0-9]{0,5})([MGT])i?B");
   private static final int DEFAULT_PORT = 5432;
   private static final Pattern URL =
       Pattern.compile("postgres(?:ql)?://([^:@/]+)(?::([^@/]*))?@([^/@]+)/([^?@]+)(?:\\?(.*))?");
   private static final Pattern HOST =
       Pattern.compile("([\\w.-]+|\\[[\\p{XDigit}:.]+])(?::(\\d{1,5}))?");
   private static final List<String> PARAMETER_NAMES =
-      List.of("application_user", "application_password", "sslmode", "sslrootcert");
+      List.of(
+          "application_user", "application_password", "sslmode", "sslrootcert", "disk_capacity");
 
   /**
    * Parses a libpq URL. An error message never contains a part of it, which could be a password.
@@ -54,6 +63,7 @@ public record ExternalServer(
       throw new IllegalArgumentException(
           "the parameter application_user must name a role other than the agent's");
     }
+    long diskCapacityBytes = parseCapacity(parameters.remove("disk_capacity"));
     parameters.putIfAbsent("sslmode", "prefer");
     List<PostgresLogin> candidates = new ArrayList<>();
     for (String address : parts.group(3).split(",", -1)) {
@@ -71,7 +81,21 @@ public record ExternalServer(
               Map.copyOf(parameters),
               ""));
     }
-    return new ExternalServer(candidates, applicationUser, applicationPassword);
+    return new ExternalServer(candidates, applicationUser, applicationPassword, diskCapacityBytes);
+  }
+
+  private static long parseCapacity(@Nullable String text) {
+    if (text == null) {
+      return 0;
+    }
+    Matcher size = SIZE.matcher(text);
+    if (!size.matches()) {
+      throw new IllegalArgumentException(
+          "the parameter disk_capacity must be an integer from 1 to 999999 followed by MB, GB or"
+              + " TB");
+    }
+    return Long.parseLong(size.group(1))
+        << (20 + 10 * "MGT".indexOf(size.group(2).toUpperCase(Locale.ROOT)));
   }
 
   private static Map<String, String> parseParameters(String query) {
@@ -94,17 +118,23 @@ public record ExternalServer(
     }
   }
 
-  /** Returns the agent's login at the only candidate that accepts writes. */
+  /**
+   * Returns the agent's login at the only candidate that accepts writes. Its sessions search no
+   * schema in which a client could overload a name.
+   */
   public PostgresLogin findPrimary() throws SQLException {
     List<PostgresLogin> primaries = new ArrayList<>();
     List<String> refusals = new ArrayList<>();
     for (PostgresLogin candidate : candidates) {
       try (Connection connection =
           candidate.openConnection(Map.of("connectTimeout", "3", "socketTimeout", "10"))) {
-        if (Jdbc.queryOne(connection, "SELECT pg_is_in_recovery()", row -> row.getBoolean(1))) {
+        if (Jdbc.queryOne(
+            connection, "SELECT pg_catalog.pg_is_in_recovery()", row -> row.getBoolean(1))) {
           refusals.add(candidate + " is a standby");
         } else {
-          primaries.add(candidate);
+          primaries.add(
+              candidate.withConnectScript(
+                  "SET search_path = " + ClientSearchPath.CATALOG_PATH + ";"));
         }
       } catch (SQLException failure) {
         refusals.add(candidate + ": " + failure.getMessage());
@@ -145,7 +175,7 @@ public record ExternalServer(
         applicationUser,
         applicationPassword,
         agentLogin.tlsProperties(),
-        agentLogin.connectScript());
+        "");
   }
 
   @Override

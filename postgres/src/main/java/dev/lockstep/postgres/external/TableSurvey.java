@@ -95,6 +95,8 @@ public record TableSurvey(
       WHERE current_setting('max_prepared_transactions') = '0'
       UNION ALL SELECT 'no synchronous standby is configured, so a failover can lose acknowledged writes'
       WHERE current_setting('synchronous_standby_names') = ''
+      UNION ALL SELECT 'the free disk space is unknown, so a change that needs over 1 GiB requires disk_capacity in the URL'
+      WHERE ?
       """;
 
   /** Reads the server without modifying it; throws if the table is missing or of another kind. */
@@ -103,10 +105,7 @@ public record TableSurvey(
     PostgresLogin login = server.findPrimary();
     server.getApplicationLogin(login).openConnection().close();
     try (Connection connection = login.openConnection()) {
-      Jdbc.execute(
-          connection,
-          "SET default_transaction_read_only = on; SET lock_timeout = '10s'; SET search_path ="
-              + " pg_catalog");
+      Jdbc.execute(connection, "SET default_transaction_read_only = on; SET lock_timeout = '10s'");
       attachment.isInstalled(connection);
       String name = table.getTable();
       String keyColumn =
@@ -158,7 +157,11 @@ public record TableSurvey(
           partitions,
           Jdbc.queryOne(connection, QUERY_PLATFORM, row -> row.getString(1)),
           problems,
-          Jdbc.queryList(connection, QUERY_WARNINGS, row -> row.getString(1)));
+          Jdbc.queryList(
+              connection,
+              QUERY_WARNINGS,
+              row -> row.getString(1),
+              new ExternalDisk(login, server::diskCapacityBytes).getFreeBytes() == Long.MAX_VALUE));
     }
   }
 

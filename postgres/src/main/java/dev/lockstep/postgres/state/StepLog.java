@@ -47,7 +47,7 @@ public final class StepLog {
         switch (action) {
           case SWAP -> "Commit";
           case ROLL_BACK -> "Abort";
-          case BEGIN, PREPARE -> "Rebuild";
+          case BEGIN, DRAIN, PREPARE -> "Rebuild";
         };
     appendAudit(connection, changeId, step, null, null);
   }

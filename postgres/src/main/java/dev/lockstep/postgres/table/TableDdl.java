@@ -8,7 +8,10 @@ import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
+import dev.lockstep.postgres.change.plan.ReservedNames;
+import dev.lockstep.postgres.external.AttachLock;
 import dev.lockstep.postgres.server.PostgresRole;
 import dev.lockstep.sql.Analyzer;
 import dev.lockstep.sql.Statement;
@@ -39,12 +42,18 @@ public record TableDdl(String namespace, String tableName) {
   }
 
   /** Creates the namespace and in it the parent table of a client's {@code createStatement}. */
-  public void createTable(Connection connection, String createStatement, SequenceStride stride)
+  public void createTable(
+      Connection connection,
+      String createStatement,
+      SequenceStride stride,
+      ReservedNames reservedNames)
       throws SQLException {
     String schema = quoteIdentifier(namespace);
     Jdbc.execute(connection, "CREATE SCHEMA " + schema);
+    VerbatimSql.executeAll(connection, reservedNames.buildCreateStatements(namespace));
     Jdbc.execute(
         connection, parseStatement(createStatement).table().replaceIn(createStatement, getTable()));
+    VerbatimSql.executeAll(connection, reservedNames.buildDropStatements(namespace));
     Jdbc.execute(connection, GRANT_TABLE.formatted(getTable()));
     Jdbc.execute(connection, "GRANT USAGE ON SCHEMA " + schema + " TO " + APPLICATION_ROLE);
     for (String sequence :
@@ -78,6 +87,7 @@ public record TableDdl(String namespace, String tableName) {
   public void ensureAdoptedPartition(Connection connection, Partition partition, KeyType keyType)
       throws SQLException {
     if (!hasPartition(connection, partition.name())) {
+      AttachLock.lockParent(connection, getTable());
       String owner =
           Jdbc.queryOne(
               connection,

@@ -10,6 +10,7 @@ import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.ChangePlanner;
 import dev.lockstep.postgres.change.plan.RelativeTimeCheck;
+import dev.lockstep.postgres.change.plan.ReservedNames;
 import dev.lockstep.postgres.change.plan.SwapObstacles;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.TokenRange;
@@ -17,6 +18,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 
 /** Validates a CREATE TABLE statement by running it in a transaction that rolls back. */
@@ -74,14 +76,30 @@ public final class TableValidator {
       // The last shard has the start value that is most likely to exceed a sequence's limit.
       SequenceStride stride = new SequenceStride(shardCount - 1, shardCount);
       RelativeTimeCheck.checkScript(
-          connection, sql, script -> ddl.createTable(connection, script, stride));
-      ddl.createTable(connection, sql, stride);
+          connection,
+          sql,
+          script -> ddl.createTable(connection, script, stride, ReservedNames.NONE));
+      ReservedNames reservedNames =
+          ReservedNames.resolveNames(
+              connection,
+              TableLayout.ofManagedTable(0, name, 0),
+              reserved -> {
+                ddl.createTable(connection, sql, stride, reserved);
+                Set<String> names = ReservedNames.readRelationNames(connection, scratch);
+                names.remove(name);
+                return names;
+              });
+
       SwapObstacles.checkTable(
           connection, new TableLayout(scratch, name, scratch, scratch, scratch));
       checkSelfContained(connection, ddl);
       return new ValidTable(
           new TableDefinition(
-              name, sql, settings.values(), statement.keyColumn(), readKeyType(connection, ddl)),
+              name,
+              sql,
+              reservedNames.addTo(settings.values()),
+              statement.keyColumn(),
+              readKeyType(connection, ddl)),
           ChangePlanner.readSchema(connection, ddl.getTable()));
     }
   }

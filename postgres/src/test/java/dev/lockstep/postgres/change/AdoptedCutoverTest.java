@@ -3,18 +3,24 @@ package dev.lockstep.postgres.change;
 import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.server.TemporaryPostgres;
+import dev.lockstep.postgres.table.TableDdl;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The cutover of an adopted table, whose clients bypass the gate. */
 class AdoptedCutoverTest {
@@ -36,8 +42,86 @@ class AdoptedCutoverTest {
   }
 
   @Test
-  void terminatesOnlySnapshotsThatPredateTheVote() throws Exception {
+  void waitsForAStaleSnapshotThatDoesNotUseTheTable() throws Exception {
+    Connection reader = takeSnapshot(table.openClient());
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+
+    assertThatThrownBy(() -> change.swap(NO_HOOK, SwapGate.NONE))
+        .hasMessageContaining("snapshots that predate the copy");
+
+    reader.commit();
+    table.swapAndCompare(change);
+  }
+
+  @Test
+  void drainFollowsDirectPartitionsAndSparesLaterSnapshots() throws Exception {
+    table.openTransaction("SELECT pg_current_xact_id(); SET LOCAL jit = off");
+    Connection reader = takeSnapshot(table.openClient());
+    ChangeExecution change = table.buildChange(DDL);
+    table.executeOnBoth("GRANT SELECT ON t TO PUBLIC");
+    change.drainSnapshots(NO_HOOK);
+    table.executeOnBoth(
+        "CREATE TABLE p3 PARTITION OF t FOR VALUES FROM (3) TO (4); INSERT INTO t VALUES (3, 0)");
+    change.drainSnapshots(NO_HOOK);
+    assertThat(change.requiresDrain()).isTrue();
+
+    reader.commit();
+    change.drainSnapshots(NO_HOOK);
+    assertThat(change.requiresDrain()).isFalse();
+    takeSnapshot(reader);
+    change.prepare(NO_HOOK);
+    table.swapAndCompare(change);
+
+    assertThat(countRows(reader)).isEqualTo(ROW_COUNT + 1);
+  }
+
+  @Test
+  void snapshotImportedDuringTheSwapMissesNoRow() throws Exception {
+    // This transaction gives every snapshot the same xmin. SET releases its own snapshot.
+    table.openTransaction("SELECT pg_current_xact_id(); SET LOCAL jit = off");
+    AtomicReference<Connection> reader = new AtomicReference<>(takeSnapshot(table.openClient()));
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+    TransactionHook transferSnapshot =
+        _ -> {
+          String snapshotId =
+              Jdbc.queryOne(reader.get(), "SELECT pg_export_snapshot()", row -> row.getString(1));
+          Connection importer =
+              table.openTransaction(
+                  "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '%s'"
+                      .formatted(snapshotId));
+          reader.getAndSet(importer).commit();
+        };
+
+    Throwable failure = catchThrowable(() -> change.swap(transferSnapshot, SwapGate.NONE));
+
+    assertThat(countRows(reader.get())).isEqualTo(ROW_COUNT);
+    assertThat(failure).hasMessageContaining("snapshots that predate the copy");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COPY", "IN_PLACE"})
+  void agentQueriesIgnoreOverloadsInTheTableNamespace(Strategy strategy) throws Exception {
+    table.executeOnBoth(
+        """
+        CREATE FUNCTION format(text, name) RETURNS text LANGUAGE plpgsql
+          AS 'BEGIN RAISE division_by_zero; END';
+        CREATE FUNCTION format(text, text, name) RETURNS text RETURN format($1, $3);
+        CREATE FUNCTION unnest(text[]) RETURNS SETOF text LANGUAGE plpgsql
+          AS 'BEGIN RAISE division_by_zero; END'
+        """);
+
+    table.commitAndCompare(
+        table
+            .setStrategy(strategy)
+            .beginChange("ALTER TABLE t ADD x int DEFAULT 1; CREATE INDEX ON t (v)"));
+  }
+
+  @Test
+  void terminatesOnlyStaleSnapshotsThatUseTheTable() throws Exception {
     Connection staleReader = takeSnapshot(table.openClient());
+    countRows(staleReader);
     ChangeExecution change = table.buildChange(DDL);
     change.prepare(NO_HOOK);
     waitForOlderTransactions();
@@ -53,7 +137,7 @@ class AdoptedCutoverTest {
     ChangeExecution change = table.buildChange(DDL);
     change.prepare(NO_HOOK);
     assertThatThrownBy(() -> change.swap(NO_HOOK, SwapGate.NONE))
-        .hasMessageContaining("snapshots that predate the vote");
+        .hasMessageContaining("snapshots that predate the copy");
     assertThat(countRows(reader)).isEqualTo(ROW_COUNT);
     reader.commit();
     table.swapAndCompare(change);
@@ -77,6 +161,28 @@ class AdoptedCutoverTest {
           @Override
           public void reopenGate() {}
         });
+    assertThat(countRows(reader)).isEqualTo(ROW_COUNT + 1);
+  }
+
+  @Test
+  void openTransactionOfADirectClientMissesNoNewPartition() throws Exception {
+    Connection reader =
+        table.openTransaction("PREPARE row_count AS SELECT count(*) FROM t; EXECUTE row_count");
+    Connection agent = table.openSession(POSTGRES.getAgentLogin());
+    TransactionHook createPartition =
+        connection -> {
+          new TableDdl(table.getLiveNamespace(), "t")
+              .ensureAdoptedPartition(connection, new Partition(4, "p3", 3, 4, 0), KeyType.INTEGER);
+          Jdbc.execute(connection, "INSERT INTO t VALUES (3, 0)");
+        };
+
+    Throwable failure = catchThrowable(() -> Jdbc.runInTransaction(agent, createPartition));
+
+    long rowCount = Jdbc.queryOne(reader, "EXECUTE row_count", row -> row.getLong(1));
+    assertThat(rowCount).isEqualTo(countRows(agent));
+    assertThat(failure).hasFieldOrPropertyWithValue("SQLState", "55P03");
+    reader.commit();
+    Jdbc.runInTransaction(agent, createPartition);
     assertThat(countRows(reader)).isEqualTo(ROW_COUNT + 1);
   }
 
@@ -129,65 +235,6 @@ class AdoptedCutoverTest {
         .hasMessageContaining("public.check_value(integer)");
     table.executeIn("public", "ALTER FUNCTION check_value SET search_path = pg_catalog");
     table.commitAndCompare(table.beginChange(ddl));
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "ALTER TABLE t ADD note text; UPDATE t SET note = id",
-        "CREATE UNIQUE INDEX ON t (day, v)",
-        "REVOKE DELETE ON t FROM lockstep_app",
-        "ALTER TABLE t DETACH PARTITION p1"
-      })
-  void preservesDirectDdlAfterTheVote(String directDdl) throws Exception {
-    ChangeExecution change = table.buildChange(DDL);
-    change.prepare(NO_HOOK);
-    table.executeOnBoth(directDdl);
-    retrySwapAndCompare(change);
-  }
-
-  @Test
-  void secondCopySurvivesARestartAndFurtherDdl() throws Exception {
-    ChangeExecution change = table.buildChange(DDL);
-    change.prepare(NO_HOOK);
-    table.executeOnBoth("ALTER TABLE t RENAME n TO renamed");
-    assertThatThrownBy(() -> retrySwap(change)).hasFieldOrPropertyWithValue("SQLState", "42703");
-    change.close();
-    table.executeOnBoth("ALTER TABLE t RENAME renamed TO n");
-    ChangeExecution resumed = table.reopenChange();
-    resumed.startBuild();
-    assertThatThrownBy(() -> resumed.swap(NO_HOOK, SwapGate.NONE))
-        .hasMessageContaining("copied again");
-    table.executeOnBoth("ALTER TABLE t ADD note text; UPDATE t SET note = id");
-    retrySwapAndCompare(resumed);
-  }
-
-  @Test
-  void refusesToLeaveAViewOnTheRetiredTable() throws Exception {
-    ChangeExecution change = table.buildChange(DDL);
-    change.prepare(NO_HOOK);
-    table.executeOnBoth("CREATE VIEW ids AS SELECT id FROM t");
-    assertThatThrownBy(() -> change.swap(NO_HOOK, SwapGate.NONE)).hasMessageContaining("view ids");
-    table.executeOnBoth("DROP VIEW ids");
-    table.swapAndCompare(change);
-  }
-
-  private void retrySwapAndCompare(ChangeExecution change) throws Exception {
-    retrySwap(change);
-    table.cleanUpChange(change);
-    table.executeIn(table.getControlNamespace(), DDL);
-    table.assertEqualToControl();
-  }
-
-  private static void retrySwap(ChangeExecution change) {
-    await()
-        .atMost(TableFixture.TIMEOUT)
-        .pollInSameThread()
-        .ignoreExceptionsMatching(
-            failure ->
-                failure instanceof SQLException cause
-                    && SqlFailures.getState(cause).startsWith("55"))
-        .untilAsserted(() -> change.swap(NO_HOOK, SwapGate.NONE));
   }
 
   private void waitForOlderTransactions() throws SQLException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.ShardEstimate;
+import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.SQLException;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangePlanningTest {
   @RegisterExtension static final TemporaryPostgres POSTGRES = new TemporaryPostgres();
@@ -97,6 +100,44 @@ class ChangePlanningTest {
     assertThatThrownBy(() -> table.planChange("ALTER TABLE t ADD x int", Map.of()))
         .hasMessageContaining(description)
         .hasFieldOrPropertyWithValue("SQLState", "0A000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE INDEX neighbor ON t (v)",
+        "ALTER TABLE t ADD CONSTRAINT neighbor_pkey UNIQUE (day, v)",
+        "ALTER INDEX t_pkey RENAME TO neighbor_id_seq",
+        "CREATE INDEX neighbor ON t (v); ALTER INDEX neighbor RENAME TO unused",
+        "CREATE INDEX p1_pkey ON t (v)"
+      })
+  void nameOfAnotherRelationIsRefused(String ddl) throws Exception {
+    table.executeIn("public", "CREATE TABLE IF NOT EXISTS neighbor (id serial PRIMARY KEY)");
+
+    assertThatThrownBy(
+            () ->
+                table
+                    .getEngine()
+                    .estimateChange(0, table.getLayout(), table.planChange(ddl, Map.of())))
+        .hasFieldOrPropertyWithValue("SQLState", "42P07");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COPY", "IN_PLACE"})
+  void generatedNamesAndIfNotExistsRespectOtherRelations(Strategy strategy) throws Exception {
+    table.executeIn(
+        "public", "CREATE TABLE IF NOT EXISTS t_n_idx (); CREATE TABLE IF NOT EXISTS t_n_idx1 ()");
+
+    table.commitChange(
+        table
+            .setStrategy(strategy)
+            .beginChange("CREATE INDEX IF NOT EXISTS t_n_idx ON t (v); CREATE INDEX ON t (n)"));
+
+    assertThat(
+            table.queryValues(
+                "SELECT relname FROM pg_class WHERE relnamespace = current_schema::regnamespace AND"
+                    + " relname ^@ 't_'"))
+        .containsExactlyInAnyOrder("t_pkey", "t_n_idx2");
   }
 
   @Test

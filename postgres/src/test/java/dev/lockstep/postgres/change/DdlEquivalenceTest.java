@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.change;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.lockstep.core.model.ChangePlan;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each change must give the schema and the rows that plain PostgreSQL gives. */
@@ -140,6 +142,74 @@ class DdlEquivalenceTest {
       assumeTrue(table.getServerVersion() >= 18, "requires PostgreSQL 18");
       runChangeWithWrites(table, ddl);
       table.commitAndCompare(table.beginChange("ALTER TABLE t ADD later int"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          23514 | n = -1   | ALTER TABLE t ADD CONSTRAINT c CHECK (n >= 0); ALTER TABLE t DROP CONSTRAINT c
+          23514 | n = -1   | ALTER TABLE t ADD CHECK (n >= 0); ALTER TABLE t ALTER n TYPE int USING abs(n)
+          23502 | n = NULL | ALTER TABLE t RENAME n TO m; ALTER TABLE t ALTER m SET NOT NULL; ALTER TABLE t DROP m
+          23505 | v = 4    | CREATE UNIQUE INDEX i ON t (day, lower(v)) WHERE n = 0; DROP INDEX i
+          23505 | v = 4    | ALTER TABLE t ADD UNIQUE (v, day); ALTER TABLE t ALTER v TYPE int USING id
+          22P02 | v = 'x'  | ALTER TABLE t ALTER v TYPE int USING v::int; ALTER TABLE t DROP v
+          22012 | n = 1    | CREATE INDEX i ON t ((1 / (n - 1))); DROP INDEX i
+          """)
+  void intermediateSchemaRejectsTheRowsThatPostgresRejects(
+      String sqlState, String assignment, String ddl) throws Exception {
+    try (TableFixture table = TableFixture.createStandardTable(POSTGRES, 30)) {
+      table.executeOnBoth("UPDATE t SET " + assignment + " WHERE id = 1");
+      assertThatThrownBy(() -> table.executeIn(table.getControlNamespace(), ddl))
+          .hasFieldOrPropertyWithValue("SQLState", sqlState);
+      ChangeExecution change = table.beginChange(ddl);
+      change.startBuild();
+      assertThat(TableFixture.waitForOutcome(change).failure())
+          .hasFieldOrPropertyWithValue("sqlState", sqlState);
+      table.abortAndCompare(change);
+
+      table.executeOnBoth("DELETE FROM t WHERE id = 1");
+      table.commitAndCompare(table.beginChange(ddl));
+    }
+  }
+
+  @Test
+  void typeChangeOfAGeneratedColumnNeverAltersItsValues() throws Exception {
+    try (TableFixture table = TableFixture.createStandardTable(POSTGRES, 30)) {
+      table.executeOnBoth("ALTER TABLE t ADD half int GENERATED ALWAYS AS (id / 2.0) STORED");
+      table.commitAndCompare(table.beginChange("ALTER TABLE t ALTER half TYPE bigint"));
+
+      ChangeExecution change = table.beginChange("ALTER TABLE t ALTER half TYPE numeric");
+      change.startBuild();
+
+      assertThat(TableFixture.waitForOutcome(change).failure())
+          .hasFieldOrPropertyWithValue("sqlState", "23514");
+      table.abortAndCompare(change);
+    }
+  }
+
+  /** PostgreSQL attaches the oldest index on the same columns, whatever its sort order. */
+  @Test
+  void partitionIndexesKeepTheirParents() throws Exception {
+    String indexes =
+        """
+        ;CREATE INDEX attached_later ON big (new);
+        CREATE INDEX first ON ONLY t (new);
+        CREATE INDEX second ON t (new);
+        CREATE INDEX third ON t (new DESC);
+        CREATE INDEX never_attached ON big (new);
+        CREATE INDEX first_big ON big (new);
+        CREATE INDEX first_small ON "Small ?" (new);
+        CREATE INDEX first_empty ON empty (new);
+        ALTER INDEX first ATTACH PARTITION first_big;
+        ALTER INDEX first ATTACH PARTITION first_small;
+        ALTER INDEX first ATTACH PARTITION first_empty
+        """;
+    try (TableFixture table = new TableFixture(POSTGRES, "t", SCHEMA + indexes)) {
+      table.commitAndCompare(table.beginChange("CREATE INDEX ON t (at);".repeat(6)));
     }
   }
 

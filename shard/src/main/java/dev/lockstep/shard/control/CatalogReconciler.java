@@ -8,6 +8,7 @@ import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.ChangeExecution;
 import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.plan.ReservedNames;
 import dev.lockstep.postgres.state.CatalogRecords;
 import dev.lockstep.postgres.state.StateStore;
 import dev.lockstep.postgres.state.StoredState.StoredTable;
@@ -61,8 +62,11 @@ record CatalogReconciler(
       try {
         creation.run();
       } catch (SQLException failure) {
+        // On an adopted server a new partition can wait for as long as a direct client's query.
+        boolean awaitsClient =
+            environment.primary().isExternal() && SqlFailures.isLockFailure(failure);
         // A partition that awaits its drop would accept the rows of its successor.
-        if (dropFailure != null || SqlFailures.isTransient(failure)) {
+        if (dropFailure != null || (SqlFailures.isTransient(failure) && !awaitsClient)) {
           throw failure;
         }
         creationFailure = failure;
@@ -129,7 +133,10 @@ record CatalogReconciler(
                 new SessionSettings(table.definition().settings()).buildApplyStatement());
             getDdl(table)
                 .createTable(
-                    connection, table.definition().createStatement(), environment.stride());
+                    connection,
+                    table.definition().createStatement(),
+                    environment.stride(),
+                    ReservedNames.readFrom(table.definition().settings()));
           }
           CatalogRecords.insertTable(connection, table);
           if (environment.primary().shardId() == 0) {
@@ -152,7 +159,7 @@ record CatalogReconciler(
 
   private void createPartition(Table table, Partition partition)
       throws SQLException, InterruptedException {
-    unrefreshedTables.add(getDdl(table).getTable());
+
     TransactionHook creation =
         connection -> {
           CatalogRecords.insertPartition(connection, table.tableId(), partition);
@@ -161,6 +168,7 @@ record CatalogReconciler(
           } else {
             getDdl(table).createPartition(connection, partition, table.keyType());
           }
+          unrefreshedTables.add(getDdl(table).getTable());
         };
     Optional<ChangeExecution> change = findRunningChange(table);
     if (change.isPresent()) {

@@ -3,6 +3,8 @@ package dev.lockstep.shard.control;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
+import dev.lockstep.postgres.external.ExternalDisk;
+import dev.lockstep.postgres.external.Fleet;
 import dev.lockstep.postgres.state.StateStore;
 import dev.lockstep.postgres.table.SequenceStride;
 import dev.lockstep.rpc.NodeContext;
@@ -13,9 +15,11 @@ import dev.lockstep.shard.PrimaryLifecycle;
 import dev.lockstep.shard.data.DataServer;
 import dev.lockstep.shard.replica.StandbyLagMonitor;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 
 /** Starts the primaries of one node, and routes {@link ShardMethods} calls to them. */
 public final class ControlService implements PrimaryLifecycle {
@@ -59,7 +63,8 @@ public final class ControlService implements PrimaryLifecycle {
             primaryContext,
             new SequenceStride(shardId, context.cluster().shardCount()),
             new WriteLatencyMonitor(),
-            new StandbyLagMonitor());
+            new StandbyLagMonitor(),
+            createDiskSampler(primaryContext));
     StateStore store = new StateStore(environment);
     try {
       ShardPrimary primary = new ShardPrimary(environment, store, metadata, dataServer);
@@ -72,6 +77,19 @@ public final class ControlService implements PrimaryLifecycle {
       store.close();
       throw failure;
     }
+  }
+
+  private LongSupplier createDiskSampler(PrimaryContext primary) {
+    Path directory = primary.dataDirectory();
+    if (directory != null) {
+      return directory.toFile()::getUsableSpace;
+    }
+    Path credentials = context.credentials().getDirectory();
+    return new ExternalDisk(
+            primary.agentLogin(),
+            () ->
+                Fleet.readStored(credentials).servers().get(primary.shardId()).diskCapacityBytes())
+        ::getFreeBytes;
   }
 
   private ShardPrimary getPrimary(int shardId) {

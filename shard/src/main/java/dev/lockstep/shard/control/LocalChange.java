@@ -108,7 +108,8 @@ final class LocalChange {
         progress.waitingFor(),
         intent.partitions().stream()
             .map(partition -> describePartition(partition, progress))
-            .toList());
+            .toList(),
+        execution.requiresDrain());
   }
 
   private static PartitionProgress describePartition(Partition partition, BuildProgress progress) {

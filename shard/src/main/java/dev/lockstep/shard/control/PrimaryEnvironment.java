@@ -6,18 +6,19 @@ import dev.lockstep.postgres.table.SequenceStride;
 import dev.lockstep.postgres.table.TableDdl;
 import dev.lockstep.shard.PrimaryContext;
 import dev.lockstep.shard.replica.StandbyLagMonitor;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /** The services of a local primary that a change requires. */
 record PrimaryEnvironment(
     PrimaryContext primary,
     SequenceStride stride,
     WriteLatencyMonitor latencyMonitor,
-    StandbyLagMonitor lagMonitor)
+    StandbyLagMonitor lagMonitor,
+    LongSupplier localFreeBytes)
     implements ShardEnvironment {
   @Override
   public Connection openConnection() throws SQLException {
@@ -48,8 +49,7 @@ record PrimaryEnvironment(
   }
 
   long getLocalFreeBytes() {
-    Path directory = primary.dataDirectory();
-    return directory == null ? Long.MAX_VALUE : directory.toFile().getUsableSpace();
+    return localFreeBytes.getAsLong();
   }
 
   @Override

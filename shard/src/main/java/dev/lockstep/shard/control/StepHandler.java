@@ -123,7 +123,9 @@ record StepHandler(
   private void performAction(Step.ChangeStep step, ShardAction action, ShardView view)
       throws InterruptedException {
     try {
-      if (action == ShardAction.BEGIN || action == ShardAction.PREPARE) {
+      if (action == ShardAction.BEGIN
+          || action == ShardAction.DRAIN
+          || action == ShardAction.PREPARE) {
         // Earlier changes must have ended, and the partitions must be those of the catalog.
         followMetadata();
       }

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Applies the transitions that {@link Participant} selects. The caller runs exclusively.
@@ -65,13 +66,15 @@ record TransitionRunner(
     } else {
       state.applyWrite(() -> executeAction(state.openChange(record), action, hook));
     }
-    LOG.info(
-        "change={} epoch={} shard={} applied {} in {} ms",
-        record.changeId(),
-        state.getStored().epoch(),
-        shardId,
-        action,
-        (System.nanoTime() - startNanos) / 1_000_000);
+    // The coordinator repeats DRAIN with every poll.
+    LOG.atLevel(action == ShardAction.DRAIN ? Level.DEBUG : Level.INFO)
+        .log(
+            "change={} epoch={} shard={} applied {} in {} ms",
+            record.changeId(),
+            state.getStored().epoch(),
+            shardId,
+            action,
+            (System.nanoTime() - startNanos) / 1_000_000);
   }
 
   /** Starts or resumes the background work of every running change. */
@@ -89,6 +92,7 @@ record TransitionRunner(
     ChangeExecution execution = change.getExecution();
     switch (action) {
       case BEGIN -> execution.begin(hook);
+      case DRAIN -> execution.drainSnapshots(hook);
       case PREPARE -> execution.prepare(hook);
       case SWAP -> execution.swap(hook, createSwapGate(change));
       case ROLL_BACK -> execution.abort(hook);

@@ -109,14 +109,15 @@ public final class ExternalShard implements AutoCloseable {
       }
       attachment.install(connection);
     }
-    PostgresLogin login = primary.withConnectScript(buildInstanceCheck(connection));
+    String instanceCheck = buildInstanceCheck(connection);
+    PostgresLogin login = primary.withConnectScript(primary.connectScript() + instanceCheck);
     services =
         lifecycle.start(
             new PrimaryContext(
                 attachment.shardId(),
                 TERM,
                 login,
-                server.getApplicationLogin(login),
+                server.getApplicationLogin(login).withConnectScript(instanceCheck),
                 null,
                 new ExternalReplication(login)));
     LOG.info("shard={} attached to {}", attachment.shardId(), login);

@@ -121,7 +121,7 @@ final class PromiseChecker {
               "P8: a shard was marked without a durable intent",
               shardId,
               changeId);
-      case PREPARE -> {}
+      case DRAIN, PREPARE -> {}
       case SWAP ->
           checkInvariant(
               change.hasOutcome(Outcome.COMMIT),

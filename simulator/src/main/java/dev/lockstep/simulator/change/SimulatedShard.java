@@ -104,7 +104,8 @@ final class SimulatedShard extends SimulatedNode {
             getPhase(changeId),
             failed ? "a row violates the new schema" : null,
             null,
-            List.of());
+            List.of(),
+            false);
     storage.confirmReplication(this, () -> reply.accept(report));
   }
 

@@ -12,8 +12,10 @@ import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +26,14 @@ public final class NameResolver {
   private static final Pattern INDEX_NAME = Pattern.compile(".{1,63}_(idx|p?key)[0-9]*");
 
   private final Map<String, ManagedRelation> relations = new HashMap<>();
+  private final Set<String> indexNames = new HashSet<>();
 
   public NameResolver(Catalog catalog) {
     for (Table table : catalog.tables()) {
       relations.put(table.name(), new ManagedRelation(table, null));
+      if (new QualifiedName("public", table.name(), 0, 0).isInSchemaOf(table)) {
+        table.schema().indexes().forEach(index -> indexNames.add(index.name()));
+      }
       for (Partition partition : table.partitions()) {
         relations.put(partition.name(), new ManagedRelation(table, partition));
       }
@@ -44,6 +50,14 @@ public final class NameResolver {
     if (name.schema() != null && isInternalNamespace(name.schema())) {
       throw new SqlException(
           SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist", null);
+    }
+  }
+
+  /** Throws 42P07 if a managed table in schema public has an index called {@code name}. */
+  public void checkNoManagedIndex(String name) {
+    if (indexNames.contains(name)) {
+      throw new SqlException(
+          SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists", null);
     }
   }
 

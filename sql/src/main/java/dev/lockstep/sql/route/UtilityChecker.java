@@ -28,6 +28,7 @@ record UtilityChecker(NameResolver names) {
       throw SqlException.createUnsupported(
           "CREATE OPERATOR is not supported", "Call the operator's function by name.");
     }
+    NewRelationNames.findNames(tokens).forEach(names::checkNoManagedIndex);
     boolean hasCode =
         tokens.get(0).isWord("do")
             || (tokens.get(0).isWord("create")

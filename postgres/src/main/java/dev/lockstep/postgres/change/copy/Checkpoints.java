@@ -153,6 +153,25 @@ final class Checkpoints {
         });
   }
 
+  /** Stores a {@code definition} with an unchanged mapping, and the partitions' fingerprints. */
+  void updateDefinition(
+      Connection connection, ChangeDefinition definition, Map<String, String> fingerprints)
+      throws SQLException {
+    Jdbc.update(
+        connection,
+        "UPDATE " + changeTable + " SET fingerprint = ?, swap_statements = ?",
+        definition.fingerprint(),
+        toArray(definition.swapStatements()));
+    Jdbc.update(
+        connection,
+        "UPDATE "
+            + partitionTable
+            + " SET fingerprint = value FROM unnest(?::text[], ?::text[]) entry(key, value) WHERE"
+            + " name = key",
+        fingerprints.keySet().toArray(String[]::new),
+        fingerprints.values().toArray(String[]::new));
+  }
+
   /** Returns the stage, or nothing before Begin and after the cleanup. */
   Optional<Stage> findStage(Connection connection) throws SQLException {
     boolean exists =

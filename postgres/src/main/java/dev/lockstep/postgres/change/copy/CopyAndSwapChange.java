@@ -46,6 +46,12 @@ public final class CopyAndSwapChange implements ChangeExecution {
   private final ShadowHierarchy hierarchy;
   private final WriterLocks locks;
   private final Throttle throttle;
+  private final ShadowReconciler reconciler;
+  private final StaleSnapshots snapshots;
+
+  /** Set once an adopted table is mirrored ahead of its vote. */
+  private volatile boolean draining;
+
   private volatile BuildFailures failures;
   private volatile Thread buildThread;
   private final AtomicBoolean buildStarted = new AtomicBoolean();
@@ -61,6 +67,9 @@ public final class CopyAndSwapChange implements ChangeExecution {
         new ChangeConnections(environment, layout, new SessionSettings(intent.plan().settings()));
     this.checkpoints = new Checkpoints(layout);
     this.hierarchy = new ShadowHierarchy(layout, checkpoints);
+    this.reconciler =
+        new ShadowReconciler(layout, intent.plan(), environment, connections, hierarchy);
+    this.snapshots = new StaleSnapshots(layout, connections);
     this.locks = new WriterLocks(connections);
     this.throttle = new Throttle(environment, connections);
     this.failures = new BuildFailures(intent);
@@ -93,6 +102,13 @@ public final class CopyAndSwapChange implements ChangeExecution {
   public BuildProgress getProgress() {
     BuildScheduler current = scheduler;
     Failure failure = failures.getPermanentFailure();
+    if (draining && current != null) {
+      return new BuildProgress(
+          failure == null,
+          failure,
+          snapshots.findWait().orElse(null),
+          current.getPartitionStates());
+    }
     Optional<String> backlogWait =
         Optional.ofNullable(current).flatMap(BuildScheduler::findBacklogWait);
     return new BuildProgress(
@@ -112,7 +128,42 @@ public final class CopyAndSwapChange implements ChangeExecution {
   }
 
   @Override
+  public boolean requiresDrain() {
+    return layout.sharesNamespace() && !snapshots.isDrained();
+  }
+
+  @Override
+  public synchronized void drainSnapshots(TransactionHook hook)
+      throws SQLException, InterruptedException {
+    if (connections
+        .callWithConnection(checkpoints::findStage)
+        .equals(Optional.of(Stage.BUILDING))) {
+      followDdlBeforeVote();
+      prepare(hook);
+    }
+    draining = true;
+    followDdlBeforeVote();
+    snapshots.pollSnapshots();
+  }
+
+  /** Fails the change if direct DDL has invalidated the copied rows. */
+  private void followDdlBeforeVote() throws SQLException, InterruptedException {
+    try {
+      if (!(draining ? reconciler.followDirectDdl() : reconciler.reconcileDefinitions())) {
+        connections.runInTransaction(Durability.ASYNCHRONOUS, hierarchy::checkLiveDefinition);
+      }
+    } catch (SQLException failure) {
+      throw failures.recordIfPermanent(failure);
+    }
+  }
+
+  @Override
   public synchronized void prepare(TransactionHook hook) throws SQLException, InterruptedException {
+    if (draining) {
+      followDdlBeforeVote();
+      connections.runInTransaction(Durability.LOCAL, hook::run);
+      return;
+    }
     BuildScheduler current = scheduler;
     if (current == null || !current.isReady() || failures.getPermanentFailure() != null) {
       throw new SQLException(
@@ -133,7 +184,9 @@ public final class CopyAndSwapChange implements ChangeExecution {
   public synchronized void swap(TransactionHook hook, SwapGate gate)
       throws SQLException, InterruptedException {
     if (layout.sharesNamespace()) {
+      draining = false;
       synchronizeShadow(hook);
+      snapshots.awaitDrain();
     }
     List<String> swapStatements =
         connections.callWithConnection(checkpoints::readDefinition).swapStatements();
@@ -144,10 +197,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
             throw new SQLException(
                 "a partition was attached during the swap", SqlState.SERIALIZATION_FAILURE);
           }
-          if (!gateClosed.get()) {
-            // This reads the vote's transaction id from the row that advanceStage updates.
-            swapMethod.awaitUngatedClients(connection, layout);
-          }
+
           checkpoints.advanceStage(connection, Set.of(Stage.PREPARED), Stage.SWAPPED);
           CaptureTriggers.retireFunctions(connection, layout);
           if (!gateClosed.get()) {
@@ -238,8 +288,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
 
   /**
    * Follows the direct DDL on an adopted table since the vote, which can no longer abort the
-   * change. A modified definition restarts the copy; the stage records the progress of that
-   * restart.
+   * change. A modified column restarts the copy; the stage records the progress of that restart.
    *
    * @throws SQLException with state 55000 while the new copy is not ready; the caller retries
    */
@@ -254,17 +303,15 @@ public final class CopyAndSwapChange implements ChangeExecution {
               return checkpoints.lockStage(
                   connection, Set.of(Stage.BUILDING, Stage.PREPARED, Stage.ABORTED));
             });
-    if (stage == Stage.PREPARED) {
-      // Rows that the swap's own transaction copied would be invisible to concurrent snapshots.
-      connections.runInTransaction(Durability.LOCAL, hierarchy::followLivePartitions);
+    // Rows that the swap's own transaction copied would be invisible to concurrent snapshots.
+    if (stage == Stage.PREPARED && reconciler.followDirectDdl()) {
+      return;
     }
     Failure failure = null;
-    if (stage == Stage.ABORTED
+    if (stage != Stage.BUILDING
         || !connections.callWithConnection(hierarchy::findModifiedTables).isEmpty()) {
       abort(_ -> {});
       new ChangeCleanup(layout, connections, checkpoints).dropObjects(this::createShadow);
-    } else if (stage == Stage.PREPARED) {
-      return;
     } else {
       failure = failures.getPermanentFailure();
     }
@@ -327,7 +374,13 @@ public final class CopyAndSwapChange implements ChangeExecution {
     synchronized (buildStarted) {
       BuildScheduler current = scheduler;
       if (current == null) {
-        RowMapping mapping = connections.callWithConnection(checkpoints::readDefinition).mapping();
+        RowMapping mapping =
+            connections.callWithConnection(
+                connection ->
+                    checkpoints
+                        .readDefinition(connection)
+                        .mapping()
+                        .qualifyOperators(connection, layout));
         current =
             new BuildScheduler(
                 new BuildContext(

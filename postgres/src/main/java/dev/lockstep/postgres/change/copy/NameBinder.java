@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.change.copy;
 
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.Projection;
@@ -16,7 +17,7 @@ import java.util.List;
  * deparses it. Every method runs in the caller's transaction and leaves no object behind.
  */
 record NameBinder(Connection connection, TableLayout layout) {
-  static final String SEARCH_PATH = "pg_catalog, pg_temp";
+  static final String SEARCH_PATH = ClientSearchPath.CATALOG_PATH;
 
   /** Finds routines that shadow objects call and that resolve names by the caller's search_path. */
   private static final String QUERY_UNBOUND_ROUTINES =
@@ -58,14 +59,7 @@ record NameBinder(Connection connection, TableLayout layout) {
 
   /** Returns the condition that compares the locator columns of aliases shadow and locator. */
   String bindKeyMatch(RowMapping mapping) throws SQLException {
-    String match = ReplayStatements.buildKeyMatch("shadow", "locator", mapping.locator().columns());
-    if (!layout.sharesNamespace()) {
-      return match;
-    }
-    return bindQuery(
-            "SELECT FROM %1$s shadow, %1$s locator WHERE %2$s"
-                .formatted(layout.getShadowTable(), match))
-        .split(" locator\\s+WHERE ", 2)[1];
+    return mapping.qualifyOperators(connection, layout).buildLocatorMatch("shadow", "locator");
   }
 
   private Projection bindProjection(Projection projection) throws SQLException {
@@ -80,9 +74,8 @@ record NameBinder(Connection connection, TableLayout layout) {
   private String bindQuery(String query) throws SQLException {
     String view = layout.qualifyShadow(layout.getTemporaryName("query"));
     Savepoint savepoint = connection.setSavepoint();
-    Jdbc.execute(connection, "CREATE VIEW " + view + " AS " + query);
-    Jdbc.execute(
-        connection, "SET LOCAL extra_float_digits = 3; SET LOCAL search_path = " + SEARCH_PATH);
+    ClientSearchPath.executeScript(connection, layout, "CREATE VIEW " + view + " AS " + query);
+    Jdbc.execute(connection, "SET LOCAL extra_float_digits = 3");
     checkRoutines();
     String definition =
         Jdbc.queryOne(

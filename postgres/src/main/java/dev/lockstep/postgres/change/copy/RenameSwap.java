@@ -4,6 +4,7 @@ import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.plan.DependentObject;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -29,17 +30,13 @@ public final class RenameSwap implements SwapMethod {
   }
 
   @Override
-  public void awaitUngatedClients(Connection connection, TableLayout layout)
-      throws SQLException, InterruptedException {
-    new StaleSnapshots(connection, layout).drainSnapshots(READER_GRACE);
-  }
-
-  @Override
   public void exchangeTables(Connection connection, TableLayout layout) throws SQLException {
     List<String> statements = new ArrayList<>();
     statements.add("CREATE SCHEMA " + Sql.quoteIdentifier(layout.retiredNamespace()));
     statements.addAll(buildMoves(connection, layout.getLiveTable(), layout.retiredNamespace()));
     statements.addAll(buildMoves(connection, layout.getShadowTable(), layout.liveNamespace()));
+    DependentObject.readObjects(connection, layout)
+        .forEach(dependent -> statements.add(dependent.script()));
     VerbatimSql.executeAll(connection, statements);
   }
 

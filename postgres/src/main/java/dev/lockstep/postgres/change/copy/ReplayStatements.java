@@ -1,10 +1,8 @@
 package dev.lockstep.postgres.change.copy;
 
-import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.change.plan.RowMapping;
-import java.util.List;
 
 /**
  * Builds the statements that consume a partition's log.
@@ -28,14 +26,6 @@ record ReplayStatements(PartitionTables partition, RowMapping mapping) {
         (SELECT count(*) FROM added) - (SELECT count(*) FROM removed) AS actual_growth
       FROM entries
       """;
-
-  /** Returns a condition that compares {@code columns} of two relations. */
-  static String buildKeyMatch(String leftAlias, String rightAlias, List<String> columns) {
-    return columns.stream()
-        .map(Sql::quoteIdentifier)
-        .map(column -> leftAlias + "." + column + " = " + rightAlias + "." + column)
-        .collect(joining(" AND "));
-  }
 
   /** Replays the keys that hash to {@code bucket}, by index lookups. */
   String buildIndexedReplay(int bucket, int bucketCount) {
@@ -61,11 +51,11 @@ record ReplayStatements(PartitionTables partition, RowMapping mapping) {
 
   /** Deletes the shadow rows of every entry in {@code entries}. */
   String buildScanningDelete(String entries) {
-    return "DELETE FROM %s WHERE (%s) IN (%s)"
+    return "DELETE FROM %s shadow WHERE EXISTS (SELECT FROM (%s) locator WHERE %s)"
         .formatted(
             partition.getShadowTable(),
-            Sql.joinIdentifiers(mapping.locator().columns()),
-            mapping.locator().applyTo("SELECT * FROM " + entries));
+            mapping.locator().applyTo("SELECT * FROM " + entries),
+            mapping.buildLocatorMatch("shadow", "locator"));
   }
 
   /** Deletes the shadow rows of updated and deleted keys. An inserted key has no shadow row yet. */
@@ -80,7 +70,7 @@ record ReplayStatements(PartitionTables partition, RowMapping mapping) {
             mapping
                 .locator()
                 .applyTo("SELECT * FROM " + entries + " WHERE " + CaptureTriggers.DELTA + " <= 0"),
-            buildKeyMatch("shadow", "locator", mapping.locator().columns()));
+            mapping.buildLocatorMatch("shadow", "locator"));
   }
 
   /**
@@ -100,7 +90,7 @@ record ReplayStatements(PartitionTables partition, RowMapping mapping) {
             entries,
             condition,
             partition.getLiveTable(),
-            buildKeyMatch("live", "logged", mapping.sourceKey()));
+            mapping.buildSourceKeyMatch("live", "logged"));
   }
 
   private String buildReplay(String filter, String delete) {

@@ -19,6 +19,7 @@ import dev.lockstep.postgres.change.plan.DdlStatement;
 import dev.lockstep.postgres.change.plan.HierarchyDefinition;
 import dev.lockstep.postgres.change.plan.PlanConstants;
 import dev.lockstep.postgres.change.plan.RelationDefinition;
+import dev.lockstep.postgres.change.plan.ReservedNames;
 import dev.lockstep.postgres.change.plan.RowMapping;
 import dev.lockstep.postgres.change.plan.ShadowDdl;
 import dev.lockstep.postgres.change.plan.SwapObstacles;
@@ -40,6 +41,8 @@ import java.util.stream.Stream;
 final class ShadowHierarchy {
   private static final Set<Stage> OPEN_STAGES = Set.of(Stage.BUILDING, Stage.PREPARED);
 
+  private static final String IS_ATTACHED_BY_CLIENT = "xmin <> pg_current_xact_id()::xid";
+
   private final TableLayout layout;
   private final Checkpoints checkpoints;
 
@@ -51,20 +54,37 @@ final class ShadowHierarchy {
   /** Creates the empty shadow with the DDL of {@code plan} applied, and the first checkpoints. */
   void createShadow(Connection connection, ChangePlan plan, ShardEnvironment environment)
       throws SQLException {
-    SwapObstacles.checkTable(connection, layout);
+    SwapObstacles.checkRunningCopy(connection, layout);
     HierarchyDefinition live = HierarchyDefinition.readHierarchy(connection, layout);
+    Map<String, String> fingerprints = Fingerprints.readFingerprints(connection, live);
+    checkpoints.createTables(
+        connection, buildEmptyShadow(connection, live, fingerprints, plan, environment));
+    checkpoints.addPartitions(
+        connection, live.getPartitions(), fingerprints, PartitionPhase.PENDING);
+  }
+
+  /** Clones {@code live} into the shadow namespace and applies the DDL of {@code plan}. */
+  ChangeDefinition buildEmptyShadow(
+      Connection connection,
+      HierarchyDefinition live,
+      Map<String, String> fingerprints,
+      ChangePlan plan,
+      ShardEnvironment environment)
+      throws SQLException {
     live.createShadow(connection);
     SequenceTransfer sequences =
         SequenceTransfer.matchSequences(connection, layout, live.sequences());
-    RowMapping mapping =
+    ShadowDdl.Result result =
         ShadowDdl.applyStatements(
             connection,
             layout,
             DdlStatement.parseStatements(plan.statements(), layout),
-            PlanConstants.readFromPlan(plan));
+            PlanConstants.readFromPlan(plan),
+            ReservedNames.readFrom(plan.constants()));
 
     SwapObstacles.checkNames(connection, layout);
     List<String> swapStatements = new ArrayList<>(sequences.planTransfer(connection, environment));
+    swapStatements.addAll(result.swapStatements());
     // Existing rows may violate a NOT VALID constraint, so the shadow receives it only at the swap.
     for (CheckConstraint constraint :
         CheckConstraint.readConstraints(connection, layout.getShadowTable())) {
@@ -73,15 +93,10 @@ final class ShadowHierarchy {
         swapStatements.addAll(constraint.buildAddStatements(layout.shadowNamespace()));
       }
     }
-    Map<String, String> fingerprints = live.computeFingerprints();
-    checkpoints.createTables(
-        connection,
-        new ChangeDefinition(
-            new NameBinder(connection, layout).bindMapping(mapping),
-            requireNonNull(fingerprints.get(layout.tableName())),
-            swapStatements));
-    checkpoints.addPartitions(
-        connection, live.getPartitions(), fingerprints, PartitionPhase.PENDING);
+    return new ChangeDefinition(
+        new NameBinder(connection, layout).bindMapping(result.mapping()),
+        requireNonNull(fingerprints.get(layout.tableName())),
+        swapStatements);
   }
 
   /** Follows a live partition that the same transaction created. It is READY from the start. */
@@ -91,9 +106,8 @@ final class ShadowHierarchy {
       return;
     }
     RowMapping mapping = checkpoints.readDefinition(connection).mapping();
-    HierarchyDefinition live = HierarchyDefinition.readHierarchy(connection, layout);
     RelationDefinition relation =
-        live.getPartitions().stream()
+        RelationDefinition.readRelations(connection, layout, layout.tableName()).stream()
             .filter(candidate -> candidate.name().equals(name))
             .findFirst()
             .orElseThrow(
@@ -116,8 +130,25 @@ final class ShadowHierarchy {
         mapping.buildInsert(
             partition.getShadowTable(), "SELECT * FROM " + partition.getLiveTable()));
     VerbatimSql.executeAll(connection, statements);
+    String fingerprint = requireNonNull(readLiveFingerprints(connection).get(name));
+    if (layout.sharesNamespace() && testPartition(connection, IS_ATTACHED_BY_CLIENT, relation)) {
+      // The partition then counts as modified, so that its local objects are reconciled.
+      fingerprint = Fingerprints.getRowDigest(fingerprint);
+      if (testPartition(connection, "pg_relation_size(inhrelid) > 0", relation)) {
+        StaleSnapshots.invalidateDrain(connection, layout);
+      }
+    }
     checkpoints.addPartitions(
-        connection, List.of(relation), live.computeFingerprints(), PartitionPhase.READY);
+        connection, List.of(relation), Map.of(name, fingerprint), PartitionPhase.READY);
+  }
+
+  private static boolean testPartition(
+      Connection connection, String condition, RelationDefinition partition) throws SQLException {
+    return Jdbc.queryOne(
+        connection,
+        "SELECT " + condition + " FROM pg_inherits WHERE inhrelid = ?::oid",
+        row -> row.getBoolean(1),
+        partition.oid());
   }
 
   /**
@@ -177,20 +208,30 @@ final class ShadowHierarchy {
 
   /** Returns up to ten tables modified since Begin. Throws if the table has a swap obstacle. */
   List<String> findModifiedTables(Connection connection) throws SQLException {
-    SwapObstacles.checkTable(connection, layout);
+    SwapObstacles.checkRunningCopy(connection, layout);
     SwapObstacles.checkNames(connection, layout);
-    Map<String, String> expected = new HashMap<>();
-    expected.put(layout.tableName(), checkpoints.readDefinition(connection).fingerprint());
-    checkpoints
-        .readPartitions(connection)
-        .forEach(partition -> expected.put(partition.tables().name(), partition.fingerprint()));
-    Map<String, String> actual =
-        HierarchyDefinition.readHierarchy(connection, layout).computeFingerprints();
+    Map<String, String> expected = readStoredFingerprints(connection);
+    Map<String, String> actual = readLiveFingerprints(connection);
     return Stream.concat(expected.keySet().stream(), actual.keySet().stream())
         .distinct()
         .filter(name -> !Objects.equals(expected.get(name), actual.get(name)))
         .sorted()
         .limit(10)
         .toList();
+  }
+
+  /** Returns the fingerprint of each live table from which the shadow was derived, by name. */
+  Map<String, String> readStoredFingerprints(Connection connection) throws SQLException {
+    Map<String, String> fingerprints = new HashMap<>();
+    fingerprints.put(layout.tableName(), checkpoints.readDefinition(connection).fingerprint());
+    checkpoints
+        .readPartitions(connection)
+        .forEach(partition -> fingerprints.put(partition.tables().name(), partition.fingerprint()));
+    return fingerprints;
+  }
+
+  private Map<String, String> readLiveFingerprints(Connection connection) throws SQLException {
+    return Fingerprints.readComparable(
+        connection, layout, checkpoints.readDefinition(connection).fingerprint());
   }
 }

@@ -14,7 +14,9 @@ import dev.lockstep.postgres.change.plan.IndexDefinition;
 import dev.lockstep.postgres.change.plan.RowMapping;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -59,6 +61,22 @@ final class ShadowIndexes {
         : Optional.empty();
   }
 
+  /**
+   * Returns scripts that can run in parallel. Indexes on the same columns must keep their order.
+   */
+  private static List<String> buildIndexScripts(List<IndexDefinition> indexes, String namespace) {
+    Map<String, String> scripts = new LinkedHashMap<>();
+    for (IndexDefinition index : indexes) {
+      index
+          .buildCreateStatement(namespace)
+          .ifPresent(
+              statement ->
+                  scripts.merge(
+                      index.keyColumns(), statement, (first, second) -> first + ";\n" + second));
+    }
+    return new ArrayList<>(scripts.values());
+  }
+
   /** Detaches the empty shadow partition, drops its indexes and records how to restore both. */
   void detachPartition(PartitionPhase phase) throws SQLException, InterruptedException {
     String namespace = context.layout().shadowNamespace();
@@ -93,11 +111,14 @@ final class ShadowIndexes {
                           // The constraint lets ATTACH PARTITION skip its validation scan.
                           "ALTER TABLE %s ADD CONSTRAINT %s CHECK (%s), SET (autovacuum_enabled = false)"
                               .formatted(table, boundConstraint, properties.boundCondition())));
-              List<String> build = new ArrayList<>();
+              List<IndexDefinition> indexes =
+                  IndexDefinition.readIndexes(connection, table).stream()
+                      .sorted(IndexDefinition.CREATION_ORDER)
+                      .toList();
+              List<String> build = buildIndexScripts(indexes, namespace);
               List<String> attach = new ArrayList<>();
-              for (IndexDefinition index : IndexDefinition.readIndexes(connection, table)) {
+              for (IndexDefinition index : indexes) {
                 detach.add(index.buildDropStatement(namespace));
-                index.buildCreateStatement(namespace).ifPresent(build::add);
                 attach.addAll(index.buildFinishStatements(namespace));
               }
               buildLocatorIndex(partition, context.mapping()).ifPresent(build::add);

@@ -2,91 +2,147 @@ package dev.lockstep.postgres.change.copy;
 
 import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.TableLayout;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Drains the client snapshots in which the shadow lacks rows: those that predate the commit that
- * started the mirroring of a partition. Used once, in the swap's transaction.
+ * Waits for the snapshots in which the copy of an adopted table lacks rows: those that predate the
+ * commit that started the mirroring. Once none is left, none can appear, because a snapshot can be
+ * imported only while its exporter runs; a marker table records that state.
+ *
+ * <p>One thread at a time polls; any thread may read the state.
  */
 @SuppressWarnings("InlineFormatString") // The SQL template is too long to inline.
 final class StaleSnapshots {
   private static final Logger LOG = LoggerFactory.getLogger(StaleSnapshots.class);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
-  private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(2);
+  private static final String MARKER_TABLE = "snapshots_drained";
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
+  private static final Duration TERMINATION_GRACE = Duration.ofSeconds(3);
+  private static final Duration SWAP_TIMEOUT = Duration.ofSeconds(4);
 
   /**
-   * The newest checkpoint row has the id of the last transaction that started mirroring. Any long
-   * write transaction keeps the xmin of new snapshots below that id, so a transaction that started
-   * after the swap's is exempt, unless its xmin shows that it imported an older snapshot.
+   * The newest checkpoint row has the id of the last transaction that started mirroring. While an
+   * older write transaction runs, new snapshots cannot be told from stale ones, so no session is
+   * terminable. Nor is one that has not used the table, or that the agent may not signal.
    */
   private static final String QUERY_SESSIONS =
       """
-      SELECT pid, coalesce((SELECT rolsuper FROM pg_roles WHERE oid = usesysid), false)
-        AND NOT current_setting('is_superuser')::boolean
+      WITH horizon AS (SELECT min(age(id)) FROM (SELECT xmin FROM %s UNION ALL SELECT xmin FROM %s) checkpoints(id))
+      SELECT pid, age(pg_snapshot_xmin(pg_current_snapshot())::xid) >= (TABLE horizon),
+        pid IN (SELECT pid FROM pg_locks WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database())
+          AND relation IN (SELECT ?::regclass::oid UNION SELECT inhrelid FROM pg_inherits WHERE inhparent = ?::regclass))
+        AND (current_setting('is_superuser')::boolean OR NOT (SELECT rolsuper FROM pg_roles WHERE oid = usesysid))
       FROM pg_stat_activity
-      WHERE datname = current_database() AND backend_type = 'client backend'
-        AND NOT (usename = session_user AND application_name ~ '^lockstep_t[0-9]+_w[0-9]+$')
-        AND age(backend_xmin) >= (SELECT min(age(id)) FROM (
-          SELECT xmin FROM %s UNION ALL SELECT xmin FROM %s) checkpoints(id))
-        AND (coalesce(xact_start <= now(), true) OR age(backend_xmin) > age(?::text::xid))
+      WHERE datname = current_database() AND age(backend_xmin) >= (TABLE horizon)
+        AND backend_type NOT IN ('autovacuum worker', 'parallel worker')
+        AND pid NOT IN (SELECT pid FROM pg_stat_progress_vacuum)
+        AND (usename = session_user AND application_name ~ '^lockstep_t[0-9]+_w[0-9]+$') IS NOT TRUE
+      ORDER BY xact_start
       """;
 
-  private record Session(int pid, boolean requiresSuperuser) {}
+  private record Holder(int pid, boolean hasOlderWriter, boolean terminable) {}
 
-  private final Connection connection;
-  private final String query;
-  private final String initialXmin;
+  private final TableLayout layout;
+  private final ChangeConnections connections;
+  private @Nullable Long firstPollNanos;
+  private volatile boolean drained;
+  private volatile @Nullable String waitReason;
 
-  StaleSnapshots(Connection connection, TableLayout layout) throws SQLException {
-    this.connection = connection;
-    this.query =
-        QUERY_SESSIONS.formatted(layout.qualifyWork("change"), layout.qualifyWork("partitions"));
-    this.initialXmin =
-        Jdbc.queryOne(
-            connection,
-            "SELECT pg_snapshot_xmin(pg_current_snapshot())::xid",
-            row -> row.getString(1));
+  StaleSnapshots(TableLayout layout, ChangeConnections connections) {
+    this.layout = layout;
+    this.connections = connections;
   }
 
-  /**
-   * Waits up to {@code grace} for the stale snapshots to end, and then terminates their sessions.
-   *
-   * @throws SQLException with state 55000 if a stale snapshot remains
-   */
-  void drainSnapshots(Duration grace) throws SQLException, InterruptedException {
-    for (Session session : awaitSessions(grace)) {
-      if (!session.requiresSuperuser()) {
-        Jdbc.execute(connection, "SELECT pg_terminate_backend(" + session.pid() + ")");
-        LOG.warn("terminated backend {}, whose snapshot predates the vote", session.pid());
-      }
-    }
-    List<Session> remaining = awaitSessions(TERMINATION_TIMEOUT);
-    if (!remaining.isEmpty()) {
-      throw new SQLException(
-          "the swap waits for snapshots that predate the vote (backend pids %s)"
-              .formatted(remaining.stream().map(Session::pid).toList()),
-          SqlState.NOT_IN_PREREQUISITE_STATE);
-    }
+  /** Records that the caller's transaction copies rows which older snapshots will not see. */
+  static void invalidateDrain(Connection connection, TableLayout layout) throws SQLException {
+    Jdbc.execute(connection, "DROP TABLE IF EXISTS " + layout.qualifyWork(MARKER_TABLE));
   }
 
-  /** Returns the sessions that still hold a stale snapshot after {@code timeout}. */
-  private List<Session> awaitSessions(Duration timeout) throws SQLException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (true) {
-      Jdbc.execute(connection, "SELECT pg_stat_clear_snapshot()");
-      List<Session> sessions =
-          Jdbc.queryList(
-              connection, query, row -> new Session(row.getInt(1), row.getBoolean(2)), initialXmin);
-      if (sessions.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
-        return sessions;
+  /** Returns the result of the last poll. */
+  boolean isDrained() {
+    return drained;
+  }
+
+  Optional<String> findWait() {
+    return Optional.ofNullable(waitReason);
+  }
+
+  /** Polls for a few seconds, and throws 55000 if a stale snapshot remains. */
+  void awaitDrain() throws SQLException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + SWAP_TIMEOUT.toNanos();
+    for (pollSnapshots(); !drained; pollSnapshots()) {
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new SQLException(
+            "the swap waits for " + waitReason, SqlState.NOT_IN_PREREQUISITE_STATE);
       }
       Thread.sleep(POLL_INTERVAL);
     }
+  }
+
+  /**
+   * Looks for stale snapshots. After a grace period it terminates their sessions if all of them use
+   * the table, as the swap would have to.
+   */
+  void pollSnapshots() throws SQLException, InterruptedException {
+    List<Holder> holders = connections.callWithConnection(this::drainHolders);
+    drained = holders.isEmpty();
+    if (holders.isEmpty()) {
+      firstPollNanos = null;
+      waitReason = null;
+    } else {
+      waitReason =
+          "snapshots that predate the copy to end (backend pids %s)%s"
+              .formatted(
+                  holders.stream().map(Holder::pid).limit(5).toList(),
+                  holders.getFirst().hasOlderWriter()
+                      ? ", and for the server's oldest write transaction"
+                      : "");
+    }
+  }
+
+  private List<Holder> drainHolders(Connection connection) throws SQLException {
+    String marker = layout.qualifyWork(MARKER_TABLE);
+    if (Jdbc.queryOne(
+        connection, "SELECT to_regclass(?) IS NOT NULL", row -> row.getBoolean(1), marker)) {
+      return List.of();
+    }
+    List<Holder> holders = findHolders(connection);
+    if (holders.isEmpty()) {
+      // A scan is not atomic: it can pass an importer before the import, and its exporter after.
+      holders = findHolders(connection);
+    }
+    if (firstPollNanos == null) {
+      firstPollNanos = System.nanoTime();
+    }
+    if (holders.isEmpty()) {
+      Jdbc.execute(connection, "CREATE TABLE IF NOT EXISTS " + marker + " ()");
+    } else if (System.nanoTime() - firstPollNanos >= TERMINATION_GRACE.toNanos()
+        && holders.stream().allMatch(holder -> holder.terminable() && !holder.hasOlderWriter())) {
+      for (Holder holder : holders) {
+        Jdbc.execute(connection, "SELECT pg_terminate_backend(" + holder.pid() + ")");
+        LOG.warn(
+            "terminated backend {}, which uses {} with a snapshot that predates the copy",
+            holder.pid(),
+            layout.getLiveTable());
+      }
+    }
+    return holders;
+  }
+
+  private List<Holder> findHolders(Connection connection) throws SQLException {
+    return Jdbc.queryList(
+        connection,
+        QUERY_SESSIONS.formatted(layout.qualifyWork("change"), layout.qualifyWork("partitions")),
+        row -> new Holder(row.getInt(1), row.getBoolean(2), row.getBoolean(3)),
+        layout.getLiveTable(),
+        layout.getLiveTable());
   }
 }

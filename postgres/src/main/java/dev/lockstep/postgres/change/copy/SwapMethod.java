@@ -16,12 +16,6 @@ public interface SwapMethod {
   Duration getBlockerGrace();
 
   /**
-   * Returns once no client that bypasses the gate has a snapshot in which the shadow lacks rows.
-   */
-  default void awaitUngatedClients(Connection connection, TableLayout layout)
-      throws SQLException, InterruptedException {}
-
-  /**
    * Moves the live hierarchy to the retired namespace and the shadow hierarchy to the live one. It
    * runs in the swap's transaction, under its lock.
    */

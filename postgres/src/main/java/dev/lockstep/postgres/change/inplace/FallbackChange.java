@@ -13,6 +13,7 @@ import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.copy.BuildFailures;
 import dev.lockstep.postgres.change.copy.CopyAndSwapChange;
+import dev.lockstep.postgres.change.plan.ChangeEstimator;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -94,6 +95,17 @@ public final class FallbackChange implements ChangeExecution {
   }
 
   @Override
+  public boolean requiresDrain() {
+    return copying && copy.requiresDrain();
+  }
+
+  @Override
+  public synchronized void drainSnapshots(TransactionHook hook)
+      throws SQLException, InterruptedException {
+    getActiveChange().drainSnapshots(hook);
+  }
+
+  @Override
   public synchronized void prepare(TransactionHook hook) throws SQLException, InterruptedException {
     getActiveChange().prepare(hook);
   }
@@ -101,7 +113,18 @@ public final class FallbackChange implements ChangeExecution {
   @Override
   public synchronized void swap(TransactionHook hook, SwapGate gate)
       throws SQLException, InterruptedException {
-    getActiveChange().swap(markEndedAfter(hook), gate);
+    try {
+      getActiveChange().swap(markEndedAfter(hook), gate);
+    } catch (CopyRequiredException refusal) {
+      LOG.info(
+          "change={} shard={}: falling back to copy-and-swap after direct DDL: {}",
+          intent.changeId(),
+          intent.shardId(),
+          refusal.getReason());
+      loaded = false;
+      copy.begin(inPlace::dropVote);
+      copy.swap(markEndedAfter(hook), gate);
+    }
   }
 
   @Override
@@ -177,14 +200,20 @@ public final class FallbackChange implements ChangeExecution {
     Failure failure = build.getProgress().failure();
     return failure != null
         ? isRefusal(failure)
-        : build.getBlockedTime().compareTo(copyTime) > 0
+        : StrategySelector.allowsFallback(intent.plan())
+            && build.getBlockedTime().compareTo(copyTime) > 0
             && !build.exceedsVoteDelay(copyTime)
+            // Snapshots can be drained only before the vote opens.
+            && !(copy.requiresDrain() && build.isVoteOpen())
+            && !ChangeEstimator.exceedsUncheckedLimit(environment, build.getTableBytes())
             && environment.getFreeDiskBytes() > build.getTableBytes() + Throttle.DISK_RESERVE_BYTES;
   }
 
   /** This shard's partitions can require a copy although those of the planning shard did not. */
-  private static boolean isRefusal(@Nullable Failure failure) {
-    return failure != null && failure.sqlState().equals(SqlState.FEATURE_NOT_SUPPORTED);
+  private boolean isRefusal(@Nullable Failure failure) {
+    return StrategySelector.allowsFallback(intent.plan())
+        && failure != null
+        && failure.sqlState().equals(SqlState.FEATURE_NOT_SUPPORTED);
   }
 
   private synchronized void beginCopy() throws SQLException, InterruptedException {

@@ -101,6 +101,10 @@ final class InPlaceBuild {
     voteOpenedNanos.compareAndSet(null, System.nanoTime());
   }
 
+  boolean isVoteOpen() {
+    return voteOpenedNanos.get() != null;
+  }
+
   /** Returns whether the vote is open and cannot wait for {@code delay} more. */
   boolean exceedsVoteDelay(Duration delay) {
     Long openedNanos = voteOpenedNanos.get();

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.inplace;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.postgres.TransactionHook;
@@ -8,6 +9,7 @@ import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Action;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ChangeExecution;
+import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.SwapGate;
@@ -17,9 +19,11 @@ import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
 import dev.lockstep.postgres.change.copy.BuildFailures;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The strategy for DDL that reads no row except to build non-unique indexes. The indexes are built
@@ -34,6 +38,7 @@ public final class InPlaceChange implements ChangeExecution {
   private final TemporaryIndexes indexes;
   private final VoteRecord vote;
   private final InPlaceBuild build;
+  private @Nullable InPlacePlan votedPlan;
 
   public InPlaceChange(ShardEnvironment environment, Intent intent, TableLayout layout) {
     this.layout = layout;
@@ -83,7 +88,9 @@ public final class InPlaceChange implements ChangeExecution {
         Durability.LOCAL,
         connection -> {
           hook.run(connection);
-          vote.writeStatements(connection, build.verifyPlan(connection).swapStatements());
+          InPlacePlan plan = build.verifyPlan(connection);
+          vote.writeStatements(connection, plan.swapStatements());
+          votedPlan = plan;
         });
     build.stopBuild();
   }
@@ -101,7 +108,7 @@ public final class InPlaceChange implements ChangeExecution {
   public synchronized void swap(TransactionHook hook, SwapGate gate)
       throws SQLException, InterruptedException {
     build.stopBuild();
-    List<String> statements = connections.callWithConnection(vote::readStatements);
+    Action underLock = planSwap();
     AtomicBoolean gateClosed = new AtomicBoolean();
     Action beforeLock =
         connection -> {
@@ -121,13 +128,37 @@ public final class InPlaceChange implements ChangeExecution {
                   Durability.LOCAL,
                   hook,
                   beforeLock,
-                  connection -> VerbatimSql.executeAll(connection, statements)),
+                  underLock),
               ReaderMonitor.STATEMENT_GRACE);
     } finally {
       if (gateClosed.get()) {
         gate.reopenGate();
       }
     }
+  }
+
+  private Action planSwap() throws SQLException, InterruptedException {
+    List<String> statements = connections.callWithConnection(vote::readStatements);
+    if (!layout.sharesNamespace()) {
+      return connection -> VerbatimSql.executeAll(connection, statements);
+    }
+    // A refresh can retire indexes of the voted plan, so only the first attempt may use that plan.
+    InPlacePlan previousPlan = votedPlan;
+    votedPlan = null;
+    InPlacePlan plan = new PlanRefresher(planner, connections).refreshPlan(previousPlan);
+    return connection -> {
+      if (!planner.hasSameDefinitions(connection, plan)) {
+        throw new SQLException(
+            "table \"%s\" was modified during the swap".formatted(layout.tableName()),
+            SqlState.SERIALIZATION_FAILURE);
+      }
+      ClientSearchPath.executeScript(connection, layout, String.join(";\n", plan.swapStatements()));
+    };
+  }
+
+  /** Frees the work namespace for a copy that replaces this prepared change. */
+  void dropVote(Connection connection) throws SQLException {
+    vote.dropRecord(connection);
   }
 
   @Override

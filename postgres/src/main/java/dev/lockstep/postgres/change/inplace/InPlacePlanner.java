@@ -11,6 +11,7 @@ import dev.lockstep.postgres.change.plan.DdlStatement;
 import dev.lockstep.postgres.change.plan.HierarchyDefinition;
 import dev.lockstep.postgres.change.plan.IndexDefinition;
 import dev.lockstep.postgres.change.plan.RelationDefinition;
+import dev.lockstep.postgres.change.plan.ReservedNames;
 import dev.lockstep.postgres.change.plan.SwapObstacles;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -44,15 +45,24 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
   /** Plans for the current partitions, or throws {@link CopyRequiredException}. */
   InPlacePlan planPartitions(Connection connection) throws SQLException {
     SwapObstacles.checkTable(connection, layout);
+    return planDespiteDependents(connection);
+  }
+
+  /** Plans without regard to objects such as views, which can make the statements fail. */
+  InPlacePlan planDespiteDependents(Connection connection) throws SQLException {
     return planOnCopy(connection, readHierarchy(connection), List.of());
   }
 
   /** Returns whether the live definitions are those for which {@code inPlacePlan} was derived. */
   boolean isCurrent(Connection connection, InPlacePlan inPlacePlan) throws SQLException {
     return SwapObstacles.findObstacles(connection, layout).isEmpty()
-        && HierarchyDefinition.readHierarchy(connection, layout)
-            .computeFingerprints()
-            .equals(inPlacePlan.fingerprints());
+        && hasSameDefinitions(connection, inPlacePlan);
+  }
+
+  boolean hasSameDefinitions(Connection connection, InPlacePlan inPlacePlan) throws SQLException {
+    return HierarchyDefinition.readHierarchy(connection, layout)
+        .computeFingerprints()
+        .equals(inPlacePlan.fingerprints());
   }
 
   /** Returns whether the swap needs ACCESS EXCLUSIVE, which conflicts with running queries. */
@@ -79,12 +89,20 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
     Jdbc.execute(connection, "SAVEPOINT empty_copy; " + WriterLocks.SET_LONG_LOCK_TIMEOUT);
     hierarchy.createShadow(connection);
     VerbatimSql.executeAll(connection, setupStatements);
+    ReservedNames reserved = ReservedNames.readFrom(plan.constants());
+    VerbatimSql.executeAll(
+        connection,
+        reserved
+            .findMissing(connection, layout.shadowNamespace())
+            .buildCreateStatements(layout.shadowNamespace()));
+    ReservedNames placeholders = reserved.findMissing(connection, layout.liveNamespace());
     Map<String, Long> partitionOids =
         hierarchy.getPartitions().stream()
             .collect(Collectors.toMap(RelationDefinition::name, RelationDefinition::oid));
     StatementProbe probe = new StatementProbe(connection, layout);
     List<PartitionIndex> indexes = new ArrayList<>();
-    List<String> swapStatements = new ArrayList<>();
+    List<String> swapStatements =
+        new ArrayList<>(placeholders.buildCreateStatements(layout.liveNamespace()));
     List<DdlStatement> statements = DdlStatement.parseStatements(plan.statements(), layout);
     for (int statementIndex = 0; statementIndex < statements.size(); statementIndex++) {
       DdlStatement statement = statements.get(statementIndex);
@@ -101,6 +119,7 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
         }
       }
     }
+    swapStatements.addAll(placeholders.buildDropStatements(layout.liveNamespace()));
     probe.checkNewNames();
     Jdbc.execute(connection, "ROLLBACK TO empty_copy; RELEASE empty_copy");
     return new InPlacePlan(

@@ -4,6 +4,7 @@ import static dev.lockstep.core.Sql.quoteIdentifier;
 
 import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
@@ -122,7 +123,8 @@ final class StatementProbe {
    */
   List<IndexDefinition> applyStatement(DdlStatement statement) throws SQLException {
     Counters before = counters;
-    Jdbc.execute(connection, statement.redirectTo(layout.shadowNamespace()));
+    ClientSearchPath.executeScript(
+        connection, layout, statement.redirectTo(layout.shadowNamespace()));
     counters = readCounters();
     usedNames.addAll(counters.relationNames());
     if (statement.kind() != DdlStatement.Kind.CREATE_INDEX) {

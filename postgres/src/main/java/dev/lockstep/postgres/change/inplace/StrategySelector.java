@@ -4,6 +4,7 @@ import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.ConnectionSource;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.TableLayout;
 import java.sql.Connection;
@@ -36,7 +37,9 @@ public final class StrategySelector {
       connection.setAutoCommit(false);
       Jdbc.execute(
           connection,
-          "SET jit = off; " + new SessionSettings(copyPlan.settings()).buildApplyStatement());
+          "SET jit = off; "
+              + ClientSearchPath.confineSettings(new SessionSettings(copyPlan.settings()), layout)
+                  .buildApplyStatement());
       new InPlacePlanner(layout.withScratchNamespace(), copyPlan).checkEligibility(connection);
       constants.put(FALLBACK_KEY, String.valueOf(requested == Strategy.AUTO));
     } catch (CopyRequiredException refusal) {

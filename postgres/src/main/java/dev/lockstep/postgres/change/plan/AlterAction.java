@@ -17,6 +17,9 @@ public sealed interface AlterAction {
   /** ALTER COLUMN ... TYPE; {@code using} is empty without a USING clause. */
   record ChangeType(TokenRange tokens, String column, TokenRange using) implements AlterAction {}
 
+  /** SET EXPRESSION, which recomputes a generated column. */
+  record ChangeExpression(TokenRange tokens, String column) implements AlterAction {}
+
   /** SET DEFAULT or ADD GENERATED, which affect only rows that are inserted later. */
   record ChangeDefault(TokenRange tokens) implements AlterAction {}
 
@@ -43,6 +46,9 @@ public sealed interface AlterAction {
     }
     if (cursor.acceptWords("set", "default") || cursor.acceptWords("add", "generated")) {
       return new ChangeDefault(tokens);
+    }
+    if (cursor.acceptWords("set", "expression")) {
+      return new ChangeExpression(tokens, column);
     }
     TokenRange options = cursor.getRemainder();
     if (options.containsKeywords("restart")

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.plan;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Strategy;
@@ -8,7 +9,9 @@ import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.TableLayout;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Measures the work that a change would do on one shard. */
 public final class ChangeEstimator {
@@ -16,6 +19,9 @@ public final class ChangeEstimator {
   public record PartitionSize(long oid, long rowCount, long totalBytes, long writeCount) {}
 
   public static final long ESTIMATED_INDEX_ENTRY_BYTES = 40;
+
+  /** What a change may write to a disk of unknown free space: PostgreSQL's default max_wal_size. */
+  private static final long MAX_UNCHECKED_BYTES = 1L << 30;
 
   private static final String QUERY_SIZES =
       """
@@ -55,12 +61,19 @@ public final class ChangeEstimator {
             .filter(statement -> statement.kind() == DdlStatement.Kind.CREATE_INDEX)
             .count();
     try (Connection connection = environment.openConnection()) {
+      checkIndexNames(connection, layout, plan);
       List<PartitionSize> sizes = readPartitionSizes(connection, layout);
       long rowCount = sizes.stream().mapToLong(PartitionSize::rowCount).sum();
       long tableBytes = sizes.stream().mapToLong(PartitionSize::totalBytes).sum();
       long extraBytes =
           (plan.strategy() == Strategy.COPY ? tableBytes : 0)
               + newIndexCount * rowCount * ESTIMATED_INDEX_ENTRY_BYTES;
+      if (exceedsUncheckedLimit(environment, extraBytes)) {
+        throw new SQLException(
+            "the change needs %d MiB on shard %d, whose free disk space is unknown: add disk_capacity to its URL and run adopt again"
+                .formatted(extraBytes >> 20, shardId),
+            SqlState.DISK_FULL);
+      }
       return new ShardEstimate(
           shardId,
           rowCount,
@@ -70,6 +83,26 @@ public final class ChangeEstimator {
           Jdbc.queryList(
               connection, QUERY_BLOCKERS, row -> row.getString(1), layout.getLiveTable()));
     }
+  }
+
+  /** Returns whether the free space is unknown and {@code extraBytes} is too much to assume. */
+  public static boolean exceedsUncheckedLimit(ShardEnvironment environment, long extraBytes) {
+    return extraBytes > MAX_UNCHECKED_BYTES && environment.getFreeDiskBytes() == Long.MAX_VALUE;
+  }
+
+  /** The planning shard does not know the relations of this one. */
+  private static void checkIndexNames(Connection connection, TableLayout layout, ChangePlan plan)
+      throws SQLException {
+    Set<String> names = new HashSet<>();
+    plan.resultingSchema().indexes().forEach(index -> names.add(index.name()));
+    Jdbc.queryList(
+            connection,
+            "SELECT relname FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid ="
+                + " ?::regclass",
+            row -> row.getString(1),
+            layout.getLiveTable())
+        .forEach(names::remove);
+    ReservedNames.checkUnused(connection, layout, names);
   }
 
   public static List<PartitionSize> readPartitionSizes(Connection connection, TableLayout layout)

@@ -8,9 +8,11 @@ import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.ConnectionSource;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -54,6 +56,8 @@ public final class ChangePlanner {
     try (Connection connection = connectionSource.openConnection()) {
       SessionSettings settings =
           SessionSettings.resolveSettings(connection, clientSettings, layout.liveNamespace());
+      Jdbc.execute(
+          connection, ClientSearchPath.confineSettings(settings, layout).buildApplyStatement());
       connection.setAutoCommit(false);
       Jdbc.execute(
           connection,
@@ -75,18 +79,27 @@ public final class ChangePlanner {
                   connection,
                   scratch,
                   DdlStatement.parseStatements(List.of(script), layout),
-                  PlanConstants.createForPlanning()));
+                  PlanConstants.createForPlanning(),
+                  ReservedNames.NONE));
       PlanConstants constants = PlanConstants.createForPlanning();
-      RowMapping mapping = ShadowDdl.applyStatements(connection, scratch, statements, constants);
-      checkMapping(connection, scratch, mapping);
-      SwapObstacles.checkNames(connection, scratch);
+      ReservedNames reservedNames =
+          ReservedNames.resolveNames(
+              connection,
+              scratch,
+              reserved -> {
+                ShadowDdl.Result result =
+                    ShadowDdl.applyStatements(connection, scratch, statements, constants, reserved);
+                checkMapping(connection, scratch, result.mapping());
+                VerbatimSql.executeAll(connection, result.swapStatements());
+                return result.newNames();
+              });
 
       return new ChangePlan(
           statements.stream().map(DdlStatement::text).toList(),
           settings.values(),
           Strategy.COPY,
           "copy-and-swap was requested",
-          constants.getLiterals(),
+          reservedNames.addTo(constants.getLiterals()),
           readSchema(connection, scratch.getShadowTable()));
     }
   }
@@ -153,8 +166,9 @@ public final class ChangePlanner {
               .formatted(reference.get()));
     }
     try {
-      Jdbc.execute(
+      ClientSearchPath.executeScript(
           connection,
+          layout,
           "EXPLAIN "
               + mapping.buildInsert(
                   layout.getShadowTable(), "SELECT * FROM ONLY " + layout.getLiveTable()));

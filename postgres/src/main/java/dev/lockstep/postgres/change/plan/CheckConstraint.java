@@ -58,6 +58,18 @@ public record CheckConstraint(
                 + quoteLiteral(comment));
   }
 
+  /** Returns this validated constraint in the form that reads no row when it is added. */
+  public CheckConstraint withoutValidation() {
+    return new CheckConstraint(tableName, name, definition + " NOT VALID", false, comment);
+  }
+
+  public String buildValidateStatement(String namespace) {
+    return "ALTER TABLE "
+        + qualifyName(namespace, tableName)
+        + " VALIDATE CONSTRAINT "
+        + quoteIdentifier(name);
+  }
+
   public String buildDropStatement(String namespace) {
     return "ALTER TABLE "
         + qualifyName(namespace, tableName)

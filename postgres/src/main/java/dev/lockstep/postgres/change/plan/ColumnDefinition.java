@@ -127,8 +127,8 @@ public record ColumnDefinition(
       String baseType = qualifyName("pg_catalog", lengthLimit.baseType());
       checked =
           (lengthLimit.array()
-                  ? "CASE WHEN (SELECT count(%1$s(element, %3$d, false)) FROM"
-                      + " unnest((%2$s)::%1$s[]) element) >= 0 THEN (%2$s)::%1$s[] END"
+                  ? "CASE WHEN (SELECT pg_catalog.count(%1$s(element, %3$d, false)) FROM"
+                      + " pg_catalog.unnest((%2$s)::%1$s[]) element) >= 0 THEN (%2$s)::%1$s[] END"
                   : "%1$s((%2$s)::%1$s, %3$d, false)")
               .formatted(baseType, value, lengthLimit.typeModifier());
     }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /**
  * Everything that a shadow copies from a live table and its partitions.
@@ -26,6 +27,10 @@ public record HierarchyDefinition(
     List<IndexDefinition> indexes,
     List<CheckConstraint> constraints,
     List<OwnedSequence> sequences) {
+
+  /** Recent minor releases give every column this internal option, and ignore its assignment. */
+  private static final Pattern SET_ATTRIBUTE_VERSION =
+      Pattern.compile("ALTER TABLE ONLY .* SET \\(pg_attver=\\d+\\)");
 
   private static final String QUERY_NAMESPACE_GRANTS =
       "SELECT "
@@ -71,12 +76,14 @@ public record HierarchyDefinition(
               relation.storageClauses(),
               relation.columnSignature(),
               String.join(";", relation.tableStatements()),
-              String.join(";", buildDependentStatements(relation)));
-      fingerprints.put(
-          relation.name(),
-          UUID.nameUUIDFromBytes(definition.getBytes(StandardCharsets.UTF_8)).toString());
+              String.join(";", buildDependentStatements(relation, indexes)));
+      fingerprints.put(relation.name(), computeDigest(definition));
     }
     return fingerprints;
+  }
+
+  public static String computeDigest(String text) {
+    return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString();
   }
 
   /** Creates the shadow namespace and in it an empty hierarchy with the same names. */
@@ -107,14 +114,19 @@ public record HierarchyDefinition(
           relation.buildCreateStatements(
               layout, layout.qualifyLive(relation.name()) + " INCLUDING COMMENTS"));
     }
+    List<IndexDefinition> ordered =
+        indexes.stream().sorted(IndexDefinition.CREATION_ORDER).toList();
     // The parent is last, so that its indexes adopt those of the partitions under their own names.
-    getPartitions().forEach(partition -> statements.addAll(buildDependentStatements(partition)));
-    statements.addAll(buildDependentStatements(relations.getFirst()));
+    getPartitions()
+        .forEach(partition -> statements.addAll(buildDependentStatements(partition, ordered)));
+    statements.addAll(buildDependentStatements(relations.getFirst(), ordered));
     sequences.forEach(sequence -> statements.addAll(sequence.buildCreateStatements(layout)));
+    statements.removeIf(SET_ATTRIBUTE_VERSION.asMatchPredicate());
     VerbatimSql.executeAll(connection, statements);
   }
 
-  private List<String> buildDependentStatements(RelationDefinition relation) {
+  private List<String> buildDependentStatements(
+      RelationDefinition relation, List<IndexDefinition> orderedIndexes) {
     String namespace = layout.shadowNamespace();
     List<String> statements = new ArrayList<>(relation.columnStatements());
     for (CheckConstraint constraint : constraints) {
@@ -126,7 +138,7 @@ public record HierarchyDefinition(
         statements.addAll(constraint.buildAddStatements(namespace));
       }
     }
-    for (IndexDefinition index : indexes) {
+    for (IndexDefinition index : orderedIndexes) {
       if (index.tableName().equals(relation.name())) {
         index.buildCreateStatement(namespace).ifPresent(statements::add);
         statements.addAll(index.buildFinishStatements(namespace));

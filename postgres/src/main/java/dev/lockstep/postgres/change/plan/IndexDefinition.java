@@ -9,6 +9,7 @@ import dev.lockstep.postgres.change.TableLayout;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param constraintType the value of pg_constraint.contype, or empty
  * @param constraint the text of the constraint with its storage parameters, or empty
  * @param deferral the DEFERRABLE and INITIALLY clauses of the constraint
+ * @param keyColumns the value of pg_index.indkey
+ * @param parentName the partitioned index to which this one is attached
+ * @param creationRank the oid of that index or of this partitioned one; otherwise the maximum
  */
 public record IndexDefinition(
     String tableName,
@@ -33,7 +37,16 @@ public record IndexDefinition(
     boolean replicaIdentity,
     boolean clustered,
     @Nullable String comment,
-    @Nullable String constraintComment) {
+    @Nullable String constraintComment,
+    String keyColumns,
+    @Nullable String parentName,
+    long creationRank) {
+  /**
+   * Each partitioned index, oldest first, attaches a partition's oldest unattached index on its
+   * columns, whatever the sort order. Indexes that are created in this order keep their parents.
+   */
+  public static final Comparator<IndexDefinition> CREATION_ORDER =
+      Comparator.comparingLong(IndexDefinition::creationRank);
 
   private static final String QUERY =
       """
@@ -51,11 +64,14 @@ public record IndexDefinition(
         (SELECT description FROM pg_description
          WHERE objoid = c.oid AND classoid = c.tableoid) AS comment,
         (SELECT description FROM pg_description
-         WHERE objoid = k.oid AND classoid = k.tableoid) AS constraint_comment
+         WHERE objoid = k.oid AND classoid = k.tableoid) AS constraint_comment,
+        i.indkey::text, (SELECT relname FROM pg_class WHERE oid = inhparent) AS parent_name,
+        coalesce(CASE c.relkind WHEN 'I' THEN c.oid ELSE inhparent END::bigint, 4294967296) AS creation_rank
       FROM pg_index i
         JOIN pg_class c ON c.oid = i.indexrelid
         JOIN pg_class t ON t.oid = i.indrelid
-        LEFT JOIN pg_constraint k
+        LEFT JOIN LATERAL (SELECT inhparent FROM pg_inherits WHERE inhrelid = c.oid OFFSET 0) parent ON true
+      LEFT JOIN pg_constraint k
           ON k.conrelid = i.indrelid AND k.conindid = i.indexrelid AND k.contype IN ('p', 'u', 'x')
       WHERE i.indrelid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass)))
         AND (i.indisvalid OR c.relkind = 'I') AND c.relname !~ ?
@@ -81,7 +97,10 @@ public record IndexDefinition(
                 row.getBoolean("indisreplident"),
                 row.getBoolean("indisclustered"),
                 row.getString("comment"),
-                row.getString("constraint_comment")),
+                row.getString("constraint_comment"),
+                row.getString("indkey"),
+                row.getString("parent_name"),
+                row.getLong("creation_rank")),
         table,
         TableLayout.TEMPORARY_NAME_PATTERN);
   }
@@ -143,6 +162,15 @@ public record IndexDefinition(
             + qualifyName(namespace, tableName)
             + " DROP CONSTRAINT "
             + quoteIdentifier(name);
+  }
+
+  /** Returns whether {@code other} indexes the same table in the same way, under any name. */
+  public boolean hasSameStructure(IndexDefinition other) {
+    return tableName.equals(other.tableName)
+        && unique == other.unique
+        && method.equals(other.method)
+        && constraint.equals(other.constraint)
+        && deferral.equals(other.deferral);
   }
 
   private boolean isBuiltByConstraint() {

@@ -4,6 +4,7 @@ import static dev.lockstep.core.Sql.quoteLiteral;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.sql.Token;
@@ -68,8 +69,15 @@ public final class PlanConstants {
       throws SQLException {
     String key = "default:" + statementIndex + ":" + column.name();
     String expression = requireNonNull(column.expression());
-    if (planning && !isVolatile(connection, layout, expression)) {
-      literals.put(key, evaluateLiteral(connection, column.buildAssignmentCast(expression)));
+    if (planning
+        && !ClientSearchPath.callWithPath(
+            connection, layout, _ -> isVolatile(connection, layout, expression))) {
+      literals.put(
+          key,
+          ClientSearchPath.callWithPath(
+              connection,
+              layout,
+              _ -> evaluateLiteral(connection, column.buildAssignmentCast(expression))));
     }
     return Optional.ofNullable(literals.get(key));
   }
@@ -127,10 +135,13 @@ public final class PlanConstants {
     return VerbatimSql.queryOne(
         connection,
         """
+        SAVEPOINT volatility_probe;
         CREATE TABLE %1$s ();
-        ALTER TABLE %1$s ADD COLUMN probe integer DEFAULT num_nulls(%2$s);
+        ALTER TABLE %1$s ADD COLUMN probe integer DEFAULT pg_catalog.num_nulls(%2$s);
+        SET LOCAL search_path = pg_catalog, pg_temp;
         SELECT NOT atthasmissing FROM pg_attribute WHERE attrelid = %3$s::regclass AND attnum = 1;
-        DROP TABLE %1$s
+        ROLLBACK TO volatility_probe;
+        RELEASE volatility_probe
         """
             .formatted(probe, expression, quoteLiteral(probe)),
         row -> row.getBoolean(1));
@@ -143,7 +154,7 @@ public final class PlanConstants {
         """
         SAVEPOINT exact_output;
         SET LOCAL extra_float_digits = 3;
-        SELECT CASE num_nulls(value) WHEN 1 THEN 'NULL' ELSE format('%%L', value) END
+        SELECT CASE pg_catalog.num_nulls(value) WHEN 1 THEN 'NULL' ELSE pg_catalog.format('%%L', value) END
         FROM (SELECT %s AS value) constant;
         ROLLBACK TO exact_output;
         RELEASE exact_output

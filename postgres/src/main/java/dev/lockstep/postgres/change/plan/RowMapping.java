@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.ColumnDefinition.KeyRole;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,6 +24,8 @@ import java.util.function.Predicate;
  * @param sourceKey the primary key of the live table
  * @param loggedColumns the source key and the live columns that the locator reads
  * @param requiresLocatorIndex whether the locator differs from the shadow's primary key
+ * @param sourceOperators compare the columns of the live table; not stored
+ * @param targetOperators compare the columns of the shadow; not stored
  */
 public record RowMapping(
     Projection row,
@@ -30,7 +34,9 @@ public record RowMapping(
     String rowHash,
     List<String> sourceKey,
     List<String> loggedColumns,
-    boolean requiresLocatorIndex) {
+    boolean requiresLocatorIndex,
+    KeyOperators sourceOperators,
+    KeyOperators targetOperators) {
   /**
    * A record's hash is linear in the hashes of its fields. Without the outer hash, a sum over rows
    * would miss a value that two rows have exchanged.
@@ -38,6 +44,27 @@ public record RowMapping(
   private static final String HASH_PREFIX = "hashint8extended(hash_record_extended(ROW(";
 
   private static final String HASH_SUFFIX = "), 0), 0)";
+
+  /** Creates a mapping whose key comparisons depend on the search_path. */
+  public RowMapping(
+      Projection row,
+      Projection locator,
+      Projection verified,
+      String rowHash,
+      List<String> sourceKey,
+      List<String> loggedColumns,
+      boolean requiresLocatorIndex) {
+    this(
+        row,
+        locator,
+        verified,
+        rowHash,
+        sourceKey,
+        loggedColumns,
+        requiresLocatorIndex,
+        KeyOperators.UNQUALIFIED,
+        KeyOperators.UNQUALIFIED);
+  }
 
   /**
    * Derives the mapping from the columns before and after the DDL.
@@ -84,6 +111,31 @@ public record RowMapping(
   public String buildInsert(String table, String sourceQuery) {
     return "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE %s"
         .formatted(table, Sql.joinIdentifiers(row.columns()), row.applyTo(sourceQuery));
+  }
+
+  /** Returns this mapping with key comparisons that do not depend on the search_path. */
+  public RowMapping qualifyOperators(Connection connection, TableLayout layout)
+      throws SQLException {
+    return new RowMapping(
+        row,
+        locator,
+        verified,
+        rowHash,
+        sourceKey,
+        loggedColumns,
+        requiresLocatorIndex,
+        KeyOperators.readOperators(connection, layout.getLiveTable()),
+        KeyOperators.readOperators(connection, layout.getShadowTable()));
+  }
+
+  /** Returns a condition that compares the source key of two relations. */
+  public String buildSourceKeyMatch(String leftAlias, String rightAlias) {
+    return sourceOperators.buildMatch(leftAlias, rightAlias, sourceKey);
+  }
+
+  /** Returns a condition that compares the locator of two relations. */
+  public String buildLocatorMatch(String leftAlias, String rightAlias) {
+    return targetOperators.buildMatch(leftAlias, rightAlias, locator.columns());
   }
 
   private static List<String> getImmediateKey(List<ColumnDefinition> columns) {

@@ -57,6 +57,15 @@ final class RowPipeline {
     }
   }
 
+  int getStageCount() {
+    return stages.size();
+  }
+
+  /** Inserts a stage after the first {@code stageCount} stages. */
+  void insertStage(int stageCount, Map<String, Term> terms) {
+    stages.add(stageCount, terms);
+  }
+
   /** Returns whether computing {@code column} twice from the same live row gives the same value. */
   boolean isDeterministic(String column) {
     Collection<String> required = List.of(column);

@@ -5,14 +5,17 @@ import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.plan.RowPipeline.Term;
 import dev.lockstep.sql.RelativeTime;
 import dev.lockstep.sql.TokenRange;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +30,14 @@ import java.util.stream.IntStream;
  * statement text. An instance is used once, by one thread.
  */
 public final class ShadowDdl {
+  /**
+   * The effect of a change.
+   *
+   * @param swapStatements drop the columns that exist only to validate intermediate schemas
+   * @param newNames the relation names that the statements used, even temporarily
+   */
+  public record Result(RowMapping mapping, List<String> swapStatements, Set<String> newNames) {}
+
   private static final String QUERY_VOLATILE_FUNCTION =
       "SELECT EXISTS (SELECT FROM pg_proc WHERE proname = ANY (?::name[]) AND provolatile = 'v')";
 
@@ -34,39 +45,74 @@ public final class ShadowDdl {
   private final TableLayout layout;
   private final PlanConstants constants;
   private final RowPipeline pipeline;
+  private final IntermediateSchemas intermediateSchemas;
 
   private ShadowDdl(Connection connection, TableLayout layout, PlanConstants constants) {
     this.connection = connection;
     this.layout = layout;
     this.constants = constants;
     this.pipeline = new RowPipeline(layout.tableName());
+    this.intermediateSchemas =
+        new IntermediateSchemas(connection, layout.getShadowTable(), pipeline);
   }
 
   /**
    * Applies {@code statements} to the shadow of {@code layout}, inside the caller's transaction.
    */
-  public static RowMapping applyStatements(
+  public static Result applyStatements(
       Connection connection,
       TableLayout layout,
       List<DdlStatement> statements,
-      PlanConstants constants)
+      PlanConstants constants,
+      ReservedNames reservedNames)
       throws SQLException {
-    return new ShadowDdl(connection, layout, constants).deriveMapping(statements);
+    ReservedNames placeholders = reservedNames.findMissing(connection, layout.shadowNamespace());
+    VerbatimSql.executeAll(
+        connection, placeholders.buildCreateStatements(layout.shadowNamespace()));
+    Result result = new ShadowDdl(connection, layout, constants).deriveResult(statements);
+    VerbatimSql.executeAll(connection, placeholders.buildDropStatements(layout.shadowNamespace()));
+    return result;
   }
 
-  private RowMapping deriveMapping(List<DdlStatement> statements) throws SQLException {
+  private Result deriveResult(List<DdlStatement> statements) throws SQLException {
     List<ColumnDefinition> source = readColumns();
     // A trigger's row has no values for virtual columns.
     addGeneratedStage(source, ColumnDefinition::isVirtual);
+    intermediateSchemas.recordSchema(source);
+    Set<String> initialNames =
+        ReservedNames.readRelationNames(connection, layout.shadowNamespace());
+    Set<String> newNames = new HashSet<>();
     List<ColumnDefinition> current = source;
     for (int index = 0; index < statements.size(); index++) {
       DdlStatement statement = statements.get(index);
       if (statement.kind() == DdlStatement.Kind.ALTER_TABLE) {
         current = applyAlterTable(statement, index, current);
       } else {
-        Jdbc.execute(connection, statement.redirectTo(layout.shadowNamespace()));
+        executeDdl(statement.redirectTo(layout.shadowNamespace()));
       }
+      intermediateSchemas.recordSchema(current);
+      newNames.addAll(ReservedNames.readRelationNames(connection, layout.shadowNamespace()));
     }
+    newNames.removeAll(initialNames);
+    List<String> swapStatements =
+        intermediateSchemas.addAuxiliaryColumns(getPartitionKey(source, current)).stream()
+            .map(
+                column ->
+                    "ALTER TABLE "
+                        + layout.getShadowTable()
+                        + " DROP "
+                        + Sql.quoteIdentifier(column))
+            .toList();
+    return new Result(
+        RowMapping.deriveMapping(source, readColumns(), pipeline), swapStatements, newNames);
+  }
+
+  private void executeDdl(String sql) throws SQLException {
+    ClientSearchPath.executeScript(connection, layout, sql);
+  }
+
+  private static String getPartitionKey(
+      List<ColumnDefinition> source, List<ColumnDefinition> current) throws SQLException {
     List<String> partitionKey =
         ColumnDefinition.selectNames(source, ColumnDefinition::partitionKey);
     if (!partitionKey.equals(
@@ -75,7 +121,7 @@ public final class ShadowDdl {
           "partition key column %s cannot be renamed: statements are routed by it"
               .formatted(Sql.joinIdentifiers(partitionKey)));
     }
-    return RowMapping.deriveMapping(source, current, pipeline);
+    return partitionKey.getFirst();
   }
 
   private List<ColumnDefinition> applyAlterTable(
@@ -90,11 +136,12 @@ public final class ShadowDdl {
             .filter(action -> !(action instanceof AlterAction.ChangeDefault))
             .toList();
     boolean isSplit = !defaultActions.isEmpty() && !rowActions.isEmpty();
-    Jdbc.execute(
-        connection,
+    executeDdl(
         isSplit ? buildAlterTable(rowActions) : statement.redirectTo(layout.shadowNamespace()));
     List<ColumnDefinition> after = readColumns();
 
+    boolean isRename =
+        rowActions.stream().anyMatch(action -> action.tokens().matchesWords(0, "rename"));
     Map<String, Term> terms = new HashMap<>();
     for (ColumnDefinition column : after) {
       Optional<ColumnDefinition> previous =
@@ -108,16 +155,52 @@ public final class ShadowDdl {
         if (action instanceof AlterAction.ChangeType change
             && change.column().equals(column.name())) {
           terms.put(column.name(), buildConversion(change, before).assignTo(column));
+          intermediateSchemas.recordComputation(column);
         }
+      }
+      if (column.isGenerated()
+          && !isRename
+          && !previous
+              .map(ColumnDefinition::expression)
+              .equals(Optional.ofNullable(column.expression()))) {
+        intermediateSchemas.recordComputation(column);
       }
     }
     pipeline.addStage(terms);
+    requireEqualGeneratedValues(rowActions, after);
     addGeneratedStage(after, ColumnDefinition::isGenerated);
     if (!isSplit) {
       return after;
     }
-    Jdbc.execute(connection, buildAlterTable(defaultActions));
+    executeDdl(buildAlterTable(defaultActions));
     return readColumns();
+  }
+
+  /**
+   * A type change casts the stored value of a generated column, but the copy can only recompute it.
+   */
+  private void requireEqualGeneratedValues(
+      List<AlterAction> actions, List<ColumnDefinition> columns) {
+    Set<String> castColumns = new HashSet<>();
+    Set<String> recomputedColumns = new HashSet<>();
+    for (AlterAction action : actions) {
+      switch (action) {
+        case AlterAction.ChangeType change -> castColumns.add(change.column());
+        case AlterAction.ChangeExpression change -> recomputedColumns.add(change.column());
+        default -> {}
+      }
+    }
+    castColumns.removeAll(recomputedColumns);
+    intermediateSchemas.recordRequirements(
+        columns.stream()
+            .filter(
+                column ->
+                    column.isGenerated()
+                        && !column.isVirtual()
+                        && castColumns.contains(column.name()))
+            .map(RowRequirement::ofGeneratedValue)
+            .toList(),
+        columns);
   }
 
   private Term buildInitialValue(ColumnDefinition column, int statementIndex) throws SQLException {

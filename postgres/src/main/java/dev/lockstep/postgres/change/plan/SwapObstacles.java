@@ -1,7 +1,6 @@
 package dev.lockstep.postgres.change.plan;
 
 import dev.lockstep.core.Sql;
-import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
@@ -42,6 +41,7 @@ public final class SwapObstacles {
                          WHEN relpersistence <> 'p' THEN 'unlogged table %I'
                          ELSE 'subpartitioned table %I' END, relname)
       FROM member WHERE relrowsecurity OR relpersistence <> 'p' OR relispartition AND relkind <> 'r'
+      EXCEPT SELECT unnest(?::text[])
       ORDER BY 1 LIMIT 10
       """;
 
@@ -73,25 +73,42 @@ public final class SwapObstacles {
             Sql.quoteIdentifier(layout.shadowNamespace()),
             Sql.quoteIdentifier(layout.liveNamespace()));
     if (name.isPresent()) {
-      throw new SQLException(
-          "relation \"" + name.get() + "\" already exists", SqlState.DUPLICATE_TABLE);
+      throw ReservedNames.createDuplicateError(name.get());
     }
   }
 
   /** Describes up to ten obstacles, such as views, foreign keys, triggers and publications. */
   public static List<String> findObstacles(Connection connection, TableLayout layout)
       throws SQLException {
+    return findObstacles(connection, layout, List.of());
+  }
+
+  private static List<String> findObstacles(
+      Connection connection, TableLayout layout, List<DependentObject> carried)
+      throws SQLException {
     return Jdbc.queryList(
         connection,
         QUERY,
         row -> row.getString(1),
         layout.getLiveTable(),
-        TableLayout.TEMPORARY_NAME_PATTERN);
+        TableLayout.TEMPORARY_NAME_PATTERN,
+        carried.stream().map(DependentObject::description).toArray(String[]::new));
   }
 
   /** Throws an exception with state 0A000 if the live table has an obstacle. */
   public static void checkTable(Connection connection, TableLayout layout) throws SQLException {
-    List<String> obstacles = findObstacles(connection, layout);
+    refuseObstacles(layout, findObstacles(connection, layout));
+  }
+
+  /** Like {@link #checkTable}, but accepts each {@link DependentObject}, which the swap carries. */
+  public static void checkRunningCopy(Connection connection, TableLayout layout)
+      throws SQLException {
+    refuseObstacles(
+        layout, findObstacles(connection, layout, DependentObject.readObjects(connection, layout)));
+  }
+
+  private static void refuseObstacles(TableLayout layout, List<String> obstacles)
+      throws SQLException {
     if (!obstacles.isEmpty()) {
       throw SqlFailures.createRefusal(
           "a copy of table \"%s\" cannot preserve: %s"

@@ -1,0 +1,98 @@
+package dev.lockstep.postgres.change.copy;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ClientSearchPath;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.plan.HierarchyDefinition;
+import dev.lockstep.postgres.change.plan.TableProperty;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * The digests by which a copy detects DDL on a live table. A fingerprint is a definition digest,
+ * which for an adopted table is followed by "+", a digest of its properties, ":" and a digest of
+ * its columns and heap file. While the last part is unchanged, the copied rows remain valid.
+ * Stateless.
+ */
+final class Fingerprints {
+  /** A rewrite fires no trigger, and can change every value without changing a type. */
+  private static final String QUERY_ROW_SIGNATURES =
+      """
+      SELECT relname, concat_ws(' ', c.oid, relfilenode, pg_get_expr(relpartbound, c.oid), ARRAY(
+        SELECT ROW(attname, atttypid, atttypmod, attcollation, attnotnull, attidentity,
+          (SELECT oid FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum AND attgenerated <> ''))
+        FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum), ARRAY(
+        SELECT s FROM pg_depend JOIN pg_sequence s ON seqrelid = objid
+        WHERE refclassid = c.tableoid AND refobjid = c.oid AND classid = refclassid AND deptype = 'i'
+        ORDER BY objid))
+      FROM pg_class c WHERE oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass)))
+      """;
+
+  private Fingerprints() {}
+
+  /** Returns the fingerprint of each relation of {@code live}, by name. */
+  static Map<String, String> readFingerprints(Connection connection, HierarchyDefinition live)
+      throws SQLException {
+    Map<String, String> fingerprints = new HashMap<>(live.computeFingerprints());
+    if (live.layout().sharesNamespace()) {
+      String table = live.layout().getLiveTable();
+      Map<String, String> properties =
+          TableProperty.readProperties(connection, table).stream()
+              .collect(
+                  Collectors.groupingBy(
+                      TableProperty::tableName,
+                      Collectors.mapping(TableProperty::setStatement, Collectors.joining(";"))));
+      for (Map.Entry<String, String> signature :
+          Jdbc.queryList(
+              connection,
+              QUERY_ROW_SIGNATURES,
+              row -> Map.entry(row.getString(1), row.getString(2)),
+              table)) {
+        fingerprints.computeIfPresent(
+            signature.getKey(),
+            (name, definition) ->
+                "%s+%s:%s"
+                    .formatted(
+                        definition,
+                        HierarchyDefinition.computeDigest(properties.getOrDefault(name, "")),
+                        HierarchyDefinition.computeDigest(signature.getValue())));
+      }
+    }
+    return fingerprints;
+  }
+
+  /**
+   * Reads the live fingerprints in the form of {@code storedFingerprint}. Release 0.1.0 stored only
+   * the definition digest, and computed it under the client's search_path.
+   */
+  static Map<String, String> readComparable(
+      Connection connection, TableLayout layout, String storedFingerprint) throws SQLException {
+    return getRowDigest(storedFingerprint).isEmpty()
+        ? ClientSearchPath.callWithPath(
+            connection,
+            layout,
+            _ -> HierarchyDefinition.readHierarchy(connection, layout).computeFingerprints())
+        : readFingerprints(connection, HierarchyDefinition.readHierarchy(connection, layout));
+  }
+
+  /** Returns the last part with its ":", or "". As a fingerprint it equals no table's. */
+  static String getRowDigest(String fingerprint) {
+    int index = fingerprint.indexOf(':');
+    return index < 0 ? "" : fingerprint.substring(index);
+  }
+
+  /** Returns whether both have the same tables, with the same columns and heap files. */
+  static boolean hasSameRows(Map<String, String> stored, Map<String, String> live) {
+    return stored.keySet().equals(live.keySet())
+        && stored.entrySet().stream()
+            .allMatch(
+                entry -> {
+                  String digest = getRowDigest(entry.getValue());
+                  return !digest.isEmpty()
+                      && live.getOrDefault(entry.getKey(), "").endsWith(digest);
+                });
+  }
+}

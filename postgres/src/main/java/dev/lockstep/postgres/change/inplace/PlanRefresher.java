@@ -1,0 +1,92 @@
+package dev.lockstep.postgres.change.inplace;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.OnlineIndexBuild;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.WriterLocks;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adapts a prepared in-place change of an adopted table to the direct DDL since its vote, which can
+ * no longer abort the change. Stateless.
+ */
+record PlanRefresher(InPlacePlanner planner, ChangeConnections connections) {
+  /** Also finds the index of a partition that has been detached. */
+  private static final String QUERY_INDEXES =
+      """
+      SELECT oid::bigint, relname, pg_get_indexdef(oid) FROM pg_class
+      WHERE relkind = 'i' AND starts_with(relname, ?) AND relnamespace = ?::regnamespace
+      """;
+
+  private record TemporaryIndex(long oid, String name, String definition) {
+    boolean matchesIndex(PartitionIndex planned) {
+      return name.equals(planned.temporaryName()) && definition.endsWith(" " + planned.method());
+    }
+  }
+
+  /**
+   * Returns a plan for the current definitions, after building the indexes that it lacks.
+   *
+   * @param votedPlan the plan of the vote, unless the agent has restarted since
+   * @throws CopyRequiredException if the statements would now read rows
+   */
+  InPlacePlan refreshPlan(@Nullable InPlacePlan votedPlan)
+      throws SQLException, InterruptedException {
+    if (votedPlan != null
+        && connections.callWithConnection(
+            connection -> planner.hasSameDefinitions(connection, votedPlan))) {
+      return votedPlan;
+    }
+    TableLayout layout = planner.layout();
+    InPlacePlan plan =
+        connections.callInTransaction(Durability.ASYNCHRONOUS, planner::planDespiteDependents);
+    List<String> statements =
+        new ArrayList<>(
+            connections.callInTransaction(
+                Durability.ASYNCHRONOUS, connection -> retireIndexes(connection, plan)));
+    for (PartitionIndex index : plan.indexes()) {
+      new OnlineIndexBuild(
+              layout.qualifyLive(index.partitionName()),
+              layout.qualifyLive(index.temporaryName()),
+              index.buildCreateStatement(layout, false))
+          .buildIndex(connections);
+    }
+    statements.addAll(plan.swapStatements());
+    return new InPlacePlan(plan.fingerprints(), plan.partitions(), plan.indexes(), statements);
+  }
+
+  /** Renames the indexes that {@code plan} lacks, and returns the statements that drop them. */
+  private List<String> retireIndexes(Connection connection, InPlacePlan plan) throws SQLException {
+    TableLayout layout = planner.layout();
+    List<String> drops = new ArrayList<>();
+    for (TemporaryIndex index :
+        Jdbc.queryList(
+            connection,
+            QUERY_INDEXES,
+            row -> new TemporaryIndex(row.getLong(1), row.getString(2), row.getString(3)),
+            layout.getTemporaryName(""),
+            Sql.quoteIdentifier(layout.liveNamespace()))) {
+      if (plan.indexes().stream().noneMatch(index::matchesIndex)) {
+        String name = layout.getTemporaryName("obsolete_" + index.oid());
+        if (!name.equals(index.name())) {
+          Jdbc.execute(
+              connection,
+              "%s; ALTER INDEX %s RENAME TO %s"
+                  .formatted(
+                      WriterLocks.SET_LONG_LOCK_TIMEOUT,
+                      layout.qualifyLive(index.name()),
+                      Sql.quoteIdentifier(name)));
+        }
+        drops.add("DROP INDEX IF EXISTS " + layout.qualifyLive(name));
+      }
+    }
+    return drops;
+  }
+}

@@ -1,0 +1,177 @@
+package dev.lockstep.postgres.change;
+
+import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.lockstep.core.model.Strategy;
+import dev.lockstep.postgres.server.TemporaryPostgres;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** DDL that direct clients run on an adopted table between the vote and the swap. */
+class DirectDdlTest {
+  @RegisterExtension static final TemporaryPostgres POSTGRES = new TemporaryPostgres();
+
+  private static final String DDL = "ALTER TABLE t ALTER n TYPE bigint";
+  private static final int ROW_COUNT = 300;
+  private static final String CREATE_PARTITION =
+      """
+      CREATE TABLE p3 PARTITION OF t (UNIQUE (n), CHECK (n < 9)) FOR VALUES FROM (3) TO (4);
+      CREATE INDEX local_index ON p3 (v, n);
+      INSERT INTO t VALUES (3, 0, 'a', 1);
+      ALTER TABLE p3 ADD CONSTRAINT unchecked CHECK (n > 1) NOT VALID, ALTER n SET DEFAULT 2
+      """;
+
+  private TableFixture table;
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    table = TableFixture.createAdoptedTable(POSTGRES, ROW_COUNT);
+  }
+
+  @AfterEach
+  void closeTable() {
+    table.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE UNIQUE INDEX ON t (day, v); CREATE INDEX local_index ON p1 (n) WHERE n > 0",
+        "REVOKE DELETE ON t FROM lockstep_app; GRANT SELECT (v) ON p0 TO PUBLIC",
+        "ALTER TABLE t DETACH PARTITION p1",
+        "COMMENT ON COLUMN t.v IS 'it''s'; ALTER TABLE t ALTER v SET STORAGE EXTERNAL",
+        "ALTER TABLE t ADD UNIQUE (v, day), ADD CHECK (n >= 0), ADD CHECK (id > 9) NOT VALID",
+        "ALTER TABLE t ALTER v SET DEFAULT 'x', ALTER n DROP DEFAULT, ALTER v SET STATISTICS 7",
+        "ALTER TABLE p0 SET (fillfactor = 50), CLUSTER ON p0_pkey, REPLICA IDENTITY FULL",
+        "DROP INDEX by_v; ALTER TABLE t DROP CONSTRAINT positive; ALTER INDEX t_pkey RENAME TO k",
+        CREATE_PARTITION
+      })
+  void keepsTheCopyAfterDdlThatChangesNoRow(String directDdl) throws Exception {
+    table.executeOnBoth(
+        "CREATE INDEX by_v ON t (v); ALTER TABLE t ADD CONSTRAINT positive CHECK (id >= 0)");
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+    long copyOid =
+        table.queryNumber("SELECT '" + table.getLayout().qualifyShadow("p0") + "'::regclass::oid");
+    table.executeOnBoth(directDdl);
+
+    table.swapAndCompare(change);
+
+    assertThat(table.queryNumber("SELECT 'p0'::regclass::oid")).isEqualTo(copyOid);
+  }
+
+  @Test
+  void appliesTheChangeToTheLocalObjectsOfANewPartition() throws Exception {
+    ChangeExecution change =
+        table.buildChange(
+            "CREATE INDEX ON t (n, id); ALTER TABLE t RENAME n TO m; ALTER TABLE t DROP v");
+    change.prepare(NO_HOOK);
+    table.executeOnBoth(CREATE_PARTITION);
+
+    table.swapAndCompare(change);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE p1",
+        "CREATE INDEX local_index ON p1 (n)",
+        "ALTER TABLE t RENAME n TO m; ALTER TABLE t ADD n int",
+        "CREATE INDEX requires_a_rebuild ON t (v)",
+        "CREATE VIEW ids AS SELECT id FROM t",
+        CREATE_PARTITION
+      })
+  void inPlaceChangeFollowsDirectDdl(String directDdl) throws Exception {
+    String ddl = "CREATE INDEX ON t (n); ALTER TABLE t ALTER v TYPE varchar";
+    ChangeExecution change = table.setStrategy(Strategy.IN_PLACE).buildChange(ddl);
+    change.prepare(NO_HOOK);
+    table.executeOnBoth(directDdl);
+
+    retrySwapAndCompare(change, ddl);
+  }
+
+  @Test
+  void carriesViewsTriggersAndStatisticsToTheNewTable() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+    table.executeOnBoth(
+        """
+        CREATE VIEW ids WITH (security_barrier) AS SELECT id FROM t WHERE id > 0 WITH CHECK OPTION;
+        CREATE VIEW nested AS TABLE ids;
+        CREATE TRIGGER skip BEFORE UPDATE ON t FOR EACH ROW
+          EXECUTE FUNCTION suppress_redundant_updates_trigger();
+        CREATE STATISTICS correlation ON id, v FROM p1
+        """);
+
+    table.swapAndCompare(change);
+
+    assertThat(table.queryNumber("SELECT count(*) FROM nested")).isEqualTo(ROW_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t ADD note text; UPDATE t SET note = id",
+        "ALTER TABLE t ALTER v TYPE text USING v || 'x'",
+        CREATE_PARTITION + "; ALTER TABLE t RENAME v TO w"
+      })
+  void preservesDirectDdlAfterTheVote(String directDdl) throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+    table.executeOnBoth(directDdl);
+    retrySwapAndCompare(change, DDL);
+  }
+
+  @Test
+  void secondCopySurvivesARestartAndFurtherDdl() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+    table.executeOnBoth("ALTER TABLE t RENAME n TO renamed");
+    assertThatThrownBy(() -> retrySwap(change)).hasFieldOrPropertyWithValue("SQLState", "42703");
+    change.close();
+    table.executeOnBoth("ALTER TABLE t RENAME renamed TO n");
+    ChangeExecution resumed = table.reopenChange();
+    resumed.startBuild();
+    assertThatThrownBy(() -> resumed.swap(NO_HOOK, SwapGate.NONE))
+        .hasMessageContaining("copied again");
+    table.executeOnBoth("ALTER TABLE t ADD note text; UPDATE t SET note = id");
+    retrySwapAndCompare(resumed, DDL);
+  }
+
+  @Test
+  void waitsForAViewThatPostgresWouldRefuseToAlter() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+    table.executeOnBoth("CREATE VIEW ids AS SELECT id, n FROM t");
+    assertThatThrownBy(() -> change.swap(NO_HOOK, SwapGate.NONE))
+        .hasMessageContaining("view " + table.getLiveNamespace() + ".ids");
+    table.executeOnBoth("DROP VIEW ids");
+    table.swapAndCompare(change);
+  }
+
+  private void retrySwapAndCompare(ChangeExecution change, String ddl) throws Exception {
+    retrySwap(change);
+    table.cleanUpChange(change);
+    table.executeIn(table.getControlNamespace(), ddl);
+    table.assertEqualToControl();
+  }
+
+  private static void retrySwap(ChangeExecution change) {
+    await()
+        .atMost(TableFixture.TIMEOUT)
+        .pollInSameThread()
+        .ignoreExceptionsMatching(
+            failure ->
+                failure instanceof SQLException cause
+                    && SqlFailures.getState(cause).startsWith("55"))
+        .untilAsserted(() -> change.swap(NO_HOOK, SwapGate.NONE));
+  }
+}
