@@ -44,7 +44,7 @@ public final class Participant {
     }
     ShardAction action = getAction(changeStep);
     boolean due =
-        action == ShardAction.DRAIN || action == ShardAction.PREPARE
+        (action == ShardAction.DRAIN || action == ShardAction.PREPARE)
             ? phase == ShardPhase.READY
             : action.isLegalFrom(phase);
     return due ? new StepVerdict.Perform(action) : new StepVerdict.Acknowledge();

@@ -3,6 +3,7 @@ package dev.lockstep.postgres.table;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.plan.ReservedNames;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.Connection;
 import java.util.List;
@@ -18,7 +19,8 @@ class RoutineRoleTest {
           .createTable(
               agent,
               "CREATE TABLE items (id int PRIMARY KEY) PARTITION BY RANGE (id)",
-              new SequenceStride(0, 1));
+              new SequenceStride(0, 1),
+              ReservedNames.NONE);
       Jdbc.execute(
           client,
           """

@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.change.copy;
 
-
 import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.change.plan.RowMapping;
 
