@@ -42,7 +42,7 @@ Submit to COMMITTED in `ControlPlaneScaleTest`, three alternating runs on an idl
 **Send the commit index on demand.** The outlier of 278 ms suggested that the first replica was the
 leader in that run, and that reads at followers were slow. They were: Ratis sends a new commit index
 only with the next entry or heartbeat, and every phase of a change is a write followed by reads.
-`CommitNotifier` triggers a heartbeat when a follower asks for a read index that it has not seen
+`FollowerRegistry` triggers a heartbeat when a follower asks for a read index that it has not seen
 committed. A follower's read after a write, 60 samples each, run side by side on a loaded machine:
 median 206 ms before and 29 ms after; maximum 226 ms and 68 ms. The table above predates this change.
 

@@ -44,8 +44,8 @@ record ChangePreflight(CatalogCache cache, ShardClient shards) {
         case ShardMethods.Estimated(ShardEstimate estimate, Map<String, Long> standbyFreeBytes) -> {
           estimates.add(estimate);
           Optional.ofNullable(topology.getShard(shardId).primary())
-              .ifPresent(primary -> freeBytes.put(primary, estimate.freeDiskBytes()));
-          standbyFreeBytes.forEach(freeBytes::putIfAbsent);
+              .ifPresent(primary -> freeBytes.merge(primary, estimate.freeDiskBytes(), Math::min));
+          standbyFreeBytes.forEach((node, bytes) -> freeBytes.merge(node, bytes, Math::min));
         }
         case ShardMethods.Refusal refusal -> throw createException(refusal);
         case null -> unreachableShardIds.add(shardId);

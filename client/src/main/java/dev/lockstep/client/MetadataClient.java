@@ -15,6 +15,7 @@ import dev.lockstep.rpc.RpcMethod;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,21 @@ public final class MetadataClient {
       witness.recordView(request.shardId(), view);
     }
     return result;
+  }
+
+  /**
+   * Returns a lower bound of the time since a primary of {@code shardId} last requested a serving
+   * lease. Any replica can grant one, so the future fails unless all of them answer.
+   */
+  public CompletableFuture<Duration> readLeaseAge(int shardId) {
+    return replicas.stream()
+        .map(
+            replica ->
+                rpc.callAsync(
+                    replica.name(), MetadataMethods.GET_LEASE_AGE, shardId, DEFAULT_TIMEOUT))
+        .reduce((first, second) -> first.thenCombine(second, Math::min))
+        .orElseThrow()
+        .thenApply(Duration::ofMillis);
   }
 
   private <Q, R> R callGroup(RpcMethod<Q, R> method, Q request, Duration timeout) {

@@ -15,6 +15,10 @@ public final class MetadataMethods {
   public static final RpcMethod<QueryRequest, JsonNode> QUERY =
       new RpcMethod<>("Query", QueryRequest.class, JsonNode.class);
 
+  /** Returns the milliseconds since a shard last requested a serving lease from this replica. */
+  public static final RpcMethod<Integer, Long> GET_LEASE_AGE =
+      new RpcMethod<>("GetLeaseAge", Integer.class, Long.class);
+
   private MetadataMethods() {}
 
   public record QueryRequest(Query<?> query) {}

@@ -18,18 +18,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores the highest metadata position on which a shard node has acted. Restarted metadata replicas
- * ask for it to detect that their disks are old. One per node. Thread-safe.
+ * Stores the highest metadata position on which a shard node has acted, or that the leader has sent
+ * to it. Restarted metadata replicas ask for it to detect that their disks are old. One per node.
+ * Thread-safe.
  */
 public final class MetadataWitness {
-  /** Returns the stored position, or 0 if the node has never read the metadata. */
-  public static final RpcMethod<String, Long> GET_POSITION =
-      new RpcMethod<>("GetWitnessedPosition", String.class, Long.class);
+  /** Returns the stored position, whose index is 0 if the node has never seen one. */
+  public static final RpcMethod<String, WitnessedPosition> GET_POSITION =
+      new RpcMethod<>("GetWitnessedPosition", String.class, WitnessedPosition.class);
+
+  /** Durably advances the stored position, and returns the result. */
+  public static final RpcMethod<WitnessedPosition, WitnessedPosition> STORE_POSITION =
+      new RpcMethod<>("StoreWitnessedPosition", WitnessedPosition.class, WitnessedPosition.class);
 
   private static final Logger LOG = LoggerFactory.getLogger(MetadataWitness.class);
   private static final int FORMAT_VERSION = 1;
 
-  private record StoredPosition(int formatVersion, long position) {}
+  private record StoredPosition(int formatVersion, long position, long term) {}
 
   /** The parts of a view on which a shard acts. Lease renewals modify none of them. */
   private record Fingerprint(
@@ -38,7 +43,7 @@ public final class MetadataWitness {
   private final Path file;
 
   private final Map<Integer, Fingerprint> fingerprints = new HashMap<>();
-  private volatile long position;
+  private volatile WitnessedPosition position = WitnessedPosition.NONE;
 
   /** Loads the stored position and registers {@link #GET_POSITION}. */
   MetadataWitness(NodeContext context) throws IOException {
@@ -51,13 +56,14 @@ public final class MetadataWitness {
             "%s has format version %d; expected %d"
                 .formatted(file, stored.formatVersion(), FORMAT_VERSION));
       }
-      position = stored.position();
+      position = new WitnessedPosition(stored.term(), stored.position());
     }
     context.rpcServer().register(GET_POSITION, _ -> position);
+    context.rpcServer().register(STORE_POSITION, this::storePosition);
   }
 
   long getPosition() {
-    return position;
+    return position.index();
   }
 
   /** Stores the position of {@code view} if it contains a new transition. */
@@ -70,17 +76,24 @@ public final class MetadataWitness {
             placement == null ? 0 : placement.term(),
             view.changes().stream()
                 .collect(Collectors.toMap(ShardChange::changeId, ShardChange::phase)));
-    if (view.position() <= position || fingerprint.equals(fingerprints.get(shardId))) {
+    if (view.position() <= position.index() || fingerprint.equals(fingerprints.get(shardId))) {
       return;
     }
     try {
-      DurableFiles.writeAtomically(
-          file, Json.toBytes(new StoredPosition(FORMAT_VERSION, view.position())));
+      storePosition(WitnessedPosition.ofIndex(view.position()));
     } catch (IOException failure) {
       // A node with a full disk must still learn that its change aborted.
       LOG.warn("shard={} cannot write {}", shardId, file, failure);
     }
-    position = view.position();
     fingerprints.put(shardId, fingerprint);
+  }
+
+  private synchronized WitnessedPosition storePosition(WitnessedPosition observed)
+      throws IOException {
+    WitnessedPosition advanced = observed.max(position);
+    position = advanced;
+    DurableFiles.writeAtomically(
+        file, Json.toBytes(new StoredPosition(FORMAT_VERSION, advanced.index(), advanced.term())));
+    return advanced;
   }
 }

@@ -1,6 +1,7 @@
 package dev.lockstep.cluster;
 
 import dev.lockstep.postgres.external.Fleet;
+import dev.lockstep.rpc.DiskFingerprint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -44,7 +45,13 @@ public final class TemporaryCluster implements AutoCloseable {
     try (ports;
         ClusterConnection connection = cluster.connection()) {
       cluster.kill();
-      new ProcessBuilder("rm", "-rf", connection.directory().toString()).start().waitFor();
+      new ProcessBuilder(
+              "rm",
+              "-rf",
+              connection.directory().toString(),
+              DiskFingerprint.getDirectory(connection.config().clusterId()).toString())
+          .start()
+          .waitFor();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     } catch (InterruptedException _) {

@@ -1,15 +1,13 @@
 package dev.lockstep.metadata;
 
 import dev.lockstep.client.MetadataWitness;
-import dev.lockstep.rpc.DurableFiles;
+import dev.lockstep.client.WitnessedPosition;
 import dev.lockstep.rpc.NodeConfig;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.NodeRole;
 import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.rpc.RpcMethod;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +32,7 @@ final class DiskVerifier implements AutoCloseable {
 
   private final NodeContext context;
   private final RaftServer.Division division;
+  private final RaftDisk disk;
   private final VoteGate gate;
   private final ReadBarrier readBarrier;
   private final Thread thread =
@@ -42,7 +41,12 @@ final class DiskVerifier implements AutoCloseable {
   private @Nullable String loggedReason;
 
   DiskVerifier(
-      NodeContext context, RaftServer.Division division, VoteGate gate, ReadBarrier readBarrier) {
+      NodeContext context,
+      RaftServer.Division division,
+      RaftDisk disk,
+      VoteGate gate,
+      ReadBarrier readBarrier) {
+    this.disk = disk;
     this.context = context;
     this.division = division;
     this.gate = gate;
@@ -52,15 +56,6 @@ final class DiskVerifier implements AutoCloseable {
   void start() {
     context.rpcServer().register(GET_STATUS, _ -> getLocalStatus());
     thread.start();
-  }
-
-  /**
-   * Records that this disk is a full member, as opposed to one that is empty or partly refilled.
-   */
-  void markAsMember() throws IOException {
-    if (!Files.exists(getMemberFile())) {
-      DurableFiles.writeAtomically(getMemberFile(), new byte[0]);
-    }
   }
 
   @Override
@@ -73,13 +68,13 @@ final class DiskVerifier implements AutoCloseable {
       while (!runSurvey() || !hasCaughtUp()) {
         Thread.sleep(SURVEY_INTERVAL);
       }
-      markAsMember();
+      disk.markAsCurrent();
       gate.open();
       LOG.info("index={} caught up", division.getInfo().getLastAppliedIndex());
     } catch (InterruptedException | RequestDeclinedException _) {
       LOG.info("stopped before catching up");
     } catch (IOException failure) {
-      LOG.error("cannot write {}; this replica will not answer", getMemberFile(), failure);
+      LOG.error("cannot write the member file; this replica will not answer", failure);
     }
   }
 
@@ -94,22 +89,29 @@ final class DiskVerifier implements AutoCloseable {
     long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - majoritySinceNanos);
     ReplicaSurvey survey =
         new ReplicaSurvey(
-            replicas.size(), getLocalStatus(), peers, witnesses.size(), List.of(), waitedMillis);
+            replicas.size(),
+            getLocalStatus(),
+            disk.isReplaced(),
+            peers,
+            witnesses.size(),
+            List.of(),
+            waitedMillis);
     if (survey.requiresWitnesses()) {
       // The replicas are asked last, so that a running group is never behind its witnesses.
-      List<Long> positions =
+      List<WitnessedPosition> positions =
           collectReplies(witnesses, MetadataWitness.GET_POSITION, WITNESS_TIMEOUT);
       survey =
           new ReplicaSurvey(
               replicas.size(),
               getLocalStatus(),
+              disk.isReplaced(),
               collectReplies(replicas, GET_STATUS, PEER_TIMEOUT),
               witnesses.size(),
               positions,
               waitedMillis);
     }
     if (survey.permitsBootstrap()) {
-      markAsMember();
+      disk.markAsCurrent();
     }
     gate.applySurvey(survey);
     String reason = survey.findWaitReason();
@@ -149,14 +151,10 @@ final class DiskVerifier implements AutoCloseable {
       last = division.getStateMachine().getLastAppliedTermIndex();
     }
     return new ReplicaSurvey.Status(
-        Files.exists(getMemberFile()),
+        disk.isMember(),
         gate.isOpen(),
         division.getInfo().getCurrentTerm(),
         last.getTerm(),
         last.getIndex());
-  }
-
-  private Path getMemberFile() {
-    return division.getRaftStorage().getStorageDir().getRoot().toPath().resolve("member");
   }
 }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GatedRpcType implements RpcType {
   static final String GATE_PARAMETER = "lockstep.vote-gate";
-  static final String NOTIFIER_PARAMETER = "lockstep.commit-notifier";
+  static final String FOLLOWERS_PARAMETER = "lockstep.followers";
 
   @Override
   public String name() {
@@ -42,13 +42,13 @@ public final class GatedRpcType implements RpcType {
 
   private static final class GatedFactory extends GrpcFactory {
     private final VoteGate gate;
-    private final CommitNotifier notifier;
+    private final FollowerRegistry followers;
     private volatile @Nullable GrpcServicesImpl services;
 
     GatedFactory(Parameters parameters) {
       super(parameters);
       gate = parameters.getNonNull(GATE_PARAMETER, VoteGate.class);
-      notifier = parameters.getNonNull(NOTIFIER_PARAMETER, CommitNotifier.class);
+      followers = parameters.getNonNull(FOLLOWERS_PARAMETER, FollowerRegistry.class);
     }
 
     @Override
@@ -72,7 +72,7 @@ public final class GatedRpcType implements RpcType {
     @Override
     public LogAppender newLogAppender(
         RaftServer.Division division, LeaderState state, FollowerInfo follower) {
-      return notifier.registerAppender(
+      return followers.registerAppender(
           new GrpcLogAppender(division, state, follower) {
             @Override
             public GrpcServicesImpl getServerRpc() {

@@ -1,6 +1,7 @@
 package dev.lockstep.metadata;
 
 import dev.lockstep.client.MetadataMethods;
+import dev.lockstep.core.metadata.Query;
 import dev.lockstep.rpc.Json;
 import dev.lockstep.rpc.LeaderCandidate;
 import dev.lockstep.rpc.Metrics;
@@ -18,6 +19,7 @@ public final class MetadataNode implements LeaderCandidate, NodeRelocation.Liste
   private static final Logger LOG = LoggerFactory.getLogger(MetadataNode.class);
 
   private final NodeContext context;
+  private final ServingLeaseTracker servingLeases = new ServingLeaseTracker();
   private volatile RaftReplica replica;
 
   private MetadataNode(NodeContext context) throws IOException {
@@ -35,10 +37,18 @@ public final class MetadataNode implements LeaderCandidate, NodeRelocation.Liste
         .rpcServer()
         .register(
             MetadataMethods.QUERY,
-            request -> Json.MAPPER.valueToTree(node.replica.executeQuery(request.query())));
+            request -> Json.MAPPER.valueToTree(node.executeQuery(request.query())));
+    context
+        .rpcServer()
+        .register(MetadataMethods.GET_LEASE_AGE, node.servingLeases::getLeaseAgeMillis);
     context.rpcServer().register(RestoreRequest.METHOD, node::restoreReplica);
     node.registerGauges();
     return node;
+  }
+
+  private <R> R executeQuery(Query<R> query) {
+    servingLeases.recordArrival(query);
+    return replica.executeQuery(query);
   }
 
   private void registerGauges() {

@@ -2,6 +2,7 @@ package dev.lockstep.metadata;
 
 import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
+import dev.lockstep.core.metadata.LeaseCommand;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.metadata.RejectionCode;
 import dev.lockstep.rpc.Json;
@@ -37,6 +38,7 @@ final class RaftReplica implements AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final ReadBarrier readBarrier;
+  private final RedundancyBarrier redundancyBarrier;
   private final DiskVerifier diskVerifier;
 
   /**
@@ -44,25 +46,27 @@ final class RaftReplica implements AutoCloseable {
    */
   RaftReplica(NodeContext context, @Nullable RestoreRequest seed) throws IOException {
     RaftGroup group = RaftSettings.createGroup(context.cluster());
+    RaftDisk disk = new RaftDisk(context);
     stateMachine = new RaftStateMachine(seed);
-    CommitNotifier notifier = new CommitNotifier();
+    FollowerRegistry followers = new FollowerRegistry();
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(context.node().name()))
             .setGroup(group)
             .setStateMachine(stateMachine)
             .setProperties(RaftSettings.createProperties(context))
-            .setParameters(RaftSettings.createParameters(context.credentials(), gate, notifier))
+            .setParameters(RaftSettings.createParameters(context.credentials(), gate, followers))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
     // Ratis keeps the first address of a peer, so those of the cluster file override the log's.
     server.getServerRpc().addRaftPeers(group.getPeers());
     server.start();
     division = server.getDivision(group.getGroupId());
-    readBarrier = new ReadBarrier(context, division, gate, notifier);
-    diskVerifier = new DiskVerifier(context, division, gate, readBarrier);
+    readBarrier = new ReadBarrier(context, division, gate, followers);
+    redundancyBarrier = new RedundancyBarrier(context, division, followers);
+    diskVerifier = new DiskVerifier(context, division, disk, gate, readBarrier);
     if (seed != null) {
-      diskVerifier.markAsMember();
+      disk.markAsCurrent();
     }
     diskVerifier.start();
   }
@@ -85,7 +89,9 @@ final class RaftReplica implements AutoCloseable {
           "this replica has not caught up since it started; see its log");
     }
     readBarrier.waitUntilCurrent();
-    return stateMachine.queryLocalState(query);
+    R result = stateMachine.queryLocalState(query);
+    redundancyBarrier.waitUntilRedundant(stateMachine.getLastCriticalEntry());
+    return result;
   }
 
   CommandResult executeCommand(Command command)
@@ -113,6 +119,9 @@ final class RaftReplica implements AutoCloseable {
         server.submitClientRequestAsync(request).get(COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     if (!reply.isSuccess()) {
       throw reply.getException();
+    }
+    if (!(command instanceof LeaseCommand.RenewLease)) {
+      redundancyBarrier.waitUntilRedundant(stateMachine.getLastCriticalEntry());
     }
     return Json.fromBytes(reply.getMessage().getContent().toByteArray(), CommandResult.class);
   }

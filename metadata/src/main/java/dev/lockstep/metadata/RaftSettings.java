@@ -45,10 +45,10 @@ final class RaftSettings {
   }
 
   static Parameters createParameters(
-      Credentials credentials, VoteGate gate, CommitNotifier notifier) {
+      Credentials credentials, VoteGate gate, FollowerRegistry followers) {
     Parameters parameters = new Parameters();
     parameters.put(GatedRpcType.GATE_PARAMETER, gate, VoteGate.class);
-    parameters.put(GatedRpcType.NOTIFIER_PARAMETER, notifier, CommitNotifier.class);
+    parameters.put(GatedRpcType.FOLLOWERS_PARAMETER, followers, FollowerRegistry.class);
     GrpcConfigKeys.TLS.setConf(
         parameters,
         GrpcTlsConfig.newBuilder()

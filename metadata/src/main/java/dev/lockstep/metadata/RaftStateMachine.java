@@ -1,5 +1,6 @@
 package dev.lockstep.metadata;
 
+import dev.lockstep.client.WitnessedPosition;
 import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.MetadataSnapshot;
@@ -48,6 +49,7 @@ final class RaftStateMachine extends BaseStateMachine {
   private final MetadataStateMachine machine = new MetadataStateMachine();
 
   private final @Nullable RestoreRequest seed;
+  private volatile WitnessedPosition lastCriticalEntry = WitnessedPosition.NONE;
 
   RaftStateMachine(@Nullable RestoreRequest seed) {
     this.seed = seed;
@@ -57,6 +59,11 @@ final class RaftStateMachine extends BaseStateMachine {
     return Message.valueOf(
         ByteString.copyFrom(new byte[] {ENTRY_FORMAT_VERSION})
             .concat(ByteString.copyFrom(Json.toBytes(command))));
+  }
+
+  /** Returns the last applied entry that must not be lost. */
+  WitnessedPosition getLastCriticalEntry() {
+    return lastCriticalEntry;
   }
 
   /** Answers from the applied state, which may be stale. */
@@ -106,15 +113,20 @@ final class RaftStateMachine extends BaseStateMachine {
     }
     CommandResult result =
         applyCommand(
-            entry.getIndex(), Json.fromBytes(data.substring(1).toByteArray(), Command.class));
+            new WitnessedPosition(entry.getTerm(), entry.getIndex()),
+            Json.fromBytes(data.substring(1).toByteArray(), Command.class));
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(
         Message.valueOf(ByteString.copyFrom(Json.toBytes(result))));
   }
 
   /** A malformed command fails identically on every replica, so it must not stop the group. */
-  private CommandResult applyCommand(long logIndex, Command command) {
+  private CommandResult applyCommand(WitnessedPosition entry, Command command) {
+    long logIndex = entry.index();
     try {
+      if (!machine.isRecomputable(command)) {
+        lastCriticalEntry = entry;
+      }
       return machine.apply(logIndex, command);
     } catch (RuntimeException failure) {
       LOG.error("index={} invalid command", logIndex, failure);
@@ -154,7 +166,9 @@ final class RaftStateMachine extends BaseStateMachine {
             .equals(snapshot.getFile().getFileDigest())) {
       throw new IOException("snapshot " + file + " does not match its checksum");
     }
-    machine.restoreSnapshot(Json.fromBytes(Files.readAllBytes(file), MetadataSnapshot.class));
+    MetadataSnapshot state = Json.fromBytes(Files.readAllBytes(file), MetadataSnapshot.class);
+    machine.restoreSnapshot(state);
+    lastCriticalEntry = new WitnessedPosition(snapshot.getTerm(), state.position());
     setLastAppliedTermIndex(snapshot.getTermIndex());
     LOG.info("index={} loaded snapshot", snapshot.getIndex());
   }

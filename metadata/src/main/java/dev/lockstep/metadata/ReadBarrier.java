@@ -32,7 +32,10 @@ final class ReadBarrier {
   private final SharedRead<Long> followerRead = new SharedRead<>(this::requestReadIndex);
 
   ReadBarrier(
-      NodeContext context, RaftServer.Division division, VoteGate gate, CommitNotifier notifier) {
+      NodeContext context,
+      RaftServer.Division division,
+      VoteGate gate,
+      FollowerRegistry followers) {
     this.context = context;
     this.division = division;
     this.termConfirmation = new TermConfirmation(context);
@@ -53,7 +56,7 @@ final class ReadBarrier {
             GET_READ_INDEX,
             followerName -> {
               long readIndex = leaderRead.read();
-              notifier.notifyFollower(followerName, readIndex);
+              followers.notifyFollower(followerName, readIndex);
               return readIndex;
             });
   }
@@ -75,14 +78,18 @@ final class ReadBarrier {
   }
 
   private long requestReadIndex() {
+    return callLeader(context, division, GET_READ_INDEX, context.node().name());
+  }
+
+  /** Calls the leader that {@code division} knows, and declines the request if that fails. */
+  static <Q, R> R callLeader(
+      NodeContext context, RaftServer.Division division, RpcMethod<Q, R> method, Q request) {
     RaftPeerId leader = division.getInfo().getLeaderId();
     if (leader == null) {
       throw new RequestDeclinedException("the metadata group has no leader");
     }
     try {
-      return context
-          .rpcClient()
-          .call(leader.toString(), GET_READ_INDEX, context.node().name(), TIMEOUT);
+      return context.rpcClient().call(leader.toString(), method, request, TIMEOUT);
     } catch (RpcException failure) {
       throw new RequestDeclinedException(String.valueOf(failure.getMessage()));
     }

@@ -1,5 +1,6 @@
 package dev.lockstep.metadata;
 
+import dev.lockstep.client.WitnessedPosition;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a restarted replica has learned about the group, and the rules that follow from it.
  *
+ * @param diskReplaced whether the local files are known not to be those that the replica last wrote
  * @param peers the other replicas that answered
  * @param witnessedPositions the answers of shard nodes
  * @param waitedMillis how long a majority of the replicas has been answering
@@ -15,9 +17,10 @@ import org.jspecify.annotations.Nullable;
 record ReplicaSurvey(
     int replicaCount,
     Status local,
+    boolean diskReplaced,
     List<Status> peers,
     int witnessCount,
-    List<Long> witnessedPositions,
+    List<WitnessedPosition> witnessedPositions,
     long waitedMillis) {
   /** How long a bare majority waits for another replica before it relies on the witnesses. */
   static final long PEER_TIMEOUT_MILLIS = 3_000;
@@ -55,7 +58,7 @@ record ReplicaSurvey(
     return hasAllPeers()
         && (replicaCount == 1 || streamReplicas().allMatch(status -> status.lastIndex() < 0))
         && hasWitnessMajority()
-        && getWitnessedPosition() == 0;
+        && getWitnessedPosition().index() == 0;
   }
 
   /** Returns why the local replica must not take part in Raft yet, or null if it may. */
@@ -63,14 +66,17 @@ record ReplicaSurvey(
     if (!requiresWitnesses() || permitsBootstrap()) {
       return null;
     }
-    if (streamReplicas()
-        .allMatch(status -> Math.max(0, status.lastIndex()) < getWitnessedPosition())) {
+    if (streamReplicas().noneMatch(status -> reachesWitnesses(status.getLastEntry()))) {
       return "shard nodes have seen position %d, which no reachable replica has; start the other replicas or run 'lockstep metadata recover'"
-          .formatted(getWitnessedPosition());
+          .formatted(getWitnessedPosition().index());
     }
     if (!hasEnoughPeers() && !local.member()) {
       return "this replica has no data; it requires a majority of replicas with data, or in a new"
           + " cluster every replica and a majority of the shard nodes";
+    }
+    if (diskReplaced && !hasEnoughPeers() && !hasAllPeers()) {
+      return "the files of this replica were replaced, so it does not count toward a majority;"
+          + " start another replica";
     }
     if (!hasWitnessMajority() && waitedMillis < WITNESS_TIMEOUT_MILLIS) {
       return "a majority of the shard nodes has not answered";
@@ -83,14 +89,26 @@ record ReplicaSurvey(
 
   /** Returns whether a candidate's log contains everything that the local disk may have lost. */
   boolean permitsVoteFor(TermIndex lastEntry) {
-    long witnessedPosition = getWitnessedPosition();
-    return (witnessedPosition == 0 || lastEntry.getIndex() >= witnessedPosition)
+    return reachesWitnesses(lastEntry)
         && streamReplicas().allMatch(status -> lastEntry.compareTo(status.getLastEntry()) >= 0);
   }
 
-  /** Returns whether no peer knows a later term, which the local disk may have forgotten. */
+  /** Returns whether no other node knows a later term, which the local disk may have forgotten. */
   boolean permitsLeaderOf(long term) {
-    return peers.stream().allMatch(status -> term >= status.currentTerm());
+    return term >= getHighestTerm();
+  }
+
+  /** Returns the highest term that a peer or a witness knows. */
+  long getHighestTerm() {
+    return peers.stream()
+        .mapToLong(Status::currentTerm)
+        .reduce(getWitnessedPosition().term(), Math::max);
+  }
+
+  private boolean reachesWitnesses(TermIndex lastEntry) {
+    WitnessedPosition witnessed = getWitnessedPosition();
+    return witnessed.index() == 0
+        || (lastEntry.getTerm() >= witnessed.term() && lastEntry.getIndex() >= witnessed.index());
   }
 
   private boolean hasAllPeers() {
@@ -101,8 +119,8 @@ record ReplicaSurvey(
     return witnessedPositions.size() > witnessCount / 2;
   }
 
-  private long getWitnessedPosition() {
-    return witnessedPositions.stream().mapToLong(Long::longValue).max().orElse(0);
+  private WitnessedPosition getWitnessedPosition() {
+    return witnessedPositions.stream().reduce(WitnessedPosition.NONE, WitnessedPosition::max);
   }
 
   private Stream<Status> streamReplicas() {

@@ -15,6 +15,9 @@ final class VoteGate {
   private volatile boolean open;
   private volatile @Nullable ReplicaSurvey survey;
 
+  /** The highest term in which this replica may have cast a vote that its disk has lost. */
+  private volatile long lastUncertainTerm = Long.MAX_VALUE;
+
   boolean isOpen() {
     return open;
   }
@@ -26,7 +29,11 @@ final class VoteGate {
 
   /** Permits the messages that {@code latest} proves safe. */
   void applySurvey(ReplicaSurvey latest) {
-    survey = latest.findWaitReason() == null ? latest : null;
+    boolean conclusive = latest.findWaitReason() == null;
+    if (conclusive && lastUncertainTerm == Long.MAX_VALUE) {
+      lastUncertainTerm = latest.getHighestTerm();
+    }
+    survey = conclusive ? latest : null;
   }
 
   boolean permitsLeaderOf(long term) {
@@ -38,7 +45,9 @@ final class VoteGate {
     return switch (message) {
       case RequestVoteRequestProto vote ->
           isPermitted(
-              current -> current.permitsVoteFor(TermIndex.valueOf(vote.getCandidateLastEntry())));
+              current ->
+                  (vote.getPreVote() || vote.getCandidateTerm() > lastUncertainTerm)
+                      && current.permitsVoteFor(TermIndex.valueOf(vote.getCandidateLastEntry())));
       case AppendEntriesRequestProto append -> permitsLeaderOf(append.getLeaderTerm());
       case InstallSnapshotRequestProto snapshot -> permitsLeaderOf(snapshot.getLeaderTerm());
       default -> true;

@@ -2,9 +2,12 @@ package dev.lockstep.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.client.WitnessedPosition;
 import dev.lockstep.metadata.ReplicaSurvey.Status;
+import dev.lockstep.rpc.Json;
 import java.util.Collections;
 import java.util.List;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.junit.jupiter.api.Test;
 
 class ReplicaSurveyTest {
@@ -14,7 +17,59 @@ class ReplicaSurveyTest {
 
   private static ReplicaSurvey createSurvey(
       Status local, List<Status> peers, List<Long> witnessedPositions, long waitedMillis) {
-    return new ReplicaSurvey(5, local, peers, 3, witnessedPositions, waitedMillis);
+    return new ReplicaSurvey(
+        5,
+        local,
+        false,
+        peers,
+        3,
+        witnessedPositions.stream().map(WitnessedPosition::ofIndex).toList(),
+        waitedMillis);
+  }
+
+  @Test
+  void uncommittedEntriesOfAnEarlierTermDoNotReachAWitness() {
+    List<WitnessedPosition> witnessed = Collections.nCopies(3, new WitnessedPosition(2, 90));
+
+    assertThat(
+            new ReplicaSurvey(5, OLD, false, List.of(OLD, OLD), 3, witnessed, 60_000)
+                .findWaitReason())
+        .contains("position 90");
+  }
+
+  @Test
+  void replacedDiskCompletesNoMajority() {
+    assertThat(
+            new ReplicaSurvey(5, OLD, true, List.of(OLD, OLD), 3, List.of(), 60_000)
+                .findWaitReason())
+        .contains("replaced");
+    assertThat(
+            new ReplicaSurvey(5, OLD, true, List.of(OLD, OLD, OLD), 3, List.of(), 60_000)
+                .findWaitReason())
+        .isNull();
+  }
+
+  @Test
+  void restartedReplicaVotesOnlyInTermsThatBeginAfterItsFirstSurvey() {
+    VoteGate gate = new VoteGate();
+    RequestVoteRequestProto.Builder request =
+        RequestVoteRequestProto.newBuilder()
+            .setCandidateLastEntry(CURRENT.getLastEntry().toProto());
+    gate.applySurvey(createSurvey(OLD, List.of(OLD, OLD, CURRENT), List.of(), 0));
+    gate.applySurvey(
+        createSurvey(OLD, List.of(OLD, OLD, new Status(true, true, 3, 2, 200)), List.of(), 0));
+
+    assertThat(gate.permitsMessage(request.setCandidateTerm(3).build())).isTrue();
+    assertThat(gate.permitsMessage(request.setCandidateTerm(2).build())).isFalse();
+    assertThat(gate.permitsMessage(request.setPreVote(true).build())).isTrue();
+  }
+
+  @Test
+  void readsTheWitnessReplyOfAnEarlierRelease() {
+    WitnessedPosition position = new WitnessedPosition(2, 7);
+
+    assertThat(Json.fromText("7", WitnessedPosition.class)).isEqualTo(WitnessedPosition.ofIndex(7));
+    assertThat(Json.fromText(Json.toText(position), WitnessedPosition.class)).isEqualTo(position);
   }
 
   @Test
@@ -32,9 +87,14 @@ class ReplicaSurveyTest {
   @Test
   void soleReplicaBootstrapsAfterElectingItself() {
     Status elected = new Status(false, false, 1, 1, 0);
-    assertThat(new ReplicaSurvey(1, elected, List.of(), 1, List.of(0L), 0).findWaitReason())
+    assertThat(
+            new ReplicaSurvey(1, elected, false, List.of(), 1, List.of(WitnessedPosition.NONE), 0)
+                .findWaitReason())
         .isNull();
-    assertThat(new ReplicaSurvey(1, elected, List.of(), 1, List.of(7L), 0).findWaitReason())
+    assertThat(
+            new ReplicaSurvey(
+                    1, elected, false, List.of(), 1, List.of(WitnessedPosition.ofIndex(7)), 0)
+                .findWaitReason())
         .contains("position 7");
   }
 

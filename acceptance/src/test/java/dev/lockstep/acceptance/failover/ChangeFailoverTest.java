@@ -2,12 +2,15 @@ package dev.lockstep.acceptance.failover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.bench.StandardChange;
 import dev.lockstep.client.ShardMethods;
+import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.Sql;
+import dev.lockstep.core.failover.StandbyLagPolicy;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.PartitionPhase;
@@ -16,15 +19,21 @@ import dev.lockstep.core.model.ShardReport;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.server.PostgresLogin;
+import dev.lockstep.postgres.server.PostgresRole;
+import dev.lockstep.postgres.server.PostgresServer;
+import dev.lockstep.rpc.NodeConfig;
 import dev.lockstep.testkit.CommandOutput;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Kills the busiest shard's primary in each phase of a change, which must still commit. */
+/** Faults of the busiest shard's primary in each phase of a change, and of one of its standbys. */
 class ChangeFailoverTest extends LoadedClusterTestBase {
   private String changeId;
 
@@ -137,6 +146,81 @@ class ChangeFailoverTest extends LoadedClusterTestBase {
       primary.kill();
     }
     assertCommitted();
+  }
+
+  @Test
+  void holdsTheCopyWhileOneStandbyLags() throws Exception {
+    String standby = loaded.readPlacement(shardId).listStandbys().getLast();
+    try (Connection lagging = connectAsAdmin(cluster.getNode(standby).config());
+        Connection writer = cluster.connectToShard(shardId)) {
+      Jdbc.execute(lagging, "SELECT pg_wal_replay_pause()");
+      try {
+        Jdbc.execute(
+            writer,
+            "SELECT pg_logical_emit_message(true, '', repeat('x', %d))"
+                .formatted(2 * StandbyLagPolicy.MIN_LAG_LIMIT_BYTES));
+        submitChange();
+
+        ShardReport held =
+            await()
+                .atMost(LoadedCluster.TIMEOUT)
+                .until(
+                    this::readReport,
+                    report -> Objects.toString(report.waitingFor()).contains("standby"));
+        assertThat(held.partitions()).allMatch(partition -> partition.copiedRows() == 0);
+        // The standby makes no progress, so it delays the change only until the stall timeout.
+        runCli("wait", changeId);
+      } finally {
+        // Replay may cancel this statement as soon as it resumes.
+        await()
+            .atMost(LoadedCluster.TIMEOUT)
+            .ignoreExceptions()
+            .untilAsserted(() -> Jdbc.execute(lagging, "SELECT pg_wal_replay_resume()"));
+      }
+    }
+    loaded.assertNoViolations();
+  }
+
+  @Test
+  void abortsBeforeTheDiskOfAStandbyIsFull() throws Exception {
+    String standbyName = loaded.readPlacement(shardId).listStandbys().getLast();
+    LocalNode standby = cluster.getNode(standbyName);
+    Path disk = standby.getDataDirectory().resolve("shard-" + shardId);
+    standby.kill();
+    var mount =
+        new ProcessBuilder("mount", "-t", "tmpfs", "-o", "size=2g", "tmpfs", disk.toString());
+    assumeTrue(CommandOutput.runProcess(mount).exitCode() == 0, "requires the privilege to mount");
+    try {
+      cluster.getCluster().start();
+      cluster.awaitReplicasCaughtUp(LoadedCluster.TIMEOUT);
+      submitChange("--postpone", "--max-rows-per-second", "200");
+      awaitPhase(shardId, "COPYING");
+      long freeBytes = 256 << 20;
+      LoadedCluster.runCommand(
+          "fallocate", "-l", disk.toFile().getUsableSpace() - freeBytes, disk.resolve("filler"));
+
+      assertThat(cluster.runCli("wait", changeId).toString())
+          .contains("ABORTED", "MiB are free on " + standbyName);
+      String sql = StandardChange.B.buildStatements(loaded.readTable().name()).getFirst();
+      assertThat(runCli("alter", "--dry-run", "--json", "-c", sql).parseJson().get("nodes"))
+          .filteredOn(node -> node.get("free_bytes").asLong() < 2 * freeBytes)
+          .extracting(node -> node.get("node").asText())
+          .containsExactly(standbyName);
+      loaded.assertNoViolations();
+    } finally {
+      standby.kill();
+      LoadedCluster.runCommand("umount", "--lazy", disk);
+    }
+  }
+
+  private Connection connectAsAdmin(NodeConfig node) throws SQLException {
+    return new PostgresLogin(
+            node.host(),
+            node.getPostgresPort(shardId),
+            PostgresServer.DATABASE,
+            PostgresRole.ADMIN.getRoleName(),
+            cluster.getConnection().credentials().getPasswords().postgresSuperuser())
+        .openConnection();
   }
 
   private int getOtherShardId() {

@@ -1,10 +1,14 @@
 package dev.lockstep.acceptance.failover;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.core.failover.Election;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.WalPosition;
+import dev.lockstep.rpc.NodeRole;
+import dev.lockstep.testkit.CommandOutput;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +22,31 @@ class ShardDiskLossTest extends LoadedClusterTestBase {
     LoadedCluster.runCommand("rm", "-r", primary.getDataDirectory());
     primary.start();
     loaded.awaitFailover(shardId, term);
+    loaded.assertRecoveredWithoutLoss();
+  }
+
+  @Test
+  void recoversLostMetadataAfterEveryNodeRestarted() throws Exception {
+    primary.kill();
+    loaded.awaitFailover(shardId, term);
+    Table expectedTable = loaded.readTable();
+
+    cluster.getCluster().kill();
+    List<LocalNode> otherNodes =
+        cluster.getCluster().getNodes().stream().filter(node -> !node.equals(primary)).toList();
+    for (LocalNode node : otherNodes) {
+      if (node.config().role() == NodeRole.METADATA) {
+        LoadedCluster.runCommand("rm", "-r", node.getDataDirectory());
+      }
+    }
+    cluster.getCluster().startNodes(otherNodes);
+    CommandOutput refusal = cluster.runCli("metadata", "recover");
+    cluster.getCluster().startNodes(List.of(primary));
+    CommandOutput recovery = cluster.runCli("metadata", "recover");
+
+    assertThat(recovery.exitCode()).as(recovery.stderr()).isZero();
+    assertThat(refusal.stderr()).contains("start " + primary.config().name());
+    assertThat(loaded.readTable()).isEqualTo(expectedTable);
     loaded.assertRecoveredWithoutLoss();
   }
 

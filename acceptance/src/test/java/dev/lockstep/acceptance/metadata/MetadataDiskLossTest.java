@@ -27,11 +27,11 @@ class MetadataDiskLossTest {
       Path oldDisk = copyDisk(group.getReplica(2));
       group.killReplicas(3, 4);
       group.writeKey("on-three");
-      group.updateWitness();
       group.killReplicas(0, 1, 2);
       removeDisk(group.getReplica(2));
       Files.move(oldDisk, group.getReplica(2).getDataDirectory());
 
+      group.deleteDiskFingerprints();
       group.startReplicas(2, 3, 4);
       assertThatThrownBy(() -> group.containsKey("on-three", Duration.ofSeconds(10)))
           .isInstanceOf(MetadataUnavailableException.class);

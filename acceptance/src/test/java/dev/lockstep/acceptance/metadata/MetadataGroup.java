@@ -12,6 +12,7 @@ import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.cluster.TemporaryCluster;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.rpc.DiskFingerprint;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.NodeHealth;
 import java.time.Duration;
@@ -62,6 +63,12 @@ final class MetadataGroup implements AutoCloseable {
     for (int index : indexes) {
       getReplica(index).kill();
     }
+  }
+
+  /** Has the effect of a host restart on the stopped replicas. */
+  void deleteDiskFingerprints() throws Exception {
+    String directory = DiskFingerprint.getDirectory(connection.config().clusterId()).toString();
+    assertThat(new ProcessBuilder("rm", "-r", directory).start().waitFor()).isZero();
   }
 
   int waitForLeader() {

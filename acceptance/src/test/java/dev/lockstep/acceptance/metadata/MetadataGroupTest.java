@@ -4,6 +4,8 @@ import static dev.lockstep.acceptance.metadata.MetadataGroup.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.lockstep.client.MetadataClient;
+import dev.lockstep.client.MetadataMethods;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.CoordinatorLease;
@@ -57,6 +59,32 @@ class MetadataGroupTest {
         group.getReplica(leader).resume();
         assertThat(staleReads).noneMatch(CompletableFuture::join);
       }
+    }
+  }
+
+  @Test
+  void leaseAgeCoversARenewalThroughAnyReplica() throws Exception {
+    try (MetadataGroup group = new MetadataGroup()) {
+      group.writeKey("key");
+      ClusterConnection connection = group.getCluster().connection();
+      MetadataClient metadata = connection.metadata();
+      var renewal = new MetadataMethods.QueryRequest(new Query.GetShardView(0, List.of(), 0));
+      for (int index = 0; index < 5; index++) {
+        group.assertReplicaContainsKey(index, "key");
+        await()
+            .atMost(TIMEOUT)
+            .until(
+                () ->
+                    metadata.readLeaseAge(0).exceptionally(_ -> Duration.ZERO).get().toMillis()
+                        > 300);
+        long sentNanos = System.nanoTime();
+        connection.rpcClient().call("metadata-" + index, MetadataMethods.QUERY, renewal, TIMEOUT);
+        assertThat(metadata.readLeaseAge(0).get())
+            .isLessThanOrEqualTo(Duration.ofNanos(System.nanoTime() - sentNanos));
+      }
+
+      group.killReplicas(4);
+      assertThat(metadata.readLeaseAge(0)).failsWithin(TIMEOUT);
     }
   }
 

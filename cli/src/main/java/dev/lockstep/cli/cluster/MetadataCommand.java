@@ -16,7 +16,8 @@ public final class MetadataCommand {
       description =
           "Rebuilds the metadata from the shards after a majority of its disks is lost. Every"
               + " metadata replica and every shard must be running.")
-  void recoverMetadata(@Mixin ClusterOption cluster, @Mixin JsonOption json) throws IOException {
+  void recoverMetadata(@Mixin ClusterOption cluster, @Mixin JsonOption json)
+      throws IOException, InterruptedException {
     try (ClusterConnection connection = cluster.openConnection()) {
       json.printReport(
           new MetadataRecovery(connection.config(), connection.rpcClient()).recoverGroup(),

@@ -14,15 +14,15 @@ import java.util.Optional;
  *
  * <p>An acknowledged write is on a majority, so a replica that is at least as advanced as a
  * detached majority has it. That argument fails for a voter on an old disk. A voter that is behind
- * its own recorded position therefore does not count, one that has not caught up since it started
- * counts only after all replicas answered or a timeout passed, and the winner must reach the
- * shard's recorded position.
+ * its own recorded position therefore does not count, and the winner must reach the shard's
+ * recorded position. Those positions lag, so a replica may be absent only if every write is on a
+ * voter whose disk is {@linkplain ReplicaStatus#isVerified verified}.
  */
 public final class Election {
   /** How long an election waits for the remaining replica before it trusts a restarted voter. */
   public static final long RESTARTED_VOTER_DELAY_MILLIS = 5_000;
 
-  private record Vote(String nodeName, WalPosition position, boolean caughtUp) {}
+  private record Vote(String nodeName, WalPosition position, boolean caughtUp, boolean verified) {}
 
   private Election() {}
 
@@ -41,7 +41,7 @@ public final class Election {
           && isDetached(status, placement)
           && status.position() != null
           && status.position().isAtLeast(placement.getReplicaPosition(nodeName))) {
-        votes.add(new Vote(nodeName, status.position(), status.caughtUp()));
+        votes.add(new Vote(nodeName, status.position(), status.caughtUp(), status.isVerified()));
       }
     }
     // A running standby needs no crash recovery. The stable sort keeps the order of preference.
@@ -49,7 +49,9 @@ public final class Election {
     boolean allAnswered = countDetached(placement, statuses) == placement.replicas().size();
     boolean trustsRestartedVoters =
         votes.size() >= placement.getMajoritySize()
-            && (allAnswered || majorityAgeMillis >= RESTARTED_VOTER_DELAY_MILLIS);
+            && (allAnswered
+                || (majorityAgeMillis >= RESTARTED_VOTER_DELAY_MILLIS
+                    && hasVerifiedCopyOfEveryWrite(placement, votes)));
     for (Vote candidate : votes) {
       List<Vote> supporters =
           votes.stream().filter(vote -> candidate.position().isAtLeast(vote.position())).toList();
@@ -65,6 +67,12 @@ public final class Election {
       }
     }
     return Optional.empty();
+  }
+
+  private static boolean hasVerifiedCopyOfEveryWrite(ShardPlacement placement, List<Vote> votes) {
+    List<String> verified = votes.stream().filter(Vote::verified).map(Vote::nodeName).toList();
+    return verified.size() >= placement.getMajoritySize()
+        || verified.stream().anyMatch(placement::hasReceivedEveryWrite);
   }
 
   static long countDetached(ShardPlacement placement, Map<String, ReplicaStatus> statuses) {

@@ -27,6 +27,16 @@ public final class MetadataStateMachine {
     };
   }
 
+  /**
+   * Returns whether applying {@code command} now would only refresh values that are sent
+   * periodically.
+   */
+  public boolean isRecomputable(Command command) {
+    return command instanceof LeaseCommand.RenewLease
+        || (command instanceof PlacementCommand.RecordPositions record
+            && record.positions().stream().allMatch(placementHandler::continuesTerm));
+  }
+
   /** Answers {@code query} from the applied state. */
   public <R> R query(Query<R> query) {
     return query.resultType().cast(queryHandler.answerQuery(query));

@@ -1,5 +1,6 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.WalPosition;
 import java.util.List;
 
@@ -24,6 +25,10 @@ public sealed interface PlacementCommand extends Command {
 
   /** Advances the witnesses of shards that are still in the term of the given position. */
   record RecordPositions(List<ReplicatedPosition> positions) implements PlacementCommand {}
+
+  /** Records the commit quorum of the primary of {@code term}. Rejected if that term has ended. */
+  record RequireStandby(int shardId, long term, ShardPlacement.RequiredStandby required)
+      implements PlacementCommand {}
 
   /** Moves a shard from {@code expectedTerm} to {@code newTerm}. */
   record ElectionStart(int shardId, long expectedTerm, long newTerm, String reason) {}

@@ -6,6 +6,7 @@ import dev.lockstep.core.metadata.PlacementCommand.ElectionStart;
 import dev.lockstep.core.metadata.PlacementCommand.InitializeTopology;
 import dev.lockstep.core.metadata.PlacementCommand.RecordPositions;
 import dev.lockstep.core.metadata.PlacementCommand.ReplicatedPosition;
+import dev.lockstep.core.metadata.PlacementCommand.RequireStandby;
 import dev.lockstep.core.metadata.PlacementCommand.StartElections;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.TimelineEvent;
@@ -27,11 +28,36 @@ final class PlacementHandler {
       case StartElections start -> applyInEpoch(start.epoch(), () -> startElections(start));
       case CompleteElections complete ->
           applyInEpoch(complete.epoch(), () -> complete.results().forEach(this::completeElection));
+      case RequireStandby require -> requireStandby(require);
       case RecordPositions record -> {
         record.positions().forEach(this::recordPosition);
         yield state.acceptCommand();
       }
     };
+  }
+
+  /** Returns whether the shard already has a position in the term of {@code replicated}. */
+  boolean continuesTerm(ReplicatedPosition replicated) {
+    int shardId = replicated.shardId();
+    return shardId >= 0
+        && shardId < state.placements.size()
+        && state.placements.get(shardId).replicatedPosition().term()
+            == replicated.position().term();
+  }
+
+  private CommandResult requireStandby(RequireStandby command) {
+    boolean updated =
+        updatePlacement(
+            command.shardId(),
+            placement ->
+                placement.term() == command.term()
+                    && placement.replicatedPosition().term() == command.term(),
+            placement -> placement.withRequiredStandby(command.required()));
+    return updated
+        ? state.acceptCommand()
+        : new CommandResult.Rejected(
+            RejectionCode.STALE_EPOCH,
+            "shard %d does not serve in term %d".formatted(command.shardId(), command.term()));
   }
 
   private CommandResult initializeTopology(InitializeTopology command) {

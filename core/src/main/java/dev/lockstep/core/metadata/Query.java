@@ -38,9 +38,14 @@ public sealed interface Query<R> {
    */
   record GetShardView(int shardId, List<String> changeIds, long knownCatalogVersion)
       implements Query<ShardView> {
-    /** Creates a query that never returns the catalog. */
+    /** Creates a query that never returns the catalog and grants no serving lease. */
     public GetShardView(int shardId, List<String> changeIds) {
       this(shardId, changeIds, Long.MAX_VALUE);
+    }
+
+    /** Returns whether the sender is a primary, which may use the result as a serving lease. */
+    public boolean grantsServingLease() {
+      return knownCatalogVersion != Long.MAX_VALUE;
     }
 
     @Override

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicatedBy the primary that wrote {@code replicatedPosition}, or null if no primary has
  *     ever served
  * @param replicaPositions for each node, a replicated position that its own disk has reached
+ * @param requiredStandby the commit quorum of {@code replicatedBy}, or null if it has recorded none
  */
 public record ShardPlacement(
     int shardId,
@@ -29,7 +30,16 @@ public record ShardPlacement(
     WalPosition electedPosition,
     WalPosition replicatedPosition,
     @Nullable String replicatedBy,
-    Map<String, WalPosition> replicaPositions) {
+    Map<String, WalPosition> replicaPositions,
+    @Nullable RequiredStandby requiredStandby) {
+
+  /**
+   * The standby that has every acknowledged write, because no other can acknowledge one.
+   *
+   * @param sequenceNumber orders the records of one term
+   * @param nodeName null if either standby can acknowledge
+   */
+  public record RequiredStandby(long sequenceNumber, @Nullable String nodeName) {}
 
   /** Returns the placement of a shard whose preferred primary may create the data directory. */
   public static ShardPlacement createUninitialized(int shardId, List<String> replicas) {
@@ -41,7 +51,8 @@ public record ShardPlacement(
         WalPosition.NONE,
         WalPosition.NONE,
         null,
-        Map.of());
+        Map.of(),
+        null);
   }
 
   /**
@@ -83,7 +94,8 @@ public record ShardPlacement(
         WalPosition.NONE,
         replicatedPosition,
         replicatedBy,
-        replicaPositions);
+        replicaPositions,
+        requiredStandby);
   }
 
   public ShardPlacement withPrimary(String nodeName, WalPosition position) {
@@ -95,7 +107,24 @@ public record ShardPlacement(
         position,
         replicatedPosition,
         replicatedBy,
-        replicaPositions);
+        replicaPositions,
+        requiredStandby);
+  }
+
+  /** Applies {@code required} unless a later record was applied. */
+  public ShardPlacement withRequiredStandby(RequiredStandby required) {
+    return requiredStandby != null && requiredStandby.sequenceNumber() > required.sequenceNumber()
+        ? this
+        : new ShardPlacement(
+            shardId,
+            replicas,
+            primary,
+            term,
+            electedPosition,
+            replicatedPosition,
+            replicatedBy,
+            replicaPositions,
+            required);
   }
 
   public ShardPlacement withReplicatedPosition(WalPosition position) {
@@ -114,7 +143,18 @@ public record ShardPlacement(
         electedPosition,
         replicatedPosition.max(position),
         primary,
-        Collections.unmodifiableMap(positions));
+        Collections.unmodifiableMap(positions),
+        position.term() == replicatedPosition.term() ? requiredStandby : null);
+  }
+
+  /**
+   * Returns whether every acknowledged write is known to have reached the disk of {@code nodeName}.
+   */
+  public boolean hasReceivedEveryWrite(String nodeName) {
+    // A recovered placement has the LSN 0, and only assumes who the last primary was.
+    return replicatedPosition.lsn() > 0
+        && (nodeName.equals(replicatedBy)
+            || (requiredStandby != null && nodeName.equals(requiredStandby.nodeName())));
   }
 
   /** Returns a position that {@code nodeName} has reached, unless its disk was rolled back. */

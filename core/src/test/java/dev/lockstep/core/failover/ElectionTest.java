@@ -13,6 +13,8 @@ import org.junit.jupiter.api.Test;
 class ElectionTest {
   private static final long AFTER_DELAY = Election.RESTARTED_VOTER_DELAY_MILLIS;
 
+  private static final ReplicaStatus.Disk VERIFIED_DISK = new ReplicaStatus.Disk(0, true);
+
   /** Node a served term 1 up to at least LSN 100, and term 3 is open. */
   private static final ShardPlacement PLACEMENT =
       ShardPlacement.createUninitialized(0, List.of("a", "b", "c"))
@@ -45,7 +47,8 @@ class ElectionTest {
   @Test
   void waitsForTheThirdReplicaBeforeTrustingARestartedVoter() {
     Map<String, ReplicaStatus> votes =
-        Map.of("b", createVote(1, 110, false), "c", createVote(1, 120, true));
+        Map.of(
+            "b", createVote(1, 110, false).withDisk(VERIFIED_DISK), "c", createVote(1, 120, true));
     assertThat(chooseWinner(votes, AFTER_DELAY - 1)).isEmpty();
     assertThat(chooseWinner(votes, AFTER_DELAY)).contains("c");
   }
@@ -78,6 +81,25 @@ class ElectionTest {
                     createVote(1, 120, true)),
                 0))
         .contains("b");
+  }
+
+  @Test
+  void countsAnUnverifiedDiskOnlyBesideAReplicaThatReceivedEveryWrite() {
+    ReplicaStatus unverified = createVote(1, 110, false);
+    ReplicaStatus verified = createVote(1, 120, false).withDisk(VERIFIED_DISK);
+    Map<String, ReplicaStatus> standbys = Map.of("b", unverified, "c", verified);
+    var exclusion = new ShardPlacement.RequiredStandby(1, "c");
+    ShardPlacement readmitted =
+        PLACEMENT.withRequiredStandby(new ShardPlacement.RequiredStandby(2, null));
+
+    assertThat(chooseWinner(standbys, AFTER_DELAY)).isEmpty();
+    assertThat(chooseWinner(Map.of("a", verified, "b", unverified), AFTER_DELAY)).contains("a");
+    assertThat(
+            Election.chooseWinner(PLACEMENT.withRequiredStandby(exclusion), standbys, AFTER_DELAY))
+        .isPresent();
+    assertThat(
+            Election.chooseWinner(readmitted.withRequiredStandby(exclusion), standbys, AFTER_DELAY))
+        .isEmpty();
   }
 
   @Test

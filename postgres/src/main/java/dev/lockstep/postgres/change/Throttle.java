@@ -47,8 +47,10 @@ public final class Throttle {
   private long nextChunkNanos = System.nanoTime();
   private long idleUntilNanos = System.nanoTime();
 
-  private final AtomicLong lastSampleNanos = new AtomicLong(System.nanoTime());
-  private volatile Optional<String> replicationDelay = Optional.empty();
+  private final AtomicLong lastSampleNanos =
+      new AtomicLong(System.nanoTime() - SAMPLE_INTERVAL.toNanos());
+  private volatile Optional<String> replicationDelay =
+      Optional.of("the first sample of the replication lag");
 
   // Guarded by rateQueue.
   private double rowCredit;

@@ -66,6 +66,11 @@ public final class PostgresServer implements AutoCloseable {
         && !Files.exists(directory.resolvePath(DataRebuilder.REWIND_MARKER));
   }
 
+  /** Returns a file in the data directory that the running server never modifies. */
+  public Path getVersionFile() {
+    return getDataDirectory().resolve("PG_VERSION");
+  }
+
   public WalDirectory getWalDirectory() {
     return new WalDirectory(directory);
   }
@@ -117,6 +122,7 @@ public final class PostgresServer implements AutoCloseable {
   /** Starts a primary with {@code settings} and returns once it accepts connections. */
   public void start(Map<String, String> settings) throws IOException {
     postmaster.stopImmediately();
+    directory.deleteFile(STANDBY_SIGNAL);
     configuration.writeSettings(settings, null);
     postmaster.start();
     postmaster.awaitReady();
@@ -158,11 +164,16 @@ public final class PostgresServer implements AutoCloseable {
     if (isRunning()) {
       reconfigure(settings, null);
     } else {
-      Map<String, String> recoverySettings = new HashMap<>(settings);
-      recoverySettings.put("recovery_target_timeline", Long.toString(timeline));
-      startStandby(recoverySettings, null, timeline);
+      startDetached(settings, timeline);
     }
     getWalDirectory().reserveTimelinesBetween(timeline, newTimeline);
+  }
+
+  /** Starts a standby that replays its local WAL of {@code timeline} and receives none. */
+  public void startDetached(Map<String, String> settings, long timeline) throws IOException {
+    Map<String, String> recoverySettings = new HashMap<>(settings);
+    recoverySettings.put("recovery_target_timeline", Long.toString(timeline));
+    startStandby(recoverySettings, null, timeline);
   }
 
   /**

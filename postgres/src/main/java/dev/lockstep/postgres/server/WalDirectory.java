@@ -46,6 +46,12 @@ public final class WalDirectory {
     throw new CorruptDataException(directory.resolvePath(WAL) + " lacks the last checkpoint");
   }
 
+  /** Returns the segment with the last byte before {@code end}. */
+  public Path resolveLastSegment(WalPosition end) throws IOException {
+    long segmentBytes = ControlFile.readControlFile(directory).segmentBytes();
+    return directory.resolvePath(formatSegmentName(end.term(), end.lsn() - 1, segmentBytes));
+  }
+
   /** Pairs the LSN of a running standby with its timeline, unless a timeline switch is pending. */
   public Optional<WalPosition> resolvePosition(long lsn) throws IOException {
     long timeline = findNewestTimeline(HISTORY_NAME);

@@ -63,6 +63,13 @@ public final class CatalogRecords {
         connection, "UPDATE lockstep.shard_state SET minimum_catalog_version = ?", catalogVersion);
   }
 
+  /** Records {@code catalog} for a recovery of the metadata, although it is only partly applied. */
+  public static void storePendingCatalog(Connection connection, Catalog catalog)
+      throws SQLException {
+    Jdbc.update(
+        connection, "UPDATE lockstep.shard_state SET catalog = ?::json", Json.toText(catalog));
+  }
+
   /** Records that the local tables and partitions match {@code catalog}. */
   public static void storeCatalog(Connection connection, Catalog catalog) throws SQLException {
     Jdbc.update(

@@ -27,9 +27,19 @@ public final class StateStore implements AutoCloseable {
   private @Nullable Connection openConnection;
   private boolean closed;
 
+  /** Opens the state of a primary, after creating its schema if that is missing. */
   public StateStore(ConnectionSource source) throws SQLException {
+    this(source, StateSchema::installSchema);
+  }
+
+  private StateStore(ConnectionSource source, TransactionHook initializer) throws SQLException {
     this.source = source;
-    runTransaction(StateSchema::installSchema);
+    runTransaction(initializer);
+  }
+
+  /** Opens the state of a standby. */
+  public static StateStore openReadOnly(ConnectionSource source) throws SQLException {
+    return new StateStore(source, _ -> {});
   }
 
   /** Reads the state. The caller ensures that no transition runs concurrently. */

@@ -82,6 +82,10 @@ record CatalogReconciler(
                 LostStateRebuilder.findMissingRevision(table, state.getStored()).isPresent())) {
       return;
     }
+    if (catalog.version() > state.getServableCatalogVersion()) {
+      // A recovered catalog that omitted a served partition would make the shard drop its rows.
+      store.runTransaction(connection -> CatalogRecords.storePendingCatalog(connection, catalog));
+    }
     state.setServableCatalogVersion(catalog.version(), creationFailure);
     if (dropFailure != null) {
       throw dropFailure;

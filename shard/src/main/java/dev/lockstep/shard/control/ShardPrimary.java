@@ -5,7 +5,6 @@ import dev.lockstep.client.ShardMethods;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.postgres.change.ChangeEngine;
 import dev.lockstep.postgres.state.StateStore;
-import dev.lockstep.postgres.state.StoredState.StoredChange;
 import dev.lockstep.rpc.PeriodicTask;
 import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.shard.PrimaryContext;
@@ -90,12 +89,8 @@ final class ShardPrimary implements AutoCloseable {
   }
 
   ShardMethods.ExportedState exportState() throws SQLException, InterruptedException {
-    // A catalog that omitted a partition which exists here would make the shard drop it.
     steps.followMetadata();
-    return new ShardMethods.ExportedState(
-        state.getStored().epoch(),
-        store.readCatalog(),
-        store.readAllChanges().stream().map(StoredChange::record).toList());
+    return StateExporter.exportState(store);
   }
 
   /** The follower has its own thread, so that a slow transition cannot delay a renewal. */

@@ -3,6 +3,7 @@ package dev.lockstep.shard.replica;
 import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.model.ShardPlacement;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** A replica's calls to other nodes. Every method throws an unchecked exception on failure. */
@@ -10,8 +11,11 @@ public interface ClusterAccess {
   /** Reads a placement linearizably. */
   ShardPlacement readPlacement(int shardId);
 
-  /** Advances the witness of a shard, if it is still in the term of {@code position}. */
-  void recordPosition(PlacementCommand.ReplicatedPosition position);
+  /** Returns once the metadata has accepted {@code command}. */
+  void executeCommand(PlacementCommand command);
+
+  /** Asks every metadata replica for the time since the shard last requested a serving lease. */
+  CompletableFuture<Duration> readLeaseAge(int shardId);
 
   CompletableFuture<ReplicaProbe.Response> probeNode(String nodeName, ReplicaProbe probe);
 

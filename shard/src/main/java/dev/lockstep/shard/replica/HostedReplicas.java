@@ -8,6 +8,7 @@ import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.server.PostgresServer;
 import dev.lockstep.rpc.Credentials;
+import dev.lockstep.rpc.DiskFingerprint;
 import dev.lockstep.rpc.NodeConfig;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.Parallel;
@@ -41,11 +42,21 @@ public final class HostedReplicas implements AutoCloseable {
     Map<Integer, ShardReplica> replicas = new TreeMap<>();
     for (int shardId : node.shardIds()) {
       PostgresServer server = createServer(context, shardId);
+      DiskFingerprint fingerprint =
+          new DiskFingerprint(
+              context.cluster().clusterId(), node.name() + "-" + shardId, server.getVersionFile());
       replicas.put(
           shardId,
           ShardReplica.start(
               new ReplicaEnvironment(
-                  node.name(), node.host(), shardId, server, tuning, cluster, lifecycle)));
+                  node.name(),
+                  node.host(),
+                  shardId,
+                  server,
+                  fingerprint,
+                  tuning,
+                  cluster,
+                  lifecycle)));
     }
     HostedReplicas hosted = new HostedReplicas(replicas);
     context.rpcServer().register(ReplicaMethods.PROBE, hosted::handleProbe);
@@ -54,6 +65,11 @@ public final class HostedReplicas implements AutoCloseable {
         .register(
             RpcClusterAccess.PREPARE_STANDBY,
             request -> hosted.getReplica(request.shardId()).prepareStandby(request));
+    context
+        .rpcServer()
+        .register(
+            ReplicaMethods.EXPORT_OFFLINE,
+            request -> hosted.getReplica(request.shardId()).exportOffline());
     return hosted;
   }
 

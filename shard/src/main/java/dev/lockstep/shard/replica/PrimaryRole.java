@@ -1,10 +1,8 @@
 package dev.lockstep.shard.replica;
 
-import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.failover.ReplicaState;
 import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.core.metadata.PlacementCommand;
-import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.postgres.server.PostgresRole;
@@ -13,13 +11,10 @@ import dev.lockstep.shard.PrimaryContext;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,11 +72,13 @@ final class PrimaryRole extends ReplicaRole {
     AutoCloseable services = () -> {};
     try (session) {
       startServer();
+      environment.fingerprint().storeFingerprint();
       standbys = new StandbyRegistry(environment, placement, session);
       ReplicationMonitor replication = new ReplicationMonitor(environment, placement);
       monitor = replication;
       recordFirstCommit(replication);
       if (elected) {
+        logEvent("replicated the first commit");
         awaitEarlierLeases();
       }
       services = startServices(replication);
@@ -125,49 +122,28 @@ final class PrimaryRole extends ReplicaRole {
       sleepUnlessStopped(LEASE_POLL_MILLIS);
     }
     WalPosition position = new WalPosition(placement.term(), replication.getLastHeartbeat().lsn());
+    var record =
+        new PlacementCommand.ReplicatedPosition(
+            placement.shardId(), environment.nodeName(), position);
     retryWhileRunning(
         () -> {
           environment
               .cluster()
-              .recordPosition(
-                  new PlacementCommand.ReplicatedPosition(
-                      placement.shardId(), environment.nodeName(), position));
-          return position;
+              .executeCommand(new PlacementCommand.RecordPositions(List.of(record)));
+          // A later election relies on the metadata naming the last primary that served.
+          ShardPlacement current = environment.cluster().readPlacement(placement.shardId());
+          if (current.term() != placement.term()) {
+            throw new IOException("term " + current.term() + " has started");
+          }
+          return current;
         });
   }
 
-  /** Waits until earlier leases have expired, or every other replica has left the earlier terms. */
   private void awaitEarlierLeases() throws InterruptedException {
-    long expiryNanos =
-        termObservedNanos
-            + TimeUnit.MILLISECONDS.toNanos(ProtocolTimeouts.SERVING_LEASE_EXPIRY_MILLIS);
-    Map<String, CompletableFuture<Boolean>> checks = new HashMap<>();
-    while (System.nanoTime() - expiryNanos < 0) {
-      for (String nodeName : placement.replicas()) {
-        CompletableFuture<Boolean> check = checks.get(nodeName);
-        if (!nodeName.equals(environment.nodeName()) && (check == null || !check.getNow(true))) {
-          checks.put(nodeName, checkLeaseReleased(nodeName));
-        }
-      }
+    EarlierLeases leases = new EarlierLeases(environment.cluster(), placement, termObservedNanos);
+    while (!leases.haveEnded()) {
       sleepUnlessStopped(LEASE_POLL_MILLIS);
-      if (checks.values().stream().allMatch(check -> check.getNow(false))) {
-        return;
-      }
     }
-  }
-
-  /** A node without data may be the replacement of a host that still runs, so it proves nothing. */
-  private CompletableFuture<Boolean> checkLeaseReleased(String nodeName) {
-    return environment
-        .cluster()
-        .probeNode(nodeName, new ReplicaProbe(List.of(placement), List.of()))
-        .thenApply(
-            response ->
-                response
-                    .findReplica(placement.shardId())
-                    .filter(status -> status.hasData() && status.term() >= placement.term())
-                    .isPresent())
-        .exceptionally(_ -> false);
   }
 
   private AutoCloseable startServices(ReplicationMonitor replication)
@@ -201,11 +177,18 @@ final class PrimaryRole extends ReplicaRole {
 
   private void monitorServer(ReplicationMonitor replication)
       throws IOException, InterruptedException {
+    CommitQuorum quorum = new CommitQuorum(environment, placement, replication);
     for (long checkCount = 0; !resignationRequested; checkCount++) {
       boolean hasNewCommits = checkServer() > replication.getLastHeartbeat().oldestRunningXid() + 1;
       if ((hasNewCommits || replication.getCommitDelayMillis() > 0)
           && checkCount % HEALTH_CHECKS_PER_HEARTBEAT == 0) {
         replication.requestHeartbeat();
+      }
+      try {
+        quorum.updateQuorum(session);
+        setProblem(null);
+      } catch (IOException | SQLException failure) {
+        setProblem("cannot update the commit quorum: " + failure.getMessage());
       }
       sleepUnlessStopped(HEALTH_CHECK_MILLIS);
     }

@@ -6,6 +6,7 @@ import dev.lockstep.postgres.server.PostgresServer;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Brings the local server up as a writable primary, or explains why it must not be one. */
@@ -22,8 +23,15 @@ final class PrimaryStarter {
     this.environment = environment;
     this.server = environment.server();
     this.placement = placement;
-    this.settings = new HashMap<>(environment.tuning().settings());
-    settings.put("synchronous_standby_names", StandbyRegistry.formatQuorum(placement));
+    this.settings = buildSettings(environment, placement, placement.listStandbys());
+  }
+
+  /** Returns the settings of a primary whose commits only {@code standbys} can acknowledge. */
+  static Map<String, String> buildSettings(
+      ReplicaEnvironment environment, ShardPlacement placement, List<String> standbys) {
+    Map<String, String> settings = new HashMap<>(environment.tuning().settings());
+    settings.put("synchronous_standby_names", StandbyRegistry.formatQuorum(placement, standbys));
+    return settings;
   }
 
   /** Promotes the detached server that won the election onto the timeline of the term. */

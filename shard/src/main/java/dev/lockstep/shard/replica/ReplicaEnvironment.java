@@ -1,6 +1,7 @@
 package dev.lockstep.shard.replica;
 
 import dev.lockstep.postgres.server.PostgresServer;
+import dev.lockstep.rpc.DiskFingerprint;
 import dev.lockstep.shard.PrimaryLifecycle;
 
 /**
@@ -13,6 +14,7 @@ public record ReplicaEnvironment(
     String host,
     int shardId,
     PostgresServer server,
+    DiskFingerprint fingerprint,
     PostgresTuning tuning,
     ClusterAccess cluster,
     PrimaryLifecycle lifecycle) {}

@@ -3,6 +3,7 @@ package dev.lockstep.shard.replica;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.ReplicaMethods;
 import dev.lockstep.core.failover.ReplicaProbe;
+import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.ShardPlacement;
@@ -30,13 +31,20 @@ record RpcClusterAccess(RpcClient rpc, MetadataClient metadata) implements Clust
   }
 
   @Override
-  public void recordPosition(PlacementCommand.ReplicatedPosition position) {
-    metadata.execute(new PlacementCommand.RecordPositions(List.of(position)));
+  public void executeCommand(PlacementCommand command) {
+    if (metadata.execute(command) instanceof CommandResult.Rejected rejection) {
+      throw new IllegalStateException(rejection.message());
+    }
   }
 
   @Override
   public CompletableFuture<ReplicaProbe.Response> probeNode(String nodeName, ReplicaProbe probe) {
     return rpc.callAsync(nodeName, ReplicaMethods.PROBE, probe, TIMEOUT);
+  }
+
+  @Override
+  public CompletableFuture<Duration> readLeaseAge(int shardId) {
+    return metadata.readLeaseAge(shardId);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.replica;
 
+import dev.lockstep.client.ReplicaMethods.OfflineExport;
 import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.failover.ReplicaState;
 import dev.lockstep.core.failover.ReplicaStatus;
@@ -10,6 +11,7 @@ import java.sql.SQLException;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +32,8 @@ public final class ShardReplica implements AutoCloseable {
   private final BlockingQueue<ShardPlacement> placements = new LinkedBlockingQueue<>();
   private final Thread supervisor = Thread.ofVirtual().unstarted(this::superviseRoles);
   private final Thread refresher = Thread.ofVirtual().unstarted(this::refreshPlacements);
+  private final ReentrantLock roleLock = new ReentrantLock();
+  private long termObservedNanos;
   private @Nullable ShardPlacement newestPlacement;
   private volatile boolean recentlyProbed;
   private volatile @Nullable ReplicaRole role;
@@ -67,7 +71,9 @@ public final class ShardReplica implements AutoCloseable {
 
   public ReplicaStatus getStatus() {
     return getRoleStatus()
-        .withDisk(new ReplicaStatus.Disk(environment.server().getFreeDiskBytes(), false));
+        .withDisk(
+            new ReplicaStatus.Disk(
+                environment.server().getFreeDiskBytes(), environment.fingerprint().isVerified()));
   }
 
   private ReplicaStatus getRoleStatus() {
@@ -100,6 +106,33 @@ public final class ShardReplica implements AutoCloseable {
         .prepareStandby(request);
   }
 
+  /**
+   * Suspends the role to read the stored metadata. The replica then continues as after a restart.
+   */
+  public OfflineExport exportOffline() throws IOException, InterruptedException {
+    roleLock.lockInterruptibly();
+    try {
+      ReplicaRole suspended = role;
+      if (suspended != null) {
+        if (suspended.getStatus().state() == ReplicaState.PRIMARY) {
+          throw new RequestDeclinedException("this replica is a serving primary");
+        }
+        suspended.stop();
+      }
+      role = null;
+      requeueNewestPlacement();
+      return OfflineExporter.exportReplica(environment);
+    } finally {
+      roleLock.unlock();
+    }
+  }
+
+  private synchronized void requeueNewestPlacement() {
+    if (newestPlacement != null && placements.isEmpty()) {
+      placements.add(newestPlacement);
+    }
+  }
+
   private synchronized void offerPlacement(ShardPlacement placement) {
     if (newestPlacement == null || placement.isNewerThan(newestPlacement)) {
       newestPlacement = placement;
@@ -130,28 +163,34 @@ public final class ShardReplica implements AutoCloseable {
   }
 
   private void superviseRoles() {
-    long termObservedNanos = 0;
     try {
       while (true) {
-        ShardPlacement placement = placements.take();
-        ReplicaRole previous = role;
-        if (previous == null || previous.placement.term() != placement.term()) {
-          termObservedNanos = System.nanoTime();
-        }
-        if (previous != null) {
-          previous.stop();
-        }
-        ReplicaRole next = createRole(placement, previous, termObservedNanos);
-        next.start();
-        role = next;
+        switchRole(placements.take());
       }
     } catch (InterruptedException interrupt) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private ReplicaRole createRole(
-      ShardPlacement placement, @Nullable ReplicaRole previous, long termObservedNanos) {
+  private void switchRole(ShardPlacement placement) throws InterruptedException {
+    roleLock.lockInterruptibly();
+    try {
+      ReplicaRole previous = role;
+      if (previous == null || previous.placement.term() != placement.term()) {
+        termObservedNanos = System.nanoTime();
+      }
+      if (previous != null) {
+        previous.stop();
+      }
+      ReplicaRole next = createRole(placement, previous);
+      next.start();
+      role = next;
+    } finally {
+      roleLock.unlock();
+    }
+  }
+
+  private ReplicaRole createRole(ShardPlacement placement, @Nullable ReplicaRole previous) {
     boolean caughtUp = previous != null && previous.isCaughtUp();
     String primary = placement.primary();
     if (primary == null) {

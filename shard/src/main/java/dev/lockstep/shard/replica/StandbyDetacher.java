@@ -3,9 +3,12 @@ package dev.lockstep.shard.replica;
 import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.postgres.server.CorruptDataException;
 import dev.lockstep.postgres.server.PostgresServer;
+import dev.lockstep.rpc.DiskFingerprint;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +44,21 @@ final class StandbyDetacher {
       }
     }
     server.stopImmediately();
+    WalPosition position = scanEndPosition(environment);
+    if (position == null) {
+      environment.fingerprint().invalidateFingerprint();
+    } else {
+      Path segment = server.getWalDirectory().resolveLastSegment(position);
+      DiskFingerprint.Verdict verdict =
+          environment.fingerprint().verifyDisk(List.of(segment, segment.resolveSibling("")));
+      LOG.info("shard={} disk fingerprint: {}", environment.shardId(), verdict);
+    }
+    return position;
+  }
+
+  private static @Nullable WalPosition scanEndPosition(ReplicaEnvironment environment)
+      throws IOException {
+    PostgresServer server = environment.server();
     try {
       return server.hasData() ? server.getWalDirectory().scanEndPosition() : null;
     } catch (CorruptDataException failure) {

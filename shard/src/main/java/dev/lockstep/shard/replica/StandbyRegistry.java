@@ -31,14 +31,14 @@ final class StandbyRegistry {
     this.environment = environment;
     this.placement = placement;
     this.systemIdentifier = environment.server().readSystemIdentifier();
-    for (String slotName : listSlotNames(placement)) {
-      createSlot(session, slotName);
+    for (String nodeName : placement.listStandbys()) {
+      createSlot(session, formatSlotName(placement, nodeName));
     }
   }
 
   /** Returns the value of synchronous_standby_names under which a commit reaches a majority. */
-  static String formatQuorum(ShardPlacement placement) {
-    List<String> names = listSlotNames(placement);
+  static String formatQuorum(ShardPlacement placement, List<String> standbys) {
+    List<String> names = standbys.stream().map(name -> formatSlotName(placement, name)).toList();
     return names.isEmpty()
         ? ""
         : "ANY %d (%s)".formatted(placement.getMajoritySize() - 1, String.join(", ", names));
@@ -119,14 +119,7 @@ final class StandbyRegistry {
             .formatted(Sql.quoteLiteral(slotName)));
   }
 
-  private static List<String> listSlotNames(ShardPlacement placement) {
-    return placement.replicas().stream()
-        .filter(nodeName -> !nodeName.equals(placement.primary()))
-        .map(nodeName -> formatSlotName(placement, nodeName))
-        .toList();
-  }
-
-  private static String formatSlotName(ShardPlacement placement, String nodeName) {
+  static String formatSlotName(ShardPlacement placement, String nodeName) {
     return "replica_" + placement.replicas().indexOf(nodeName) + "_term_" + placement.term();
   }
 }

@@ -98,6 +98,7 @@ final class StandbyRole extends ReplicaRole {
   private void rebuildData(StandbyPlan plan) throws IOException {
     state = ReplicaState.REBUILDING;
     caughtUp = false;
+    environment.fingerprint().invalidateFingerprint();
     server.stopImmediately();
     DataRebuilder rebuilder = server.getRebuilder();
     if (plan.action() == StandbyPlan.Action.REWIND) {
@@ -168,6 +169,9 @@ final class StandbyRole extends ReplicaRole {
           progress.streaming() && plan.source().slotName().equals(progress.slotName());
       if (streaming && progress.replayedLsn() >= plan.flushedLsn()) {
         server.getRebuilder().completeRewind();
+        if (!environment.fingerprint().isVerified()) {
+          environment.fingerprint().storeFingerprint();
+        }
         caughtUp = true;
         replayedPosition = new WalPosition(placement.term(), progress.replayedLsn());
         failedStartCount = 0;

@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes part in an election: detaches the local server and reports the end of its WAL. */
 final class VoterRole extends ReplicaRole {
+  private static final String UNVERIFIED_DISK =
+      "this disk may have been rolled back, so the election may require every replica; start the"
+          + " missing node, with an empty data directory if its disk is lost";
+
   private final boolean wasCaughtUp;
   private volatile @Nullable WalPosition position;
   private volatile boolean detached;
@@ -24,7 +28,8 @@ final class VoterRole extends ReplicaRole {
     position = StandbyDetacher.detachServer(environment);
     detached = true;
     logEvent("detached at " + Objects.requireNonNullElse(position, "no position: no data"));
-    setProblem(null);
+    boolean verified = wasCaughtUp || environment.fingerprint().isVerified();
+    setProblem(verified || position == null ? null : UNVERIFIED_DISK);
   }
 
   @Override

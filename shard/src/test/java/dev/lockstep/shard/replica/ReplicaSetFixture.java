@@ -18,8 +18,6 @@ import dev.lockstep.core.metadata.PlacementCommand.CompleteElections;
 import dev.lockstep.core.metadata.PlacementCommand.ElectionResult;
 import dev.lockstep.core.metadata.PlacementCommand.ElectionStart;
 import dev.lockstep.core.metadata.PlacementCommand.InitializeTopology;
-import dev.lockstep.core.metadata.PlacementCommand.RecordPositions;
-import dev.lockstep.core.metadata.PlacementCommand.ReplicatedPosition;
 import dev.lockstep.core.metadata.PlacementCommand.StartElections;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.ShardPlacement;
@@ -27,10 +25,12 @@ import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.server.PostgresServer;
 import dev.lockstep.rpc.ClusterConfig;
 import dev.lockstep.rpc.Credentials;
+import dev.lockstep.rpc.DiskFingerprint;
 import dev.lockstep.rpc.NodeConfig;
 import dev.lockstep.shard.PrimaryContext;
 import dev.lockstep.shard.PrimaryLifecycle;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -100,6 +100,7 @@ final class ReplicaSetFixture implements AutoCloseable {
                   "127.0.0.1",
                   0,
                   server,
+                  new DiskFingerprint(config.clusterId(), nodeName, server.getVersionFile()),
                   tuning,
                   new DirectAccess(nodeName),
                   lifecycle)));
@@ -110,6 +111,20 @@ final class ReplicaSetFixture implements AutoCloseable {
     for (String nodeName : nodeNames) {
       replicas.remove(nodeName).close();
     }
+  }
+
+  /** Restarts nodes without the volatile state of their hosts. */
+  void restartHosts(String... nodeNames) throws IOException {
+    stopNodes(nodeNames);
+    for (String nodeName : nodeNames) {
+      deleteFingerprint(nodeName);
+    }
+    startNodes(nodeNames);
+  }
+
+  private void deleteFingerprint(String nodeName) throws IOException {
+    Files.deleteIfExists(
+        DiskFingerprint.getDirectory(config.clusterId()).resolve(nodeName + ".v1"));
   }
 
   /** Hides later terms from a node, whose PostgreSQL stays reachable. */
@@ -158,7 +173,7 @@ final class ReplicaSetFixture implements AutoCloseable {
     assertThat(metadata.apply(++logIndex, command)).isInstanceOf(CommandResult.Accepted.class);
   }
 
-  private synchronized ShardPlacement getPlacement() {
+  synchronized ShardPlacement getPlacement() {
     return metadata.query(new Query.GetTopology()).getShard(0);
   }
 
@@ -178,14 +193,19 @@ final class ReplicaSetFixture implements AutoCloseable {
     }
 
     @Override
-    public void recordPosition(ReplicatedPosition position) {
-      applyCommand(new RecordPositions(List.of(position)));
+    public void executeCommand(PlacementCommand command) {
+      applyCommand(command);
     }
 
     @Override
     public CompletableFuture<ReplicaProbe.Response> probeNode(String nodeName, ReplicaProbe probe) {
       return CompletableFuture.supplyAsync(
           () -> new ReplicaProbe.Response(List.of(getReplica(nodeName).handleProbe(probe))));
+    }
+
+    @Override
+    public CompletableFuture<Duration> readLeaseAge(int shardId) {
+      return CompletableFuture.completedFuture(Duration.ZERO);
     }
 
     @Override
@@ -206,6 +226,10 @@ final class ReplicaSetFixture implements AutoCloseable {
   public void close() throws IOException {
     replicas.putAll(isolatedReplicas);
     stopNodes(replicas.keySet().toArray(String[]::new));
+    for (String nodeName : servers.keySet()) {
+      deleteFingerprint(nodeName);
+    }
+    Files.deleteIfExists(DiskFingerprint.getDirectory(config.clusterId()));
     ports.close();
   }
 }

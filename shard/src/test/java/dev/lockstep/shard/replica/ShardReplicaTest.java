@@ -72,6 +72,27 @@ class ShardReplicaTest {
   }
 
   @Test
+  void electsNobodyWhileTheOnlyHolderOfARolledBackWriteIsDown() throws Exception {
+    shard.stopNodes(SECOND, THIRD);
+    Path disk = directory.resolve(SECOND);
+    Path backup = directory.resolve("backup");
+    assertThat(new ProcessBuilder("cp", "-a", disk.toString(), backup.toString()).start().waitFor())
+        .isZero();
+    shard.startNodes(SECOND);
+    executeOnPrimary("INSERT INTO events VALUES (1)");
+    shard.stopNodes(FIRST, SECOND);
+    Files.move(disk, directory.resolve("lost"));
+    Files.move(backup, disk);
+
+    shard.startNodes(SECOND, THIRD);
+    assertThat(shard.runElection()).isEmpty();
+
+    shard.startNodes(FIRST);
+    assertThat(shard.runElection()).contains(FIRST);
+    assertAllReplicasContain(1);
+  }
+
+  @Test
   void discardsTheUnreplicatedCommitOfAnAbandonedPromotion() throws Exception {
     executeOnPrimary("INSERT INTO events VALUES (1)");
     assertAllReplicasContain(1);
@@ -88,6 +109,40 @@ class ShardReplicaTest {
     executeOnPrimary("INSERT INTO events VALUES (2)");
     shard.startNodes(abandoned);
     assertAllReplicasContain(1, 2);
+  }
+
+  @Test
+  void electsNobodyAfterTwoHostsRestartedUntilTheThirdAnswers() throws Exception {
+    executeOnPrimary("INSERT INTO events VALUES (1)");
+    shard.stopNodes(FIRST);
+    shard.restartHosts(SECOND, THIRD);
+    assertThat(shard.runElection()).isEmpty();
+
+    Files.move(directory.resolve(FIRST), directory.resolve("lost"));
+    shard.startNodes(FIRST);
+    assertThat(shard.runElection()).isPresent();
+    assertAllReplicasContain(1);
+  }
+
+  @Test
+  void survivesARestartOfThePrimaryHostWhileAStandbyIsDown() throws Exception {
+    shard.stopNodes(THIRD);
+    await()
+        .atMost(ReplicaSetFixture.TIMEOUT)
+        .until(() -> shard.getPlacement().hasReceivedEveryWrite(SECOND));
+    shard.stopNodes(SECOND);
+    shard.startNodes(THIRD);
+    executeOnPrimary("INSERT INTO events VALUES (1)");
+    assertThat(shard.getPlacement().hasReceivedEveryWrite(SECOND)).isFalse();
+    await()
+        .atMost(ReplicaSetFixture.TIMEOUT)
+        .until(() -> shard.getPlacement().hasReceivedEveryWrite(THIRD));
+
+    shard.restartHosts(FIRST);
+
+    assertThat(shard.runElection()).isPresent();
+    shard.startNodes(SECOND);
+    assertAllReplicasContain(1);
   }
 
   @Test

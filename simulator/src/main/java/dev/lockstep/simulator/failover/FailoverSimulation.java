@@ -6,7 +6,6 @@ import dev.lockstep.core.metadata.MetadataStateMachine;
 import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.ShardPlacement;
-import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.simulator.failover.SimulatedReplica.WalRecord;
 import dev.lockstep.simulator.kernel.Network;
 import dev.lockstep.simulator.kernel.NodeFaults;
@@ -134,14 +133,11 @@ public final class FailoverSimulation {
     if (lastDamaged == null || lastDamaged.isCaughtUp()) {
       lastDamaged = replica;
       replica.crash();
+      replica.diskVerified = false;
       List<WalRecord> backup = backups.get(replica.getName());
-      // The witness cannot detect a copy that is newer than it: see docs/replication.md.
-      boolean isDetectable =
-          backup != null
-              && !new WalPosition(backup.getLast().term(), backup.size())
-                  .isAtLeast(getPlacement().getReplicaPosition(replica.getName()));
-      replica.wal = isDetectable ? backup : null;
-      scheduler.recordEvent(isDetectable ? "disk rolled back" : "disk emptied", replica.getName());
+      replica.wal = scheduler.drawBoolean(0.75) ? backup : null;
+      scheduler.recordEvent(
+          replica.wal == null ? "disk emptied" : "disk rolled back", replica.getName());
       scheduler.schedule(scheduler.drawInt(5_000), replica::recover);
     }
   }

@@ -8,6 +8,7 @@ import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.ShardPlacement.RequiredStandby;
 import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.simulator.kernel.SimulatedNode;
 import java.util.ArrayList;
@@ -29,12 +30,18 @@ final class SimulatedReplica extends SimulatedNode {
   /** The disk; null if it is empty. */
   @Nullable List<WalRecord> wal;
 
+  /** Whether the disk matches its fingerprint, which survives a crash of the process only. */
+  boolean diskVerified;
+
   private @Nullable ShardPlacement placement;
   private ReplicaState state = ReplicaState.STARTING;
   private boolean caughtUp;
   private long termObservedMillis;
   private long leaseExpiryMillis;
   private int replicatedCount;
+  private @Nullable String configuredStandby;
+  private int configuredAtCount;
+  private RequiredStandby requested = new RequiredStandby(0, null);
 
   SimulatedReplica(FailoverSimulation simulation, String name) {
     super(simulation.scheduler, name);
@@ -43,6 +50,7 @@ final class SimulatedReplica extends SimulatedNode {
 
   @Override
   protected void initializeProcess() {
+    diskVerified &= scheduler.drawBoolean(0.5);
     placement = null;
     state = ReplicaState.STARTING;
     caughtUp = false;
@@ -71,8 +79,8 @@ final class SimulatedReplica extends SimulatedNode {
             : getEndPosition();
     return new ReplicaProbe.Response(
         List.of(
-            new ReplicaStatus(
-                0, getTerm(), state, wal != null, position, isCaughtUp(), 0, 0, null)));
+            new ReplicaStatus(0, getTerm(), state, wal != null, position, isCaughtUp(), 0, 0, null)
+                .withDisk(new ReplicaStatus.Disk(0, diskVerified))));
   }
 
   private void readPlacement() {
@@ -103,6 +111,8 @@ final class SimulatedReplica extends SimulatedNode {
     placement = next;
     leaseExpiryMillis = Long.MIN_VALUE;
     replicatedCount = 0;
+    configuredStandby = null;
+    requested = new RequiredStandby(0, null);
     if (!getName().equals(next.primary())) {
       state = next.primary() == null ? ReplicaState.DETACHED : ReplicaState.DISCONNECTED;
       return;
@@ -111,6 +121,7 @@ final class SimulatedReplica extends SimulatedNode {
     state = elected || !next.isInitialized() ? ReplicaState.PROMOTING : ReplicaState.RESIGNED;
     if (state == ReplicaState.PROMOTING) {
       scheduler.recordEvent("promoted", getName(), next);
+      diskVerified = true;
       appendRecord();
     }
   }
@@ -136,7 +147,7 @@ final class SimulatedReplica extends SimulatedNode {
         this,
         primary,
         1_000,
-        reply -> primary.sendWal(term, flushedCount, reply),
+        reply -> primary.sendWal(getName(), term, flushedCount, reply),
         result ->
             result
                 .filter(_ -> isStandby() && getTerm() == term)
@@ -148,21 +159,57 @@ final class SimulatedReplica extends SimulatedNode {
                       }
                       state = ReplicaState.STREAMING;
                       caughtUp = true;
+                      diskVerified = true;
                     }));
   }
 
-  private void sendWal(long term, int flushedCount, Consumer<List<WalRecord>> reply) {
+  private void sendWal(
+      String standby, long term, int flushedCount, Consumer<List<WalRecord>> reply) {
     if (term != getTerm() || (state != ReplicaState.PRIMARY && state != ReplicaState.PROMOTING)) {
       return;
     }
     List<WalRecord> records = requireNonNull(wal);
-    replicatedCount = Math.max(replicatedCount, flushedCount);
+    if (configuredStandby == null || configuredStandby.equals(standby)) {
+      replicatedCount = Math.max(replicatedCount, flushedCount);
+    }
     if (state == ReplicaState.PRIMARY) {
+      updateQuorum(standby, flushedCount);
       simulation.acknowledgeWrites(getName(), records.subList(0, replicatedCount));
     } else if (replicatedCount > 0) {
       startServing(new WalPosition(term, replicatedCount));
     }
     reply.accept(records);
+  }
+
+  /** Excludes the other standby at random times, which covers every outcome of the real timeout. */
+  private void updateQuorum(String standby, int flushedCount) {
+    if (configuredStandby == null) {
+      if (scheduler.drawBoolean(0.05)) {
+        configuredStandby = standby;
+        configuredAtCount = requireNonNull(wal).size();
+      }
+    } else if (!configuredStandby.equals(standby)) {
+      recordQuorum(null);
+    } else if (flushedCount > configuredAtCount) {
+      recordQuorum(standby);
+    }
+  }
+
+  private void recordQuorum(@Nullable String standby) {
+    configuredAtCount = Integer.MAX_VALUE;
+    requested = new RequiredStandby(requested.sequenceNumber() + 1, standby);
+    var command = new PlacementCommand.RequireStandby(0, getTerm(), requested);
+    simulation.callMetadata(
+        this,
+        List.of(command),
+        result -> {
+          if (standby == null
+              && getTerm() == command.term()
+              && requested.equals(command.required())
+              && result.filter(current -> current.term() == command.term()).isPresent()) {
+            configuredStandby = null;
+          }
+        });
   }
 
   private void startServing(WalPosition position) {
@@ -173,7 +220,7 @@ final class SimulatedReplica extends SimulatedNode {
         this,
         List.of(command),
         result -> {
-          if (result.isPresent()
+          if (result.filter(current -> current.term() == position.term()).isPresent()
               && state == ReplicaState.PROMOTING
               && getTerm() == position.term()
               && getMonotonicMillis() - termObservedMillis
