@@ -1,9 +1,14 @@
 package dev.lockstep.postgres.server;
 
 import dev.lockstep.core.model.WalPosition;
+import dev.lockstep.rpc.DurableFiles;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Base64;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -90,6 +95,60 @@ public final class WalDirectory {
                     + Long.parseLong(name, 16, 24, 16) * segmentBytes)
         .min()
         .orElseThrow(() -> new IOException(directory.resolvePath(WAL) + " has no segment"));
+  }
+
+  /** Reads the fork of {@code timeline} at {@code lsn}. Its segment must be complete. */
+  public TimelineFork readFork(long parentTimeline, long timeline, long lsn, long segmentBytes)
+      throws IOException {
+    try (InputStream segment =
+        Files.newInputStream(
+            directory.resolvePath(formatSegmentName(timeline, lsn, segmentBytes)))) {
+      segment.skipNBytes(lsn % segmentBytes);
+      return new TimelineFork(
+          parentTimeline,
+          timeline,
+          lsn,
+          Files.readString(directory.resolvePath(formatHistoryName(timeline))),
+          Base64.getEncoder().encodeToString(segment.readAllBytes()));
+    }
+  }
+
+  /** Adds {@code fork} to a detached standby that has all WAL before it. */
+  public void installFork(TimelineFork fork) throws IOException {
+    long segmentBytes = ControlFile.readControlFile(directory).segmentBytes();
+    String temporaryName = WAL + "fork.tmp";
+    Path temporary =
+        Files.copy(
+            directory.resolvePath(
+                formatSegmentName(fork.parentTimeline(), fork.lsn(), segmentBytes)),
+            directory.resolvePath(temporaryName),
+            StandardCopyOption.REPLACE_EXISTING,
+            StandardCopyOption.COPY_ATTRIBUTES);
+    overwriteBytes(
+        temporary, fork.lsn() % segmentBytes, Base64.getDecoder().decode(fork.base64Wal()));
+    directory.writeFile(formatHistoryName(fork.timeline()), fork.history());
+    directory.renamePath(
+        temporaryName, formatSegmentName(fork.timeline(), fork.lsn(), segmentBytes));
+  }
+
+  /**
+   * Zeroes the header that follows {@code end}, the result of {@link #scanEndPosition}. The stopped
+   * standby then needs no {@link TimelineFork}.
+   */
+  public void discardIncompleteRecord(WalPosition end) throws IOException {
+    long segmentBytes = ControlFile.readControlFile(directory).segmentBytes();
+    Path segment = directory.resolvePath(formatSegmentName(end.term(), end.lsn(), segmentBytes));
+    if (Files.exists(segment)) {
+      overwriteBytes(segment, end.lsn() % segmentBytes, new byte[Long.BYTES]);
+    }
+  }
+
+  private static void overwriteBytes(Path file, long offset, byte[] bytes) throws IOException {
+    try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
+      output.seek(offset);
+      output.write(bytes);
+    }
+    DurableFiles.syncPath(file);
   }
 
   /** Removes later timelines, in which a stopped server has no complete record. */

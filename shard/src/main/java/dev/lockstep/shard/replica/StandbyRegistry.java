@@ -5,6 +5,7 @@ import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.postgres.server.PostgresRole;
 import dev.lockstep.postgres.server.ReplicationSource;
+import dev.lockstep.postgres.server.TimelineFork;
 import dev.lockstep.postgres.server.WalDirectory;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -19,11 +20,18 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class StandbyRegistry {
+  /** Less than a segment. A standby with a longer incomplete record restarts to discard it. */
+  private static final long MAX_DISCARDED_BYTES = 2L << 20;
+
   private final ReplicaEnvironment environment;
   private final ShardPlacement placement;
   private final String systemIdentifier;
 
-  private record PrimaryWal(long flushedLsn, long segmentBytes, long checkpointTimeline) {}
+  private record PrimaryWal(long flushedLsn, long segmentBytes, long checkpointTimeline) {
+    long getSegmentEnd(long lsn) {
+      return (lsn / segmentBytes + 1) * segmentBytes;
+    }
+  }
 
   /** Creates the slots on the running primary, which retains WAL for its standbys from then on. */
   StandbyRegistry(ReplicaEnvironment environment, ShardPlacement placement, AdminSession session)
@@ -74,8 +82,29 @@ final class StandbyRegistry {
           new ReplicationSource(environment.host(), port, slotName),
           systemIdentifier,
           wal.flushedLsn(),
-          hasOtherStandby);
+          hasOtherStandby,
+          action == StandbyPlan.Action.FOLLOW && request.position() != null
+              ? prepareFork(session, request.position(), wal)
+              : null);
     }
+  }
+
+  /** A standby that waits for the rest of a discarded record continues once other WAL is there. */
+  private @Nullable TimelineFork prepareFork(
+      AdminSession session, WalPosition position, PrimaryWal wal) throws IOException, SQLException {
+    WalDirectory directory = environment.server().getWalDirectory();
+    Long forkLsn = directory.readHistory(placement.term()).get(position.term());
+    if (forkLsn == null || position.lsn() <= forkLsn) {
+      return null;
+    }
+    for (long lsn = wal.flushedLsn(); lsn <= position.lsn(); lsn = wal.getSegmentEnd(lsn) + 1) {
+      session.execute(
+          "SET synchronous_commit = local; SELECT pg_switch_wal(), pg_logical_emit_message(true,"
+              + " 'lockstep', '')");
+    }
+    return position.lsn() < wal.getSegmentEnd(forkLsn)
+        ? null
+        : directory.readFork(position.term(), placement.term(), forkLsn, wal.segmentBytes());
   }
 
   private StandbyPlan.Action chooseAction(@Nullable WalPosition position, PrimaryWal wal)
@@ -98,7 +127,9 @@ final class StandbyRegistry {
       // The elected position may end inside a record that the promotion then discarded.
       WalPosition elected = placement.electedPosition();
       long limitLsn = position.term() == elected.term() ? elected.lsn() : ancestor.getValue();
-      isPrefix = position.term() == ancestor.getKey() && position.lsn() <= limitLsn;
+      isPrefix =
+          position.term() == ancestor.getKey()
+              && position.lsn() <= Math.min(limitLsn, ancestor.getValue() + MAX_DISCARDED_BYTES);
     }
     if (commonLsn < directory.findOldestLsn(wal.segmentBytes())
         || !directory.hasHistoryFiles(position.term() + 1, placement.term())) {

@@ -61,6 +61,11 @@ final class StandbyRole extends ReplicaRole {
               + " is not a copy of the primary's database; move it away to rebuild this replica");
     }
     detached = false;
+    if (plan.action() == StandbyPlan.Action.REWIND && server.isRunning()) {
+      server.stopImmediately();
+      throw new IOException(
+          "stopped the standby, whose WAL may diverge only by an incomplete record");
+    }
     setProblem(null);
     try {
       attachServer(plan);
@@ -88,10 +93,17 @@ final class StandbyRole extends ReplicaRole {
       rebuildData(plan);
       server.startStandby(settings, plan.source(), placement.term());
     } else if (server.isRunning()) {
+      if (plan.fork() != null) {
+        server.getWalDirectory().installFork(plan.fork());
+      }
       server.reconfigure(settings, plan.source());
     } else {
       failedStartCount++;
-      server.startStandby(settings, plan.source(), requireNonNull(position).term());
+      WalPosition end = requireNonNull(position);
+      if (end.term() < placement.term()) {
+        server.getWalDirectory().discardIncompleteRecord(end);
+      }
+      server.startStandby(settings, plan.source(), end.term());
     }
   }
 

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardReplicaTest {
   private static final String FIRST = "shard-0";
@@ -143,6 +145,57 @@ class ShardReplicaTest {
     assertThat(shard.runElection()).isPresent();
     shard.startNodes(SECOND);
     assertAllReplicasContain(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void followsAPromotionThatDiscardsARecordAcrossSegments(boolean restartsStandbys)
+      throws Exception {
+    executeOnPrimary("INSERT INTO events VALUES (1)");
+    assertAllReplicasContain(1);
+    List<Object> inodes = List.of(readDataInode(SECOND), readDataInode(THIRD));
+    replicateIncompleteRecord();
+    shard.stopNodes(FIRST);
+    if (restartsStandbys) {
+      shard.stopNodes(SECOND, THIRD);
+      shard.startNodes(SECOND, THIRD);
+    }
+
+    assertThat(shard.runElection()).isPresent();
+    executeOnPrimary("INSERT INTO events VALUES (2)");
+
+    shard.startNodes(FIRST);
+    assertAllReplicasContain(1, 2);
+    assertThat(List.of(readDataInode(SECOND), readDataInode(THIRD))).isEqualTo(inodes);
+    for (String nodeName : List.of(SECOND, THIRD)) {
+      assertThat(directory.resolve(nodeName, "postgres.log")).content().doesNotContain("PANIC");
+    }
+  }
+
+  /** Without a commit or the WAL writer, PostgreSQL flushes only the segments that it completes. */
+  private void replicateIncompleteRecord() throws Exception {
+    try (Connection admin = shard.getServer(FIRST).getLogin(PostgresRole.ADMIN).openConnection()) {
+      admin.setAutoCommit(false);
+      Jdbc.execute(admin, "LOCK lockstep_replication.heartbeat IN SHARE MODE");
+      String pid =
+          Jdbc.queryOne(
+              admin,
+              "SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'",
+              row -> row.getString(1));
+      assertThat(new ProcessBuilder("sh", "-c", "kill -s STOP " + pid).start().waitFor()).isZero();
+      Jdbc.execute(
+          admin,
+          """
+          SELECT count(pg_logical_emit_message(false, '', repeat('x', 20000)))
+          FROM pg_control_init(), generate_series(
+            0, pg_size_bytes(current_setting('wal_buffers')) + bytes_per_wal_segment, 20000)
+          """);
+      String sql = "SELECT min(flush_lsn) = pg_current_wal_flush_lsn() FROM pg_stat_replication";
+      await()
+          .atMost(ReplicaSetFixture.TIMEOUT)
+          .until(() -> Jdbc.queryOne(admin, sql, row -> row.getBoolean(1)));
+    }
   }
 
   @Test
