@@ -74,6 +74,21 @@ public final class Jdbc {
         .orElseThrow(() -> new SQLException("query returned no row: " + sql, "P0002"));
   }
 
+  /**
+   * Runs a write in autocommit mode and returns its first row. It throws if the wait for a standby
+   * was cancelled, which PostgreSQL reports only by a warning.
+   */
+  public static <T> T queryReplicated(Connection connection, String sql, RowMapper<T> mapper)
+      throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet row = statement.executeQuery(sql)) {
+      if (!row.next() || statement.getWarnings() != null) {
+        throw new SQLException("the write committed without replication", statement.getWarnings());
+      }
+      return mapper.mapRow(row);
+    }
+  }
+
   /** Runs {@code body} in one transaction on an autocommit connection and returns its result. */
   public static <T> T callInTransaction(Connection connection, TransactionBody<T> body)
       throws SQLException {

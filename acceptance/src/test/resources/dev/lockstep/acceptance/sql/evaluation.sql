@@ -20,3 +20,4 @@ SELECT DISTINCT ON ((SELECT random())) 1 FROM ticks
 UPDATE ticks SET note = (SELECT gen_random_uuid()) -- unsupported
 UPDATE ticks SET note = (SELECT gen_random_uuid() WHERE ticks.at IS NOT NULL)
 DROP TABLE ticks
+SET seed = 0.5 -- unsupported

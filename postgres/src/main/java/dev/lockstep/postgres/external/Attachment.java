@@ -58,11 +58,15 @@ public record Attachment(String clusterId, int shardId) {
         });
   }
 
-  /** Commits a row write with the durability that the server gives its clients. */
+  /** Commits a row write with the durability that the server gives the gateways' clients. */
   public static void writeHeartbeat(Connection connection) throws SQLException {
     Jdbc.execute(
         connection,
-        "SET lock_timeout = '1s'; UPDATE lockstep.attachment_v1 SET write_count = write_count + 1");
+        "SET lock_timeout = '1s'; SET client_min_messages = warning; SET synchronous_commit = on");
+    Jdbc.queryReplicated(
+        connection,
+        "UPDATE lockstep.attachment_v1 SET write_count = write_count + 1 RETURNING write_count",
+        row -> row.getLong(1));
   }
 
   /** Drops all Lockstep state in one transaction. */

@@ -19,6 +19,20 @@ final class TransactionFinisher implements AutoCloseable {
   /** A function may have changed the setting, and an acknowledged commit must have replicated. */
   private static final String SYNCHRONOUS_COMMIT = "SET synchronous_commit = on;";
 
+  /**
+   * Most nextval calls write no WAL and rely on another transaction's record, and a commit without
+   * WAL waits for no standby. The value may be stored on another shard, so a failover of this one
+   * must not repeat it. lastval fails unless the session has used a sequence.
+   */
+  private static final String REPLICATE_SEQUENCES =
+      """
+      DO $$BEGIN
+        PERFORM pg_catalog.lastval();
+        PERFORM pg_catalog.pg_logical_emit_message(true, 'lockstep', '');
+      EXCEPTION WHEN object_not_in_prerequisite_state OR insufficient_privilege THEN NULL;
+      END$$;
+      """;
+
   private final DataService service;
   private final GatedSession session;
 
@@ -43,7 +57,12 @@ final class TransactionFinisher implements AutoCloseable {
         lease.getConnection().runScript("ROLLBACK");
         lease.getConnection().recordRollback();
       }
-      case COMMIT -> commitTransaction(lease, () -> runSynchronously(lease, "COMMIT"));
+      case COMMIT -> {
+        boolean mayLackWal = service.hostsUserObjects() && !session.hasWrittenTables();
+        commitTransaction(
+            lease,
+            () -> runSynchronously(lease, (mayLackWal ? REPLICATE_SEQUENCES : "") + "COMMIT"));
+      }
       case PREPARE -> {
         preparedId = GlobalTransactionId.parse(argument).orElseThrow();
         try {

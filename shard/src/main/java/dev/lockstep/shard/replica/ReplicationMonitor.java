@@ -3,11 +3,10 @@ package dev.lockstep.shard.replica;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.PostgresServer;
 import dev.lockstep.shard.Replication;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -131,16 +130,9 @@ final class ReplicationMonitor implements Replication, AutoCloseable {
     try {
       lastHeartbeat =
           writeSession.callWithConnection(
-              connection -> {
-                try (Statement statement = connection.createStatement();
-                    ResultSet row = statement.executeQuery(HEARTBEAT)) {
-                  if (!row.next() || statement.getWarnings() != null) {
-                    throw new SQLException(
-                        "the heartbeat committed without replication", statement.getWarnings());
-                  }
-                  return new Heartbeat(row.getLong(1), row.getLong(2));
-                }
-              });
+              connection ->
+                  Jdbc.queryReplicated(
+                      connection, HEARTBEAT, row -> new Heartbeat(row.getLong(1), row.getLong(2))));
       return true;
     } catch (SQLException failure) {
       return false;

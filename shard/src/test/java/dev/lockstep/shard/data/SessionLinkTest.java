@@ -9,14 +9,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.postgres.external.Attachment;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.LinkException.Kind;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.TransactionAction;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -178,6 +181,42 @@ class SessionLinkTest {
     }
     try (ShardSession reader = SHARD.openSession()) {
       assertThat(SHARD.queryValue(reader, READ, "SELECT count(*) FROM items")).isEqualTo("0");
+    }
+  }
+
+  /** One WAL record covers 32 values, so the second nextval writes none. */
+  @Test
+  void commitsASequenceValueOnlyOnceItHasReplicated() throws Exception {
+    SHARD.executeAsAdmin("CREATE SEQUENCE public.ids; GRANT ALL ON public.ids TO PUBLIC");
+    try (ShardSession _ = SHARD.openSession("BEGIN", "SELECT nextval('ids')");
+        ShardSession session = SHARD.openSession("BEGIN", "SELECT nextval('ids')");
+        ShardSession reader = SHARD.openSession("BEGIN", "SELECT 1")) {
+      setReplicating(false);
+      reader.endTransaction(TransactionAction.COMMIT, "").awaitCompletion();
+      Response commit = session.endTransaction(TransactionAction.COMMIT, "");
+      SHARD.awaitValue("SELECT count(*)" + WAITING_COMMITS, 1);
+      setReplicating(true);
+      commit.awaitCompletion();
+    } finally {
+      setReplicating(true);
+    }
+  }
+
+  @Test
+  void heartbeatOfAnAdoptedServerFailsIfItsWaitIsCancelled() throws Exception {
+    try (Connection connection = SHARD.openAdminConnection()) {
+      new Attachment("cluster", 0).install(connection);
+      setReplicating(false);
+      Future<Boolean> heartbeat =
+          DataPathFixture.startTask(
+              () -> {
+                Attachment.writeHeartbeat(connection);
+                return true;
+              });
+      SHARD.awaitValue("SELECT count(pg_cancel_backend(pid))" + WAITING_COMMITS, 1);
+      assertThatThrownBy(heartbeat::get).hasMessageContaining("without replication");
+    } finally {
+      setReplicating(true);
     }
   }
 

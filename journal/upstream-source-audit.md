@@ -1,0 +1,94 @@
+# Audit against the upstream sources
+
+The [first audit](source-audit.md) relied on experiments. In this one, a model that wrote none of the
+code listed the assumptions behind each promise and looked up the function that decides each. Sources:
+PostgreSQL's stable branches 15 and 18 (16 where noted), pgjdbc 42.7.15, and Ratis 3.3.1 with the
+commits that follow it. Unless noted, each fix has a test that failed before it, on PostgreSQL 15.
+
+## Ratis
+
+The most productive step was to read the upstream commits made after 3.3.1, and then the code near them.
+`FollowerGuardTest` reproduces the first three findings on a real follower whose log flush it blocks.
+Each could lose a committed decision (P3), and no chaos run had met one.
+
+| Assumption | Source | Finding |
+|---|---|---|
+| An acknowledged entry is in the follower's log | `ServerImplUtils.NavigableIndices.append` | A request counts as a duplicate if one with the same first index is pending. Entries 2-4, sent while entry 2 was being synced, were acknowledged and dropped. |
+| A vote considers every entry that the replica acknowledges | `RaftServerImpl.appendEntriesAsync`, `requestVote` | Entries are queued after the term check. The follower voted for a candidate without entry 3, and then acknowledged entry 3 to the old leader. Fixed upstream after the release (RATIS-2644). |
+| An acknowledged entry is synced | `SegmentedRaftLog.appendImpl` | An entry that is already in the cache is not waited for. |
+| A follower commits only the leader's entries | `checkInconsistentAppendEntries`, `RaftLogBase.updateCommitIndex` | A heartbeat can match a queued entry while the log still has the stale one. Not reproduced. |
+| A vote survives a power loss | `AtomicFileOutputStream.close` | The directory is not synced after the rename. Not reproduced. |
+| A replica with an old disk votes once per term | `VoteContext.checkTerm` | Only the stored vote prevents a second one, and `VoteGate` compared only logs. It now also refuses the terms that a peer had reached. |
+
+| Option | Against it |
+|---|---|
+| Upgrade | No later release exists |
+| Only disable `append-entries.compose` | The append still follows the term check outside the monitor, and cached entries are still not waited for |
+| Check the term again before the reply, as upstream does | Covers only the second finding |
+| Disable it, run appends and votes one at a time, and wait for the flush index | A vote waits for one sync. Chosen: Ratis already ran appends one after another. The cost was not measured. |
+
+**Wrong guess.** RATIS-2906 suggested that entries written after a truncation are acknowledged before
+their sync. That test passed on unmodified Ratis: the last write of a request flushes before it completes.
+
+## PostgreSQL and pgjdbc: mismatches
+
+| Assumption | Source | Effect | Fix |
+|---|---|---|---|
+| Clients can share a prepared statement | `plancache.c` `RevalidateCachedQuery` compares only the search path and the role | A constant such as `'2024-01-01 12:00'` kept the first client's `TimeZone` or `DateStyle`: a row was stored nine hours off. `'now'` stayed at its first value. | The settings that affect constants are part of the cache key. Statements with a relative time are not cached. |
+| A cancelled wait for a standby sends a WARNING | `syncrep.c` `SyncRepWaitForLSN`, `elog.c` `should_output_to_client` | Under `client_min_messages = error`, an unreplicated commit was acknowledged (P5) | Shards use at most `warning`, and the gateway filters |
+| The same, for an adopted server's heartbeat | The same | The warning was ignored, so a vote could be reported unreplicated. The test was not run before the fix. | Both heartbeats use `Jdbc.queryReplicated` |
+| A committed `nextval` is durable | `sequence.c` `nextval_internal`, `xact.c` `RecordTransactionCommit` | Most calls write no WAL, so their commit waits for no standby. A failover of shard 0 could repeat a key that another shard stores. | Such a commit first writes an empty logical message |
+| A sum of record hashes detects a wrong copy | `rowtypes.c` `hash_record_extended` | The hash is linear in its fields, so the sum missed a value that two rows had exchanged | Each record hash is hashed again |
+| Agent sessions use the server's time zone | pgjdbc `ConnectionFactoryImpl.getParametersForStartup` | `lockstep alter` converted values in the time zone of the agent's JVM | UTC unless the client sets one |
+| DDL text gives the same schema on every shard | Constants are read during parse analysis (experiment) | `ADD COLUMN … DEFAULT 'now'` stored three different defaults (P1) | Refused; see `RelativeTimeCheck` |
+| A key is stored as written | `timestamp.c` `AdjustTimestampForTypmodError`, `parse_utilcmd.c` `transformPartitionBoundValue` | With a `timestamp(0)` key, inserts in the last half second of a partition failed with 23514 | Keys and bounds are rounded before routing |
+| An `IN` item has the key's type | `parse_expr.c` `transformAExprIn` | One `timestamptz` item changes how the untyped ones are read. Rows were omitted. | Such a list prunes no shard |
+| A subquery without tables can run on each shard | `subselect.c` `build_subplan` | `(SELECT random())` had one value per shard | Reads evaluate it once; writes are refused |
+| COPY ends at a line `\.` | `copyfromparse.c` `CopyReadLineText`, `NextCopyFrom` | In CSV, 18 has no marker. In text, 15 accepts one after data. Data after a binary trailer is an error. The gateway dropped or kept other rows than PostgreSQL, without an error. | It follows the server's version |
+| COPY options do not affect routing | `CopyFromTextLikeOneRow` | `ON_ERROR ignore` failed on an invalid key, `REJECT_LIMIT` counted per shard, and a `DEFAULT` key was read as a value. Found by reading. | The first works; the others are refused |
+| `SHOW` prints a value that `SET` accepts | Experiment | After `SET seed`, the next statement failed after 30 s | Refused |
+
+The earlier check for `'now'` ran CREATE TABLE twice and compared the results, which misses `'today'`.
+Matching the words alone would refuse a text default. The check now replaces the word by one that is
+invalid as a time, and lets PostgreSQL decide.
+
+## Assumptions that hold
+
+| Assumption | Source |
+|---|---|
+| A commit is invisible and keeps its locks until it has replicated, also a prepared one | `xact.c` `CommitTransaction`, `twophase.c` `FinishPreparedTransaction` |
+| `statement_timeout` cannot cancel the wait of a plain COMMIT. It can cancel that of COMMIT PREPARED, which then sends the warning. | `postgres.c` `finish_xact_command` |
+| A standby that waits to retry has replayed all local WAL, and its receiver flushed before it exited | `xlogrecovery.c` `WaitForWALToBecomeAvailable`, `walreceiver.c` `WalRcvDie` |
+| A promotion takes the first timeline without a history file | `xlog.c` `StartupXLOG`, `timeline.c` `findNewestTimeLine` |
+| `pg_rewind` sees no divergence between equal timeline numbers; 15 takes them from the last checkpoints | `pg_rewind.c` `main`, 15 and 16 |
+| A writer that waited for Prepare's lock runs the new trigger body: invalidations are sent before locks are released, a new lock processes them, and PL/pgSQL compares the `pg_proc` row | `CommitTransaction`, `lmgr.c` `LockRelationOid`, `pl_comp.c` (18: `funccache.c`) |
+| ENABLE ALWAYS triggers fire under every `session_replication_role` | `trigger.c` `TriggerEnabled` |
+| A row that moves between partitions is a delete and an insert | `nodeModifyTable.c` `ExecCrossPartitionUpdate` |
+| A `ctid` range selects visible versions by their own position, whatever HOT chain they belong to | `heapam.c` `heap_getnextslot_tidrange` |
+| A schema rename locks no table and invalidates every cached plan | `schemacmds.c` `RenameSchema`, `plancache.c` `InitPlanCache` |
+| Bind gives a SELECT its snapshot, so a portal pins the old tables | `pquery.c` `PortalStart` |
+| CREATE INDEX attaches a partition index regardless of its sort order | `index.c` `CompareIndexInfo` |
+| A lock request cancels autovacuum after `deadlock_timeout`, except one that prevents wraparound | `proc.c` `ProcSleep` |
+| A date that starts with a four-digit year is read equally under every `DateStyle` | `datetime.c` `DecodeNumber` |
+| The character classes of whitespace, identifiers, dollar quotes and operators | `scan.l` |
+| The list of built-in aggregates is complete | `pg_proc.dat` |
+| CSV quoting | `CopyReadLineText`, `copyto.c` `CopyAttributeOutCSV` |
+| Every message between an error and Sync is skipped | `postgres.c` `PostgresMain` |
+| SCRAM without channel binding accepts the flags `n` and `y` | `auth-scram.c` `read_client_final_message` |
+| pgjdbc prepares a statement again if the error names `RevalidateCachedQuery` | `QueryExecutorBase.willHealViaReparse` |
+
+Not compared with the source: TOAST, slot invalidation, the phases of CREATE INDEX CONCURRENTLY, and
+Ratis's snapshot transfer. Lockstep uses no Ratis reconfiguration, and never repeats a call id, so the
+retry cache decides nothing.
+
+## Open
+
+- `INSERT … SELECT … ON CONFLICT DO UPDATE` reports a repeated key only within one batch.
+- A type change of a stored generated column recomputes it, while `tablecmds.c` `ATPrepAlterColumnType`
+  casts the stored value. An INSERT cannot supply that value.
+- A `nextval` in a view that an autocommit statement reads, or in the final query of a cross-shard
+  read, still waits for no standby.
+- `lock_timeout` applies to each partition of a `LOCK TABLE`, so writers that name partitions directly
+  can extend one attempt beyond 40 ms.
+- An unqualified name is routed as the sharded table even if the client's search path on an adopted
+  server resolves it to another schema's table.
