@@ -52,6 +52,21 @@ The earlier check for `'now'` ran CREATE TABLE twice and compared the results, w
 Matching the words alone would refuse a text default. The check now replaces the word by one that is
 invalid as a time, and lets PostgreSQL decide.
 
+## Cross-shard queries
+
+About 175 statements, each written against one assumption of the planner, ran through a gateway and on
+PostgreSQL 15. These gave wrong rows without an error; the generated differential tests produce none of
+the forms. `evaluation.sql` has a case for each.
+
+| Statement | Cause | Fix |
+|---|---|---|
+| `count(DISTINCT 1)` of no rows returned 1 | `GROUP BY ()` gives a row even on a shard without input | The shards omit that row |
+| `DISTINCT ON` with `unnest` lost rows | The function is expanded after the first `DISTINCT ON`, and the merge applied it again | The rows are gathered |
+| `(SELECT … LIMIT 3) ORDER BY id` limited before it sorted | The grammar adds the outer clause to the inner query | No pushdown into such a query |
+| `JOIN … USING (id) WHERE id / 2 = 11.5` lost rows | The merged column has the common type | Only direct comparisons of it are pushed down |
+| `t.count` returned a row per shard; `t.row_to_json` omitted columns | Field notation calls functions | The whole rows are gathered |
+| `OVERRIDING USER VALUE` stored the client's value | The gateway replaced the clause to supply an identity key | Refused |
+
 ## Assumptions that hold
 
 | Assumption | Source |
@@ -84,11 +99,17 @@ retry cache decides nothing.
 ## Open
 
 - `INSERT … SELECT … ON CONFLICT DO UPDATE` reports a repeated key only within one batch.
-- A type change of a stored generated column recomputes it, while `tablecmds.c` `ATPrepAlterColumnType`
-  casts the stored value. An INSERT cannot supply that value.
 - A `nextval` in a view that an autocommit statement reads, or in the final query of a cross-shard
   read, still waits for no standby.
 - `lock_timeout` applies to each partition of a `LOCK TABLE`, so writers that name partitions directly
   can extend one attempt beyond 40 ms.
 - An unqualified name is routed as the sharded table even if the client's search path on an adopted
   server resolves it to another schema's table.
+- An untyped constant that is compared with a `USING` column is read in the sharded table's type,
+  although the merged type differs if a `date` is joined to a `timestamp`.
+- A rewritten INSERT can succeed where PostgreSQL rejects the original: a key expression of type text,
+  or a value for a second `GENERATED ALWAYS` column. If it is split, each part infers the type of a
+  repeated untyped parameter by itself.
+- A syntax error does not prevent the statements before a `COMMIT` in the same query string.
+- A change of `default_transaction_read_only` inside a transaction applies to the shards that join it later, and
+  `SET TRANSACTION READ ONLY` after writes on two shards makes the commit fail with 25006.

@@ -21,3 +21,25 @@ UPDATE ticks SET note = (SELECT gen_random_uuid()) -- unsupported
 UPDATE ticks SET note = (SELECT gen_random_uuid() WHERE ticks.at IS NOT NULL)
 DROP TABLE ticks
 SET seed = 0.5 -- unsupported
+
+-- A shard without matching rows contributes no group.
+SELECT count(DISTINCT 1), count(*) FROM events WHERE id < -1000
+
+-- Set-returning functions are expanded after DISTINCT ON.
+SELECT DISTINCT ON (flag) flag, generate_series(1, 2) FROM events order by flag
+
+-- ORDER BY after a parenthesized query precedes that query's LIMIT.
+(SELECT id, day FROM events LIMIT 3) ORDER BY id DESC, day
+
+-- A column of USING has the common type of both sides.
+SELECT id FROM events JOIN (SELECT generate_series(-15, 99)::numeric n) numbers USING (n) WHERE n / 2 * 2 = n
+
+-- Field notation can call an aggregate, or a function of the whole row.
+SELECT events.count, (events.n).sum FROM events
+SELECT e.row_to_json::text FROM events e, kinds WHERE weight = 1
+
+WITH a AS (SELECT 1 k) INSERT INTO counters (id) WITH b AS (SELECT 2) SELECT k FROM a WHERE k = 0
+CREATE TABLE tickets (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, code int GENERATED ALWAYS AS IDENTITY) PARTITION BY RANGE (id)
+CREATE TABLE tickets_0 PARTITION OF tickets FOR VALUES FROM (0) TO (100)
+INSERT INTO tickets (code) OVERRIDING USER VALUE VALUES (500) -- unsupported
+DROP TABLE tickets

@@ -190,7 +190,9 @@ final class AggregatePlanner {
     }
     partialColumns.forEach((aggregate, name) -> columns.add(aggregate + " AS " + name));
     String selectList = "SELECT " + String.join(", ", columns);
-    String grouping = " GROUP BY " + (keys.isEmpty() ? "()" : String.join(", ", keys));
+    String grouping =
+        " GROUP BY "
+            + (keys.isEmpty() ? "() HAVING pg_catalog.count(*) > 0" : String.join(", ", keys));
     return Fragments.describeFragment(
         new ShardQuery(selectList + select.renderSource() + grouping, RowLimit.NONE),
         selectList + select.renderEmptySource() + grouping + " LIMIT 0",

@@ -20,7 +20,9 @@ final class ColumnReferences {
     List<String> columns = source.relation().getColumnNames();
     Set<String> names = new HashSet<>();
     for (int index = 0; index < tokens.size(); index++) {
-      if (isWildcard(tokens, index) || tokens.isKeyword(index, "natural")) {
+      if (isWildcard(tokens, index)
+          || tokens.isKeyword(index, "natural")
+          || isRowFunction(tokens, index, source)) {
         return columns;
       } else if (isColumnName(tokens, index) && !isDeclaration(tokens, index, source)) {
         names.add(tokens.get(index).value());
@@ -28,6 +30,13 @@ final class ColumnReferences {
     }
     boolean usesWholeRow = names.contains(source.reference().getExposedName());
     return usesWholeRow ? columns : columns.stream().filter(names::contains).toList();
+  }
+
+  /** PostgreSQL reads {@code relation.name} as {@code name(relation)} unless it is a column. */
+  static boolean isRowFunction(TokenRange tokens, int index, Source source) {
+    return tokens.get(index - 1).isSymbol(".")
+        && tokens.get(index - 2).value().equals(source.reference().getExposedName())
+        && !source.relation().getColumnNames().contains(tokens.get(index).value());
   }
 
   private static boolean isWildcard(TokenRange tokens, int index) {

@@ -2,6 +2,7 @@ package dev.lockstep.sql.merge;
 
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.query.Expressions;
+import dev.lockstep.sql.query.ResolvedQuery.Source;
 import dev.lockstep.sql.query.Words;
 import java.util.Set;
 
@@ -36,6 +37,16 @@ public final class Functions {
 
   static boolean containsAggregateCall(TokenRange tokens) {
     return tokens.containsIndex(index -> isAggregateCall(tokens, index));
+  }
+
+  /** Finds aggregates in field notation, such as {@code events.count} or {@code (amount).sum}. */
+  static boolean containsAggregateField(TokenRange tokens, Source source) {
+    return tokens.containsIndex(
+        index ->
+            tokens.get(index - 1).isSymbol(".")
+                && AGGREGATES.contains(tokens.get(index).value())
+                && (tokens.get(index - 2).isSymbol(")")
+                    || ColumnReferences.isRowFunction(tokens, index, source)));
   }
 
   static boolean containsWindowCall(TokenRange tokens) {

@@ -10,7 +10,9 @@ import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.RelationReference;
 import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.query.ResolvedQuery.Source;
+import dev.lockstep.sql.query.Words;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * PostgreSQL, which runs the client's query on the copies.
  */
 record GatherPlanner(ResolvedQuery query, PlanningSession session) {
+  private static final Set<String> COMPARISONS = Words.parseSet("= < <= > >= in between");
+
   /**
    * Returns the plan.
    *
@@ -69,7 +73,11 @@ record GatherPlanner(ResolvedQuery query, PlanningSession session) {
     String emptyQuery = selectList + " FROM ONLY " + source.relation().getParentName() + alias;
     String filter =
         Expressions.splitConjuncts(reference.getFilter()).stream()
-            .filter(conjunct -> !isNullable(reference) && isLocalCondition(conjunct, emptyQuery))
+            .filter(
+                conjunct ->
+                    !isNullable(reference)
+                        && !computesWithJoinColumn(conjunct, source)
+                        && isLocalCondition(conjunct, emptyQuery))
             .map(conjunct -> " AND (" + conjunct + ")")
             .collect(Collectors.joining("", " WHERE true", ""));
     String sql = selectList + " FROM " + reference.tokens() + alias + filter;
@@ -84,6 +92,32 @@ record GatherPlanner(ResolvedQuery query, PlanningSession session) {
             ? Set.of("right", "full")
             : Set.of("left", "right", "full");
     return from.containsIndex(index -> from.get(index).isAnyWord(joinTypes));
+  }
+
+  /**
+   * A column of USING or NATURAL has the common type of both sides. That preserves a direct
+   * comparison, but not an expression such as {@code id / 2}.
+   */
+  private static boolean computesWithJoinColumn(TokenRange conjunct, Source source) {
+    TokenRange from = source.reference().block().getClause("from");
+    Set<String> joinColumns = new HashSet<>();
+    for (int index = 0; index < from.size(); index++) {
+      if (from.isKeyword(index, "natural")) {
+        joinColumns.addAll(source.relation().getColumnNames());
+      } else if (from.isKeyword(index, "using")) {
+        from.getGroupContent(index + 1)
+            .splitAtCommas()
+            .forEach(name -> joinColumns.add(name.get(0).value()));
+      }
+    }
+    TokenRange condition = conjunct.stripParentheses();
+    TokenRange operands =
+        condition.sliceFrom(COMPARISONS.contains(condition.get(1).value()) ? 2 : 0);
+    return operands.containsIndex(
+        index ->
+            operands.get(index).isIdentifier()
+                && !operands.isLabel(index)
+                && joinColumns.contains(operands.get(index).value()));
   }
 
   /** Returns whether {@code conjunct} depends only on one row of the relation. */

@@ -1,6 +1,7 @@
 package dev.lockstep.sql.merge;
 
 import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.merge.PlanningSession.Column;
 import dev.lockstep.sql.merge.ReadPlan.ShardQuery;
@@ -83,6 +84,7 @@ public final class ReadPlanner {
     int start = tokens.sliceBefore(block).size();
     if (!tokens.get(start - 1).isSymbol("(")
         || !tokens.get(start + block.size()).isSymbol(")")
+        || hasOuterSortClause(start - 1, start + block.size())
         || Expressions.containsSubquery(block)
         || block.containsKeywords("collate")) {
       return null;
@@ -105,6 +107,16 @@ public final class ReadPlanner {
         ? planPushdown(
             new SimpleSelect(source, select.items(), select.names(), RowLimit.ONE_ROW), columns)
         : null;
+  }
+
+  /** PostgreSQL reads {@code (SELECT ... LIMIT 1) ORDER BY x} as one query, which sorts first. */
+  private boolean hasOuterSortClause(int beforeIndex, int afterIndex) {
+    Token before = tokens.get(beforeIndex);
+    if (before.isSymbol("(") && tokens.get(afterIndex).isSymbol(")")) {
+      return hasOuterSortClause(beforeIndex - 1, afterIndex + 1);
+    }
+    return tokens.get(afterIndex).isWord("order")
+        && (beforeIndex < 0 || before.isSymbol("(") || before.isSymbol(")"));
   }
 
   private ReadPlan planExplain() {

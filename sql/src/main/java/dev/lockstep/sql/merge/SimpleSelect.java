@@ -42,6 +42,7 @@ record SimpleSelect(Source source, List<TokenRange> items, List<String> names, R
         || from.splitAtCommas().size() > 1
         || from.containsIndex(index -> from.isKeyword(index, "join"))
         || Functions.containsWindowCall(block.tokens())
+        || Functions.containsAggregateField(block.tokens(), source)
         || Functions.containsVolatileSubquery(
             block.tokens(), source.reference().getExposedName())) {
       return null;

@@ -82,6 +82,16 @@ final class SortPlanner {
   }
 
   ReadPlan.Merge planMerge() {
+    if (!select.getDistinctKeys().isEmpty()) {
+      // WHERE rejects a set-returning function, whose rows a second DISTINCT ON would remove.
+      session.describeQuery(
+          "SELECT%s WHERE ROW(%s) IS NULL"
+              .formatted(
+                  select.renderEmptySource(),
+                  select.items().stream()
+                      .map(TokenRange::getText)
+                      .collect(Collectors.joining(", "))));
+    }
     List<TokenRange> columns = new ArrayList<>(select.items());
     String keyword = renderKeyword(columns, "c");
     String order = renderOrder(columns, "c");

@@ -104,6 +104,11 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
     String keyColumn = getTable().keyColumn();
     boolean addsIdentityKey =
         addedColumns.contains(keyColumn) && findDeclaredDefault(keyColumn) == null;
+    if (addsIdentityKey && insert.overriding().containsKeywords("user")) {
+      throw SqlException.createUnsupported(
+          "OVERRIDING USER VALUE is not supported if the partition key is an identity column",
+          "Omit the clause and the values of the identity columns.");
+    }
     return "INSERT INTO %s (%s) %s"
         .formatted(
             insert.target().getText(),

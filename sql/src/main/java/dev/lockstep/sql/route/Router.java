@@ -196,8 +196,11 @@ public final class Router {
           "Run the INSERT as a separate statement.");
     }
     String withClause = syntax.tokens().sliceBefore(syntax.body()).getText();
-    ResolvedQuery source =
-        names.resolveQuery(TokenRange.tokenize(withClause + " " + target.insert().source()));
+    TokenRange rows = target.insert().source();
+    boolean hasTwoWithClauses = !withClause.isEmpty() && rows.get(0).isWord("with");
+    String sourceSql =
+        hasTwoWithClauses ? "SELECT * FROM (" + rows + ") AS source" : rows.getText();
+    ResolvedQuery source = names.resolveQuery(TokenRange.tokenize(withClause + " " + sourceSql));
     SourceFilters filters = new SourceFilters(source, source.sources());
     return (parameters, context) -> {
       KeyEvaluator evaluator = new KeyEvaluator(parameters, context);
