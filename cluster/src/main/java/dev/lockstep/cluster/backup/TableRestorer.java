@@ -32,9 +32,7 @@ record TableRestorer(ClusterConnection cluster, BackupRestorer backup, TableEntr
   private static final int CONNECTIONS_PER_GATEWAY = 4;
   private static final int BUFFER_BYTES = 64 << 10;
 
-  /** The settings that determine the value of a constant in DDL. */
-  private static final List<String> DDL_SETTINGS =
-      List.of("TimeZone", "DateStyle", "IntervalStyle");
+  
 
   void restoreTable() throws SQLException, IOException, InterruptedException {
     Table table = entry.table();
@@ -60,15 +58,11 @@ record TableRestorer(ClusterConnection cluster, BackupRestorer backup, TableEntr
       return;
     }
     try (Connection gateway = cluster.getOperatorEndpoints().getFirst().openConnection()) {
-      Jdbc.execute(gateway, "SET TimeZone = 'UTC'");
-      for (String name : DDL_SETTINGS) {
-        String value = settings.get(name);
-        if (value != null) {
-          // pgjdbc requires ISO output; only the field order of DateStyle affects input.
-          value = name.equals("DateStyle") ? value.replaceFirst("^[^,]*,", "ISO,") : value;
-          Jdbc.execute(gateway, "SET " + name + " = " + Sql.quoteLiteral(value));
-        }
-      }
+      for (Map.Entry<String, String> setting : settings.entrySet()) {
+// The recorded search path contains a namespace of the source cluster.
+if (!setting.getKey().equals("search_path")) {
+Jdbc.execute(gateway, "SET %s = %s".formatted(Sql.quoteIdentifier(setting.getKey()), Sql.quoteLiteral(setting.getValue())));
+} }
       // A statement can end with a line comment.
       Jdbc.execute(gateway, "BEGIN;" + String.join("\n;", statements) + "\n;COMMIT");
     }
