@@ -15,7 +15,7 @@
       <outputDirectory></outputDirectory>
       <includes>
         <include>bin/lockstep</include>
-        <include>bin/environment.sh</include>
+        <include>bin/*.sh</include>
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>*.md</include>

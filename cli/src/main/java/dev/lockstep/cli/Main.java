@@ -21,6 +21,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.sql.SQLException;
+import static java.util.Objects.requireNonNull;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -32,8 +34,12 @@ import picocli.CommandLine.ScopeType;
     version = "lockstep 0.1.0",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
-    scope = ScopeType.INHERIT,
-    subcommands = {
+    scope = ScopeType.INHERIT)
+public final class Main {
+  /** The exit code of a request that is refused or invalid. */
+  public static final int EXIT_REFUSED = 2;
+
+  private static final List<Class<?>> SUBCOMMANDS = List.of(
       DemoCommand.class,
       BenchCommand.class,
       ChaosCommand.class,
@@ -53,21 +59,25 @@ import picocli.CommandLine.ScopeType;
       BackupCommand.class,
       RestoreCommand.class,
       AdoptCommand.class,
-      ReleaseCommand.class,
-    })
-public final class Main {
-  /** The exit code of a request that is refused or invalid. */
-  public static final int EXIT_REFUSED = 2;
+      ReleaseCommand.class);
 
   private Main() {}
 
   public static void main(String[] arguments) {
     System.exit(
-        new CommandLine(new Main())
+        createCommandLine(arguments.length == 0 ? "" : arguments[0])
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setExpandAtFiles(false)
             .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command))
             .execute(arguments));
+  }
+
+  /** Registers only {@code commandName} if it exists: modelling all commands slows every start. */
+  private static CommandLine createCommandLine(String commandName) {
+    List<Class<?>> selected = SUBCOMMANDS.stream().filter(type -> requireNonNull(type.getAnnotation(Command.class)).name().equals(commandName)).toList();
+    CommandLine commandLine = new CommandLine(new Main());
+    (selected.isEmpty() ? SUBCOMMANDS : selected).forEach(commandLine::addSubcommand);
+    return commandLine;
   }
 
   private static int reportFailure(Exception failure, CommandLine command) {

@@ -41,7 +41,7 @@ public record ClusterConnection(
     Path clusterFile = ClusterConfig.resolveFile(clusterPath).toRealPath();
     ClusterConfig config = ClusterConfig.readFile(clusterFile);
     Credentials credentials = new Credentials(clusterFile, Credentials.CLIENT_IDENTITY);
-    RpcClient rpcClient = new RpcClient(config, credentials);
+    RpcClient rpcClient = RpcClient.createForCommand(config, credentials);
     return new ClusterConnection(
         Objects.requireNonNull(clusterFile.getParent()),
         credentials,

@@ -1,5 +1,16 @@
 package dev.lockstep.acceptance.gateway;
 
+import java.util.ArrayList;
+import java.time.Duration;
+import java.net.Socket;
+import java.net.InetAddress;
+import java.io.IOException;
+import dev.lockstep.wire.Sockets;
+import dev.lockstep.wire.PayloadWriter;
+import dev.lockstep.wire.FrontendType;
+import dev.lockstep.wire.BackendType;
+import dev.lockstep.cluster.SqlEndpoint;
+import static org.awaitility.Awaitility.await;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -45,6 +56,32 @@ class DataPathLimitsTest {
       assertThat(errors).containsExactly("40P01");
       assertThat(queryText(connection, "SELECT sum(amount) FROM account")).isEqualTo("4");
     }
+  }
+
+  @Test
+  void refusesTheConnectionBeyondTheLimitAndKeepsServing() throws Exception {
+    SqlEndpoint gateway = GATEWAY.getEndpoint(1);
+    List<Socket> sockets = new ArrayList<>();
+    try (Connection established = gateway.openConnection()) {
+      // A connection counts from its startup packet, so these need not log in.
+      while (sockets.size() < 3999) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), gateway.port()));
+        assertThat(sendStartupPacket(sockets.getLast())).isEqualTo(BackendType.AUTHENTICATION);
+      }
+      assertSqlState("53300", gateway::openConnection);
+      assertThat(queryText(established, "SELECT 1")).isEqualTo("1");
+    } finally {
+      sockets.forEach(Sockets::closeQuietly);
+    }
+    await().atMost(Duration.ofSeconds(30)).ignoreExceptions().untilAsserted(() -> gateway.openConnection().close());
+  }
+
+  /** Returns the type of the reply. */
+  private static int sendStartupPacket(Socket socket) throws IOException {
+    PayloadWriter body = new PayloadWriter(64).writeInt(FrontendType.PROTOCOL_3_0);
+    List.of("user", "operator", "database", "lockstep", "").forEach(body::writeString);
+    new PayloadWriter(64).writeInt(Integer.BYTES + body.size()).writeBytes(body.toByteArray()).drainTo(socket.getOutputStream());
+    return socket.getInputStream().read();
   }
 
   @Test

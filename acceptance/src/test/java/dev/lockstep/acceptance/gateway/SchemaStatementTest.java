@@ -1,5 +1,8 @@
 package dev.lockstep.acceptance.gateway;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import static org.awaitility.Awaitility.await;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -78,6 +81,34 @@ class SchemaStatementTest {
       assertThat(queryText(connection, "SELECT pg_typeof(amount) FROM busy WHERE id = 3000"))
           .isEqualTo("bigint");
     }
+  }
+
+  @Test
+  void cancelsAChangeOnACancelRequestButNotOnADisconnect() throws Exception {
+    String alter = "ALTER TABLE cancelled ALTER amount TYPE bigint";
+    try (Connection observer = GATEWAY.createTable("cancelled");
+        Connection shard = GATEWAY.getCluster().connectToShard(1);
+        Connection operator = GATEWAY.openConnection(1);
+        var statement = operator.createStatement()) {
+      // The lock keeps the shard from installing its triggers, so the change cannot end.
+      String table = queryText(shard, "SELECT oid::regclass FROM pg_class WHERE relname = 'cancelled'");
+      Jdbc.execute(shard, "BEGIN; LOCK " + table + " IN SHARE UPDATE EXCLUSIVE MODE");
+      var cancelled = CompletableFuture.runAsync(() -> assertSqlState("57014", () -> statement.execute(alter)));
+      awaitChangePhases(observer, "RUNNING COPYING");
+      statement.cancel();
+      cancelled.join();
+      var disconnected = CompletableFuture.runAsync(() -> assertThatThrownBy(() -> statement.execute(alter)));
+      awaitChangePhases(observer, "ABORTED \\w+,RUNNING \\w+");
+      operator.abort(Runnable::run);
+      disconnected.join();
+      Jdbc.execute(shard, "ROLLBACK");
+      awaitChangePhases(observer, "ABORTED \\w+,COMMITTED FINISHED");
+    }
+  }
+
+  private static void awaitChangePhases(Connection connection, String expectedPattern) {
+    String sql = "SELECT string_agg(state || ' ' || phase, ',' ORDER BY submitted_at) FROM lockstep.changes WHERE \"table\" = 'cancelled'";
+    await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> assertThat(queryText(connection, sql)).matches(expectedPattern));
   }
 
   @Test
