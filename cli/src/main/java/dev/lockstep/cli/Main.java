@@ -1,5 +1,7 @@
 package dev.lockstep.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.cli.adoption.AdoptCommand;
 import dev.lockstep.cli.adoption.ReleaseCommand;
 import dev.lockstep.cli.backup.BackupCommand;
@@ -21,7 +23,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.sql.SQLException;
-import static java.util.Objects.requireNonNull;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -39,27 +40,28 @@ public final class Main {
   /** The exit code of a request that is refused or invalid. */
   public static final int EXIT_REFUSED = 2;
 
-  private static final List<Class<?>> SUBCOMMANDS = List.of(
-      DemoCommand.class,
-      BenchCommand.class,
-      ChaosCommand.class,
-      AlterCommand.class,
-      StatusCommand.class,
-      WaitCommand.class,
-      HistoryCommand.class,
-      ControlCommand.Pause.class,
-      ControlCommand.Resume.class,
-      ControlCommand.Cancel.class,
-      ControlCommand.Cutover.class,
-      ControlCommand.Throttle.class,
-      ClusterCommand.class,
-      NodeCommand.class,
-      MetadataCommand.class,
-      VerifyCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      AdoptCommand.class,
-      ReleaseCommand.class);
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          BenchCommand.class,
+          ChaosCommand.class,
+          AlterCommand.class,
+          StatusCommand.class,
+          WaitCommand.class,
+          HistoryCommand.class,
+          ControlCommand.Pause.class,
+          ControlCommand.Resume.class,
+          ControlCommand.Cancel.class,
+          ControlCommand.Cutover.class,
+          ControlCommand.Throttle.class,
+          ClusterCommand.class,
+          NodeCommand.class,
+          MetadataCommand.class,
+          VerifyCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          AdoptCommand.class,
+          ReleaseCommand.class);
 
   private Main() {}
 
@@ -74,7 +76,12 @@ public final class Main {
 
   /** Registers only {@code commandName} if it exists: modelling all commands slows every start. */
   private static CommandLine createCommandLine(String commandName) {
-    List<Class<?>> selected = SUBCOMMANDS.stream().filter(type -> requireNonNull(type.getAnnotation(Command.class)).name().equals(commandName)).toList();
+    List<Class<?>> selected =
+        SUBCOMMANDS.stream()
+            .filter(
+                type ->
+                    requireNonNull(type.getAnnotation(Command.class)).name().equals(commandName))
+            .toList();
     CommandLine commandLine = new CommandLine(new Main());
     (selected.isEmpty() ? SUBCOMMANDS : selected).forEach(commandLine::addSubcommand);
     return commandLine;

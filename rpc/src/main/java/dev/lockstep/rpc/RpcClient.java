@@ -1,19 +1,17 @@
 package dev.lockstep.rpc;
 
-import org.jspecify.annotations.Nullable;
-import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
-import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
-import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
 import io.grpc.ConnectivityState;
 import io.grpc.Context;
-import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
 import java.net.ConnectException;
@@ -25,33 +23,41 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Calls nodes by name over mutual TLS, with one connection per node. Thread-safe. */
 public final class RpcClient implements AutoCloseable {
   private static final int COMMAND_THREAD_COUNT = 4;
-private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofMillis(500);
 
-private volatile ClusterConfig cluster;
+  private volatile ClusterConfig cluster;
   private final ChannelCredentials tls;
   private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
 
   /** Null selects the event loops that gRPC shares within the process. */
-private final @Nullable EventLoopGroup eventLoops;
+  private final @Nullable EventLoopGroup eventLoops;
 
-public RpcClient(ClusterConfig cluster, Credentials credentials) {
-  this(cluster, credentials, null);
-}
+  public RpcClient(ClusterConfig cluster, Credentials credentials) {
+    this(cluster, credentials, null);
+  }
 
-/**
- * Creates a client whose threads end when it closes. gRPC's shared threads remain in a system call,
- * for which an exiting JVM waits 300 ms.
- */
-public static RpcClient createForCommand(ClusterConfig cluster, Credentials credentials) {
-  return new RpcClient(cluster, credentials, new MultiThreadIoEventLoopGroup(COMMAND_THREAD_COUNT, Thread.ofPlatform().daemon().name("rpc-client-", 0).factory(), NioIoHandler.newFactory()));
-}
+  /**
+   * Creates a client whose threads end when it closes. gRPC's shared threads remain in a system
+   * call, for which an exiting JVM waits 300 ms.
+   */
+  public static RpcClient createForCommand(ClusterConfig cluster, Credentials credentials) {
+    return new RpcClient(
+        cluster,
+        credentials,
+        new MultiThreadIoEventLoopGroup(
+            COMMAND_THREAD_COUNT,
+            Thread.ofPlatform().daemon().name("rpc-client-", 0).factory(),
+            NioIoHandler.newFactory()));
+  }
 
-private RpcClient(ClusterConfig cluster, Credentials credentials, @Nullable EventLoopGroup eventLoops) {
-this.eventLoops = eventLoops;
+  private RpcClient(
+      ClusterConfig cluster, Credentials credentials, @Nullable EventLoopGroup eventLoops) {
+    this.eventLoops = eventLoops;
     this.cluster = cluster;
     this.tls =
         TlsChannelCredentials.newBuilder()
@@ -145,9 +151,12 @@ this.eventLoops = eventLoops;
 
   private ManagedChannel openChannel(String nodeName) {
     NodeConfig node = cluster.getNode(nodeName);
-    NettyChannelBuilder builder = NettyChannelBuilder.forAddress(node.host(), node.getRpcPort(), tls);
-if (eventLoops != null) { builder.eventLoopGroup(eventLoops).channelType(NioSocketChannel.class); }
-return builder
+    NettyChannelBuilder builder =
+        NettyChannelBuilder.forAddress(node.host(), node.getRpcPort(), tls);
+    if (eventLoops != null) {
+      builder.eventLoopGroup(eventLoops).channelType(NioSocketChannel.class);
+    }
+    return builder
         .overrideAuthority(nodeName)
         .executor(Thread::startVirtualThread)
         .maxInboundMessageSize(RpcMethod.MAX_MESSAGE_BYTES)
@@ -178,15 +187,23 @@ return builder
   @Override
   public void close() {
     channels.values().forEach(ManagedChannel::shutdownNow);
-if (eventLoops != null) { stopEventLoops(eventLoops); } }
-
-private void stopEventLoops(EventLoopGroup group) {
-  try {
-    // A channel that is still closing would log the tasks that a stopped event loop rejects.
-    Polling.waitUntil(CLOSE_TIMEOUT, Duration.ofMillis(1), () -> channels.values().stream().allMatch(ManagedChannel::isTerminated));
-  } catch (InterruptedException interruption) {
-    Thread.currentThread().interrupt();
+    if (eventLoops != null) {
+      stopEventLoops(eventLoops);
+    }
   }
-  group.shutdownGracefully(0, 0, TimeUnit.MILLISECONDS).awaitUninterruptibly(CLOSE_TIMEOUT.toMillis());
-}
+
+  private void stopEventLoops(EventLoopGroup group) {
+    try {
+      // A channel that is still closing would log the tasks that a stopped event loop rejects.
+      Polling.waitUntil(
+          CLOSE_TIMEOUT,
+          Duration.ofMillis(1),
+          () -> channels.values().stream().allMatch(ManagedChannel::isTerminated));
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+    }
+    group
+        .shutdownGracefully(0, 0, TimeUnit.MILLISECONDS)
+        .awaitUninterruptibly(CLOSE_TIMEOUT.toMillis());
+  }
 }

@@ -15,12 +15,18 @@ public final class MessageReader {
   }
 
   private static final int HEADER_BYTES = 5;
+  private static final int DEFAULT_BUFFER_BYTES = 16 << 10;
   private static final int CHUNK_BYTES = 64 << 10;
 
   private final InputStream input;
-  private final ByteBuffer buffer = ByteBuffer.allocate(16 << 10).limit(0);
+  private final ByteBuffer buffer;
 
   public MessageReader(InputStream input) {
+    this(input, DEFAULT_BUFFER_BYTES);
+  }
+
+  public MessageReader(InputStream input, int bufferBytes) {
+    this.buffer = ByteBuffer.allocate(bufferBytes).limit(0);
     this.input = input;
   }
 

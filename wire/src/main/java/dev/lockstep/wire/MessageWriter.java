@@ -5,7 +5,8 @@ import java.io.OutputStream;
 
 /** Buffers messages for a stream. Not thread-safe. */
 public final class MessageWriter extends PayloadWriter {
-  private static final int FLUSH_THRESHOLD_BYTES = 48 << 10;
+  /** Slightly below the size of a TLS record, each of which is a system call. */
+  private static final int FLUSH_THRESHOLD_BYTES = 15 << 10;
 
   private final OutputStream output;
 

@@ -106,7 +106,12 @@ public class PayloadWriter {
 
   public final void clear() {
     size = 0;
-    if (buffer.length > MAX_RETAINED_BYTES) {
+    trimCapacity(MAX_RETAINED_BYTES);
+  }
+
+  /** Releases the buffer if it is empty and larger than {@code maxBytes}. */
+  public final void trimCapacity(int maxBytes) {
+    if (size == 0 && buffer.length > maxBytes) {
       buffer = new byte[initialCapacity];
     }
   }

@@ -1,28 +1,33 @@
 package dev.lockstep.acceptance.gateway;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.net.Socket;
-import java.net.InetAddress;
-import java.io.IOException;
-import dev.lockstep.wire.Sockets;
-import dev.lockstep.wire.PayloadWriter;
-import dev.lockstep.wire.FrontendType;
-import dev.lockstep.wire.BackendType;
-import dev.lockstep.cluster.SqlEndpoint;
-import static org.awaitility.Awaitility.await;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.rpc.Parallel;
+import dev.lockstep.wire.BackendType;
+import dev.lockstep.wire.FrontendType;
+import dev.lockstep.wire.PayloadWriter;
+import dev.lockstep.wire.Sockets;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CyclicBarrier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -73,14 +78,48 @@ class DataPathLimitsTest {
     } finally {
       sockets.forEach(Sockets::closeQuietly);
     }
-    await().atMost(Duration.ofSeconds(30)).ignoreExceptions().untilAsserted(() -> gateway.openConnection().close());
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .ignoreExceptions()
+        .untilAsserted(() -> gateway.openConnection().close());
+  }
+
+  /** One link per waiting client would exhaust the heap below the connection limit. */
+  @Test
+  void queuesTheReadersBeyondTheSessionsOfAShardWithoutALinkEach() throws Exception {
+    int clientCount = 400;
+    GATEWAY.createTable("queued").close();
+    long initialCount = countGatewayDescriptors();
+    CyclicBarrier allConnected = new CyclicBarrier(clientCount);
+    Parallel.forEach(
+        IntStream.range(0, clientCount).boxed().toList(),
+        _ -> {
+          try (Connection client =
+              GATEWAY.getEndpoint(0).openConnection(Map.of("sslmode", "disable"))) {
+            allConnected.await();
+            Jdbc.execute(client, "SELECT count(*), pg_sleep(0.5) FROM queued WHERE id = 1000");
+          }
+        });
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(() -> assertThat(countGatewayDescriptors() - initialCount).isLessThan(170));
+  }
+
+  private static long countGatewayDescriptors() throws IOException {
+    long pid = GATEWAY.getCluster().getConnection().probeNode("gateway-0").orElseThrow().pid();
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc", Long.toString(pid), "fd"))) {
+      return descriptors.count();
+    }
   }
 
   /** Returns the type of the reply. */
   private static int sendStartupPacket(Socket socket) throws IOException {
     PayloadWriter body = new PayloadWriter(64).writeInt(FrontendType.PROTOCOL_3_0);
     List.of("user", "operator", "database", "lockstep", "").forEach(body::writeString);
-    new PayloadWriter(64).writeInt(Integer.BYTES + body.size()).writeBytes(body.toByteArray()).drainTo(socket.getOutputStream());
+    new PayloadWriter(64)
+        .writeInt(Integer.BYTES + body.size())
+        .writeBytes(body.toByteArray())
+        .drainTo(socket.getOutputStream());
     return socket.getInputStream().read();
   }
 

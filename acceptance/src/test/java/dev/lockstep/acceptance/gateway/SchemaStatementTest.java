@@ -1,12 +1,10 @@
 package dev.lockstep.acceptance.gateway;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import static org.awaitility.Awaitility.await;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.postgres.Jdbc;
@@ -16,8 +14,10 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.flywaydb.core.Flyway;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -91,13 +91,16 @@ class SchemaStatementTest {
         Connection operator = GATEWAY.openConnection(1);
         var statement = operator.createStatement()) {
       // The lock keeps the shard from installing its triggers, so the change cannot end.
-      String table = queryText(shard, "SELECT oid::regclass FROM pg_class WHERE relname = 'cancelled'");
+      String table =
+          queryText(shard, "SELECT oid::regclass FROM pg_class WHERE relname = 'cancelled'");
       Jdbc.execute(shard, "BEGIN; LOCK " + table + " IN SHARE UPDATE EXCLUSIVE MODE");
-      var cancelled = CompletableFuture.runAsync(() -> assertSqlState("57014", () -> statement.execute(alter)));
+      var cancelled =
+          CompletableFuture.runAsync(() -> assertSqlState("57014", () -> statement.execute(alter)));
       awaitChangePhases(observer, "RUNNING COPYING");
       statement.cancel();
       cancelled.join();
-      var disconnected = CompletableFuture.runAsync(() -> assertThatThrownBy(() -> statement.execute(alter)));
+      var disconnected =
+          CompletableFuture.runAsync(() -> assertThatThrownBy(() -> statement.execute(alter)));
       awaitChangePhases(observer, "ABORTED \\w+,RUNNING \\w+");
       operator.abort(Runnable::run);
       disconnected.join();
@@ -107,8 +110,12 @@ class SchemaStatementTest {
   }
 
   private static void awaitChangePhases(Connection connection, String expectedPattern) {
-    String sql = "SELECT string_agg(state || ' ' || phase, ',' ORDER BY submitted_at) FROM lockstep.changes WHERE \"table\" = 'cancelled'";
-    await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> assertThat(queryText(connection, sql)).matches(expectedPattern));
+    String sql =
+        "SELECT string_agg(state || ' ' || phase, ',' ORDER BY submitted_at) FROM lockstep.changes"
+            + " WHERE \"table\" = 'cancelled'";
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> assertThat(queryText(connection, sql)).matches(expectedPattern));
   }
 
   @Test

@@ -32,8 +32,6 @@ record TableRestorer(ClusterConnection cluster, BackupRestorer backup, TableEntr
   private static final int CONNECTIONS_PER_GATEWAY = 4;
   private static final int BUFFER_BYTES = 64 << 10;
 
-  
-
   void restoreTable() throws SQLException, IOException, InterruptedException {
     Table table = entry.table();
     runDdl(table.definition().settings(), List.of(table.definition().createStatement()));
@@ -59,10 +57,15 @@ record TableRestorer(ClusterConnection cluster, BackupRestorer backup, TableEntr
     }
     try (Connection gateway = cluster.getOperatorEndpoints().getFirst().openConnection()) {
       for (Map.Entry<String, String> setting : settings.entrySet()) {
-// The recorded search path contains a namespace of the source cluster.
-if (!setting.getKey().equals("search_path")) {
-Jdbc.execute(gateway, "SET %s = %s".formatted(Sql.quoteIdentifier(setting.getKey()), Sql.quoteLiteral(setting.getValue())));
-} }
+        // The recorded search path contains a namespace of the source cluster.
+        if (!setting.getKey().equals("search_path")) {
+          Jdbc.execute(
+              gateway,
+              "SET %s = %s"
+                  .formatted(
+                      Sql.quoteIdentifier(setting.getKey()), Sql.quoteLiteral(setting.getValue())));
+        }
+      }
       // A statement can end with a line comment.
       Jdbc.execute(gateway, "BEGIN;" + String.join("\n;", statements) + "\n;COMMIT");
     }

@@ -42,6 +42,7 @@ public final class ClientServer implements SocketListener.Handler {
   /** The sockets allowed beyond the limit, for cancel requests and for reporting the refusal. */
   private static final int MAX_EXCESS_SOCKETS = 500;
 
+  private static final int READ_BUFFER_BYTES = 4 << 10;
   private static final int MAX_STARTUP_PACKET_BYTES = 10_000;
   private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(60);
 
@@ -147,7 +148,7 @@ public final class ClientServer implements SocketListener.Handler {
           "too many clients: a gateway accepts " + MAX_CONNECTIONS + " connections");
     }
     try (MemoryBudget.Account memory = services.memory().openAccount()) {
-      MessageReader reader = new MessageReader(socket.getInputStream());
+      MessageReader reader = new MessageReader(socket.getInputStream(), READ_BUFFER_BYTES);
       MessageWriter writer = new MessageWriter(socket.getOutputStream());
       if (protocolVersion != FrontendType.PROTOCOL_3_0 || !request.protocolOptions().isEmpty()) {
         writer

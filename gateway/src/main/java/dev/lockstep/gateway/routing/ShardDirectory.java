@@ -5,6 +5,7 @@ import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.SessionLinkBudget;
 import dev.lockstep.wire.link.ShardLink;
 import java.time.Duration;
 import java.util.Map;
@@ -26,6 +27,8 @@ public final class ShardDirectory implements AutoCloseable {
   private final NodeContext node;
   private final CatalogCache catalogs;
   private final Map<Integer, Primary> primaries = new ConcurrentHashMap<>();
+  private final SessionLinkBudget linkBudget =
+      new SessionLinkBudget(Runtime.getRuntime().maxMemory() / 4);
   private volatile boolean closed;
 
   public ShardDirectory(NodeContext node, CatalogCache catalogs) {
@@ -86,7 +89,8 @@ public final class ShardDirectory implements AutoCloseable {
                   new ShardLink(
                       shardId,
                       node.cluster().getNode(nodeName),
-                      node.credentials().getSslContext())));
+                      node.credentials().getSslContext(),
+                      linkBudget)));
     }
   }
 

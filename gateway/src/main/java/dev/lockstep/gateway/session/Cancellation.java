@@ -45,6 +45,11 @@ public final class Cancellation {
     shardSessions.add(shardSession);
   }
 
+  synchronized boolean hasOpenSession() {
+    shardSessions.removeIf(ShardSession::isClosed);
+    return !shardSessions.isEmpty();
+  }
+
   synchronized void closeSessions() {
     shardSessions.forEach(ShardSession::close);
   }

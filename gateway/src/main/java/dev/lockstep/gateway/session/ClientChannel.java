@@ -28,6 +28,8 @@ public final class ClientChannel {
   public static final int MAX_STATEMENT_BYTES = 4 << 20;
   public static final int MAX_MESSAGE_BYTES = 32 << 20;
 
+  private static final int MAX_IDLE_BUFFER_BYTES = 2 << 10;
+
   private final MessageReader reader;
   private final MessageWriter writer;
   private final MemoryBudget.Account memory;
@@ -136,6 +138,7 @@ public final class ClientChannel {
   public void flush() {
     try {
       writer.flush();
+      writer.trimCapacity(MAX_IDLE_BUFFER_BYTES);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

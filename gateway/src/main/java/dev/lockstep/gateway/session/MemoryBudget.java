@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Bounds the estimated heap that client input occupies across all connections. Each connection has
- * an allowance outside the budget, so small statements neither contend for it nor fail.
+ * an allowance reserved in the budget, so small statements neither contend for it nor fail.
  * Thread-safe.
  */
 public final class MemoryBudget {
@@ -26,6 +26,7 @@ public final class MemoryBudget {
   }
 
   public Account openAccount() {
+    usedBytes.addAndGet(CONNECTION_ALLOWANCE_BYTES);
     return new Account();
   }
 
@@ -60,6 +61,7 @@ public final class MemoryBudget {
     @Override
     public void close() {
       releaseBytes(reservedBytes);
+      usedBytes.addAndGet(-CONNECTION_ALLOWANCE_BYTES);
     }
   }
 }

@@ -109,6 +109,11 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
   }
 
   @Override
+  public boolean hasOpenSession() {
+    return cancellation.hasOpenSession();
+  }
+
+  @Override
   public void handleNotice(Message notice) {
     if (!settings.isNoticeSuppressed(
         PostgresException.decode(notice).getField(PostgresException.SEVERITY_FIELD))) {

@@ -35,6 +35,10 @@ final class ConnectionPool implements AutoCloseable {
     this.permits = new Semaphore(capacity, true);
   }
 
+  int getCapacity() {
+    return capacity;
+  }
+
   BackendConnection acquireConnection() throws IOException, InterruptedException {
     if (!permits.tryAcquire(ACQUIRE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
       throw new LinkException(

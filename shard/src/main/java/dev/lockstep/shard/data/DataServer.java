@@ -113,7 +113,10 @@ public final class DataServer implements AutoCloseable {
                 .formatted(version, LinkProtocol.OLDEST_VERSION, LinkProtocol.VERSION));
       }
       DataService service = getService(payload.readInt());
-      writer.writeEmptyMessage(LinkProtocol.LINK_ACCEPTED);
+      writer
+          .beginMessage(LinkProtocol.LINK_ACCEPTED)
+          .writeInt(service.getSessionPool().getCapacity())
+          .endMessage();
       writer.flush();
       service.serveLink(
           new DataService.LinkHeader(opening.type(), version, payload.readLong()),

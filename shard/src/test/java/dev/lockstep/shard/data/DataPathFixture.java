@@ -26,6 +26,7 @@ import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.Response;
+import dev.lockstep.wire.link.SessionLinkBudget;
 import dev.lockstep.wire.link.SessionOwner;
 import dev.lockstep.wire.link.ShardLink;
 import dev.lockstep.wire.link.ShardSession;
@@ -110,7 +111,11 @@ final class DataPathFixture
         new PrimaryContext(
             0, 1, postgres.getAgentLogin(), postgres.getApplicationLogin(), directory, this);
     service = server.startService(primary, this, new WriteLatencyMonitor());
-    link = new ShardLink(0, node.node(), node.credentials().getSslContext());
+    link = createLink(new SessionLinkBudget(100 << 20));
+  }
+
+  ShardLink createLink(SessionLinkBudget budget) {
+    return new ShardLink(0, node.node(), node.credentials().getSslContext(), budget);
   }
 
   DataService getService() {
@@ -185,6 +190,10 @@ final class DataPathFixture
   }
 
   ShardSession openSession(long clientId, Map<String, String> settings) {
+    return openSession(link, clientId, settings);
+  }
+
+  static ShardSession openSession(ShardLink link, long clientId, Map<String, String> settings) {
     return link.openSession(
         new SessionOwner() {
           @Override

@@ -13,6 +13,8 @@ import dev.lockstep.postgres.external.Attachment;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.LinkException.Kind;
 import dev.lockstep.wire.link.Response;
+import dev.lockstep.wire.link.SessionLinkBudget;
+import dev.lockstep.wire.link.ShardLink;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.TransactionAction;
 import java.sql.Connection;
@@ -139,6 +141,21 @@ class SessionLinkTest {
       String pid = SHARD.queryValue(session, WRITE, "DELETE FROM items RETURNING pg_backend_pid()");
       SHARD.executeAsAdmin("SELECT pg_terminate_backend(" + pid + ", 60000)");
       assertFailure(Kind.ABORTED, session.endTransaction(TransactionAction.COMMIT, ""));
+    }
+  }
+
+  @Test
+  void refusesASessionBeyondTheBudgetUntilALinkOfAnotherShardIsIdle() {
+    SessionLinkBudget budgetOfOneLink = new SessionLinkBudget(64 << 10);
+    try (ShardLink first = SHARD.createLink(budgetOfOneLink);
+        ShardLink second = SHARD.createLink(budgetOfOneLink)) {
+      try (ShardSession _ = DataPathFixture.openSession(first, 1, Map.of())) {
+        assertThatThrownBy(() -> DataPathFixture.openSession(second, 2, Map.of()))
+            .hasMessage("all 1 shard sessions of the gateway are in use");
+      }
+      try (ShardSession session = DataPathFixture.openSession(second, 2, Map.of())) {
+        assertThat(SHARD.queryValue(session, READ, "SELECT 1")).isEqualTo("1");
+      }
     }
   }
 

@@ -37,7 +37,10 @@ public final class LinkProtocol {
   /** Heartbeat link: the id of a session link that is in use. No response. */
   public static final byte HEARTBEAT = 'H';
 
-  /** From the agent: the reply to the first message, unless that is a {@link #FAILURE}. */
+  /**
+   * From the agent: the reply to the first message, unless that is a {@link #FAILURE}. Since
+   * version 2 it carries the number of sessions that the shard can serve at once.
+   */
   public static final byte LINK_ACCEPTED = 'a';
 
   /** Cancels the running statement of the session link that has the same link id. */

@@ -13,6 +13,11 @@ public interface SessionOwner {
 
   void handleNotice(Message notice);
 
+  /** Returns whether the client holds a session on any shard. */
+  default boolean hasOpenSession() {
+    return false;
+  }
+
   /**
    * Reserves memory for a large row, or releases it if {@code byteCount} is negative.
    *

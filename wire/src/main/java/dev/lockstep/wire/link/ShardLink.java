@@ -11,14 +11,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.time.Duration;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
@@ -33,24 +29,20 @@ import org.slf4j.LoggerFactory;
 public final class ShardLink implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardLink.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
-  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
-
-  private record IdleConnection(LinkConnection connection, long releaseNanos) {}
 
   private final int shardId;
   private final NodeConfig node;
   private final SSLContext sslContext;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
-  private final Deque<IdleConnection> idleConnections = new ConcurrentLinkedDeque<>();
-  private final SessionHeartbeat heartbeat;
+  private final SessionLinkPool sessionLinks;
   private volatile @Nullable WriteLink writeLink;
   private volatile boolean closed;
 
-  public ShardLink(int shardId, NodeConfig node, SSLContext sslContext) {
+  public ShardLink(int shardId, NodeConfig node, SSLContext sslContext, SessionLinkBudget budget) {
     this.shardId = shardId;
     this.node = node;
     this.sslContext = sslContext;
-    this.heartbeat = new SessionHeartbeat(this);
+    this.sessionLinks = new SessionLinkPool(this, budget);
   }
 
   public int getShardId() {
@@ -59,13 +51,7 @@ public final class ShardLink implements AutoCloseable {
 
   /** Returns a session for exclusive use; closing it returns its connection to the pool. */
   public ShardSession openSession(SessionOwner owner) {
-    IdleConnection idle = idleConnections.pollFirst();
-    LinkConnection connection =
-        idle == null
-            ? openConnection(LinkProtocol.OPEN_SESSION, UUID.randomUUID().getLeastSignificantBits())
-            : idle.connection();
-    heartbeat.addLink(connection.linkId());
-    return new ShardSession(this, connection, owner);
+    return new ShardSession(this, sessionLinks.acquireLink(!owner.hasOpenSession()), owner);
   }
 
   /**
@@ -93,12 +79,7 @@ public final class ShardLink implements AutoCloseable {
   }
 
   public void closeIdleConnections() {
-    long now = System.nanoTime();
-    for (IdleConnection idle : List.copyOf(idleConnections)) {
-      if (now - idle.releaseNanos() > IDLE_TIMEOUT.toNanos() && idleConnections.remove(idle)) {
-        closeSocket(idle.connection().socket());
-      }
-    }
+    sessionLinks.closeExpiredLinks();
   }
 
   /** Like PostgreSQL's CancelRequest, this reports no result. */
@@ -143,6 +124,9 @@ public final class ShardLink implements AutoCloseable {
       if (reply.type() != LinkProtocol.LINK_ACCEPTED) {
         throw new IOException(LinkException.decode(reply).getMessage());
       }
+      if (reply.body().length > 0) {
+        sessionLinks.raiseCapacity(reply.openPayload().readInt());
+      }
       socket.setSoTimeout(0);
       return new LinkConnection(linkId, socket, reader, tls.getOutputStream());
     } catch (IOException failure) {
@@ -175,25 +159,15 @@ public final class ShardLink implements AutoCloseable {
 
   LinkException createFailure(LinkException.Kind kind, IOException cause) {
     // After a restart of the agent, every pooled connection is broken too.
-    for (IdleConnection idle = idleConnections.poll();
-        idle != null;
-        idle = idleConnections.poll()) {
-      closeSocket(idle.connection().socket());
-    }
+    sessionLinks.closeIdleLinks();
     return new LinkException(
         kind,
         "connection to shard %d on node %s failed: %s"
             .formatted(shardId, node.name(), cause.getMessage()));
   }
 
-  /** Ends the use of a session link, and pools it if it is {@code reusable}. */
-  void releaseConnection(LinkConnection connection, boolean reusable) {
-    heartbeat.removeLink(connection.linkId());
-    if (reusable) {
-      idleConnections.addFirst(new IdleConnection(connection, System.nanoTime()));
-    } else {
-      closeSocket(connection.socket());
-    }
+  void releaseSessionLink(SessionLinkPool.Lease lease, boolean reusable) {
+    sessionLinks.releaseLink(lease, reusable);
   }
 
   void closeSocket(Socket socket) {
@@ -204,7 +178,7 @@ public final class ShardLink implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    heartbeat.close();
+    sessionLinks.close();
     sockets.forEach(this::closeSocket);
   }
 }

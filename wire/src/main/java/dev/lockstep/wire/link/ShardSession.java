@@ -32,6 +32,7 @@ public final class ShardSession implements AutoCloseable {
   private static final int ROW_COPY_COUNT = 3;
 
   private final ShardLink link;
+  private final SessionLinkPool.Lease lease;
   private final LinkConnection connection;
   private final SessionOwner owner;
   private final MessageWriter writer;
@@ -47,9 +48,10 @@ public final class ShardSession implements AutoCloseable {
   private boolean reusable = true;
   private volatile boolean closed;
 
-  ShardSession(ShardLink link, LinkConnection connection, SessionOwner owner) {
+  ShardSession(ShardLink link, SessionLinkPool.Lease lease, SessionOwner owner) {
     this.link = link;
-    this.connection = connection;
+    this.lease = lease;
+    this.connection = lease.connection();
     this.owner = owner;
     this.writer = new MessageWriter(connection.output());
     writer.beginMessage(LinkProtocol.CLIENT_ID).writeLong(owner.getClientId()).endMessage();
@@ -265,8 +267,8 @@ public final class ShardSession implements AutoCloseable {
     if (reservedBytes > 0) {
       owner.reserveMemory(-reservedBytes);
     }
-    link.releaseConnection(
-        connection,
+    link.releaseSessionLink(
+        lease,
         !retired.getAndSet(true) && reusable && !inTransaction && pendingResponses.isEmpty());
     if (!pendingResponses.isEmpty()) {
       Thread.startVirtualThread(() -> link.sendCancel(connection.linkId()));

@@ -1,0 +1,149 @@
+package dev.lockstep.wire.link;
+
+import java.time.Duration;
+import java.util.Deque;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * A gateway's session links to one primary. Clients beyond the shard's session capacity queue here,
+ * because a link that only waited in the agent would cost both processes a TLS handshake and its
+ * buffers. A client that already has a session does not queue, so no wait forms a cycle.
+ * Thread-safe.
+ */
+final class SessionLinkPool implements AutoCloseable {
+  private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Applies unless the agent reports a higher capacity. */
+  private static final int DEFAULT_CAPACITY = 150;
+
+  /** The exclusive use of a link. {@code admitted} is whether it holds an admission permit. */
+  record Lease(LinkConnection connection, boolean admitted) {}
+
+  private record IdleLink(LinkConnection connection, long releaseNanos) {}
+
+  private final ShardLink link;
+  private final SessionLinkBudget budget;
+  private final SessionHeartbeat heartbeat;
+  private final Deque<IdleLink> idleLinks = new LinkedBlockingDeque<>();
+  private final AtomicInteger capacity = new AtomicInteger(DEFAULT_CAPACITY);
+  private final Semaphore admissions = new Semaphore(DEFAULT_CAPACITY, true);
+  private volatile boolean closed;
+
+  SessionLinkPool(ShardLink link, SessionLinkBudget budget) {
+    this.link = link;
+    this.budget = budget;
+    this.heartbeat = new SessionHeartbeat(link);
+    budget.addPool(this);
+  }
+
+  Lease acquireLink(boolean requiresAdmission) {
+    if (requiresAdmission) {
+      awaitAdmission();
+    }
+    try {
+      IdleLink idle = idleLinks.pollFirst();
+      LinkConnection connection = idle == null ? openLink() : idle.connection();
+      heartbeat.addLink(connection.linkId());
+      return new Lease(connection, requiresAdmission);
+    } catch (RuntimeException failure) {
+      if (requiresAdmission) {
+        admissions.release();
+      }
+      throw failure;
+    }
+  }
+
+  private void awaitAdmission() {
+    try {
+      if (!admissions.tryAcquire(ADMISSION_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+        throw new LinkException(
+            LinkException.Kind.OVERLOADED,
+            "none of the %d sessions of shard %d became available within %d s"
+                .formatted(capacity.get(), link.getShardId(), ADMISSION_TIMEOUT.toSeconds()));
+      }
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new LinkException(LinkException.Kind.OVERLOADED, "the gateway is stopping");
+    }
+  }
+
+  void raiseCapacity(int sessionCount) {
+    admissions.release(
+        Math.max(0, sessionCount - capacity.getAndAccumulate(sessionCount, Math::max)));
+  }
+
+  private LinkConnection openLink() {
+    budget.reserveLink();
+    try {
+      return link.openConnection(
+          LinkProtocol.OPEN_SESSION, UUID.randomUUID().getLeastSignificantBits());
+    } catch (RuntimeException failure) {
+      budget.releaseLink();
+      throw failure;
+    }
+  }
+
+  /** Ends {@code lease}, and pools its link if that is {@code reusable}. */
+  void releaseLink(Lease lease, boolean reusable) {
+    heartbeat.removeLink(lease.connection().linkId());
+    if (reusable) {
+      idleLinks.addFirst(new IdleLink(lease.connection(), System.nanoTime()));
+    } else {
+      closeLink(lease.connection());
+    }
+    if (closed) {
+      closeIdleLinks();
+    }
+    if (lease.admitted()) {
+      admissions.release();
+    }
+  }
+
+  int getIdleCount() {
+    return idleLinks.size();
+  }
+
+  void closeOldestLink() {
+    IdleLink idle = idleLinks.pollLast();
+    if (idle != null) {
+      closeLink(idle.connection());
+    }
+  }
+
+  void closeIdleLinks() {
+    while (!idleLinks.isEmpty()) {
+      closeOldestLink();
+    }
+  }
+
+  void closeExpiredLinks() {
+    long now = System.nanoTime();
+    for (IdleLink idle : List.copyOf(idleLinks)) {
+      if (now - idle.releaseNanos() > IDLE_TIMEOUT.toNanos() && idleLinks.remove(idle)) {
+        closeLink(idle.connection());
+      }
+    }
+  }
+
+  private void closeLink(LinkConnection connection) {
+    link.closeSocket(connection.socket());
+    budget.releaseLink();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    heartbeat.close();
+    budget.removePool(this);
+    closeIdleLinks();
+    // Each queued client fails to open a link, passes the permit on, and retries on the new
+    // primary.
+    admissions.release();
+  }
+}
