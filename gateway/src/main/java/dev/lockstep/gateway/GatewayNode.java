@@ -4,6 +4,7 @@ import dev.lockstep.client.CatalogCache;
 import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.ShardClient;
+import dev.lockstep.gateway.copy.EmptyCopyCache;
 import dev.lockstep.gateway.frontend.ClientServer;
 import dev.lockstep.gateway.query.CrossShardExecutor;
 import dev.lockstep.gateway.routing.ShardDirectory;
@@ -34,6 +35,7 @@ public final class GatewayNode implements AutoCloseable {
             new StatementCache(catalogs),
             shards,
             new CrossShardExecutor(),
+            new EmptyCopyCache(),
             new SettingValidator(),
             new RequestMetrics(context.metrics()),
             new MemoryBudget(Runtime.getRuntime().maxMemory() / 3));

@@ -51,3 +51,12 @@ SELECT name FROM readings JOIN kinds ON weight = id WHERE name <> 'a'
 ROLLBACK
 SET DateStyle = 'ISO, DMY'
 SELECT count(*) FROM events WHERE day = '02/03/2024'
+
+-- INSERT ... SELECT by arrays: casts, NULL, string constants and upserts; numeric sort keys
+INSERT INTO events (id, day, "Kind", label, n, amount, ratio, flag, at, span, doc, blob) SELECT 7000000 + g, timestamptz '2024-03-01 12:00Z' + g * interval '1 hour', 'constant', NULLIF(repeat('é', g % 3), 'é')::varchar, g / 7.0, g / 7.0, g / 3.0::float8, g % 2 = 0, DATE '2024-01-01' + g, g * interval '1 day 1 s', to_jsonb(g), int4send(g) FROM generate_series(1, 150) g RETURNING *
+INSERT INTO events (id, day, n, tags) SELECT 7001000 + g, '2024-03-02', '5', ARRAY[g] FROM generate_series(1, 3) g RETURNING *
+INSERT INTO events AS e (id, day, n) SELECT id, day, 1 FROM events WHERE id > 7000000 ORDER BY id ON CONFLICT (id, day) DO UPDATE SET n = e.n + excluded.n RETURNING id, n
+INSERT INTO events (id, day) SELECT 7002000, NULL::date -- error
+INSERT INTO counters SELECT CASE WHEN number % 2 = 0 THEN 100 ELSE 6100 END + number, value FROM unnest('{NaN,Infinity,-Infinity,0,0.00,1,1.0,1.00001,-1,-1.00001,-0.00001,0.00002,9999,10000,10000.5,-10000,-9999,1e300,-1e300,1e-300,NULL,NaN,Infinity,NULL,2,-Infinity}'::numeric[]) WITH ORDINALITY AS source (value, number) ON CONFLICT (id) DO UPDATE SET value = excluded.value
+SELECT id, value FROM counters WHERE id % 6000 BETWEEN 100 AND 130 ORDER BY value, id % 100, id
+SELECT id, value FROM counters WHERE id % 6000 BETWEEN 100 AND 130 ORDER BY value DESC, id % 100, id

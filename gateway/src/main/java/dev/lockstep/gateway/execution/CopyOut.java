@@ -14,6 +14,7 @@ import dev.lockstep.sql.Analyzer;
 import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.query.ManagedRelation;
+import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.route.Router;
 import dev.lockstep.wire.BackendType;
 import dev.lockstep.wire.Field;
@@ -23,10 +24,8 @@ import dev.lockstep.wire.PayloadWriter;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.Response;
-import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -69,7 +68,10 @@ record CopyOut(Session session, QueryExecutor queries, Statement.CopyTo copy) {
 
   private String formatRows() {
     boolean binary = copy.options().getFormat().equals("binary");
-    session.getTransaction().markMultiStatement();
+    if (ParsedQuery.parseQuery(copy.query().tokens()).isWrite()) {
+      // A batched write would commit before the options are validated.
+      session.getTransaction().markMultiStatement();
+    }
     Execution execution =
         Execution.ofStatement(buildQuery(), binary ? Formats.BINARY : Formats.TEXT);
     try (Result result = requireNonNull(queries.executeQuery(execution))) {
@@ -80,7 +82,11 @@ record CopyOut(Session session, QueryExecutor queries, Statement.CopyTo copy) {
       }
       List<String> columnNames =
           Field.decodeRowDescription(rowDescription).stream().map(Field::name).toList();
-      List<Message> emptyCopy = runEmptyCopy(columnNames);
+      List<Message> emptyCopy =
+          session
+              .getServices()
+              .emptyCopies()
+              .getResponse(session, columnNames, copy.options().text());
       CopyFormat format =
           CopyFormat.fromOptions(
               copy.options(),
@@ -132,25 +138,6 @@ record CopyOut(Session session, QueryExecutor queries, Statement.CopyTo copy) {
               Analyzer.analyzeStatement(
                   "SELECT " + columns + " FROM " + Sql.qualifyName("public", name.name())));
         });
-  }
-
-  private List<Message> runEmptyCopy(List<String> columnNames) {
-    String columns =
-        columnNames.stream()
-            .map(name -> "NULL::text AS " + Sql.quoteIdentifier(name))
-            .collect(Collectors.joining(", "));
-    StatementTemplate template =
-        StatementTemplate.ofSql(
-            "COPY (SELECT %s WHERE false) TO STDOUT %s".formatted(columns, copy.options().text()));
-    try (ShardSession shardSession =
-        session.openShardSession(session.getTransaction().getParticipants().getAnyShardId())) {
-      Response response = shardSession.startCopy(template);
-      List<Message> messages = new ArrayList<>();
-      for (Message message = response.readRow(); message != null; message = response.readRow()) {
-        messages.add(message);
-      }
-      return messages;
-    }
   }
 
   private void sendData(PayloadWriter output) {

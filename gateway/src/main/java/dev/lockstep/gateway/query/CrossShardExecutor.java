@@ -2,15 +2,18 @@ package dev.lockstep.gateway.query;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.lockstep.sql.merge.PlanningSession.Column;
 import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.route.Route;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.StatementTemplate;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 
 /**
  * Executes the routes that combine rows of several shards, and caches their plans. Thread-safe.
@@ -20,12 +23,25 @@ public final class CrossShardExecutor {
   private static final long MAX_CACHED_CHARACTER_COUNT = 1 << 20;
 
   private final Cache<StatementTemplate, PreparedRead> plans =
-      Caffeine.newBuilder()
-          .maximumWeight(MAX_CACHED_CHARACTER_COUNT)
-          .<StatementTemplate, PreparedRead>weigher(
-              (template, read) -> template.sql().length() + 16 * read.fields().size())
-          .expireAfterWrite(Duration.ofMinutes(10))
-          .build();
+      createCache(read -> read.fields().size());
+  private final Cache<StatementTemplate, List<Column>> descriptions = createCache(List::size);
+  private final Cache<StatementTemplate, List<Integer>> insertParameterTypes =
+      createCache(List::size);
+
+  private static <T> Cache<StatementTemplate, T> createCache(ToIntFunction<T> columnCounter) {
+    return Caffeine.newBuilder()
+        .maximumWeight(MAX_CACHED_CHARACTER_COUNT)
+        .<StatementTemplate, T>weigher(
+            (template, value) -> template.sql().length() + 16 * columnCounter.applyAsInt(value))
+        .expireAfterWrite(Duration.ofMinutes(10))
+        .executor(Runnable::run)
+        .build();
+  }
+
+  /** The versions in a key do not cover unpartitioned tables or functions in FROM. */
+  private static boolean isCacheable(ResolvedQuery query) {
+    return !query.hasUnmanagedRelations() && !query.sources().isEmpty();
+  }
 
   /**
    * Starts a read. If it throws, no row was returned, so the caller can route and try again.
@@ -48,12 +64,22 @@ public final class CrossShardExecutor {
       Route.InsertSelect route, QueryContext context, Consumer<Route> batchWriter) {
     Route.CrossShard source = route.source();
     StatementBinder untyped = new StatementBinder(context.getVersions(), source.parameters());
-    ShardSession session = context.getSessions(List.of(source.getMergeShardId()), true).getFirst();
-    StatementBinder binder =
-        untyped.withParameterTypes(
-            new ShardPlanningSession(session, untyped, true)
-                .describeStatement(route.statement().renderWithParents())
-                .getParameterTypes());
+    StatementTemplate insert =
+        untyped.createTemplate(route.statement().renderWithParents(), Access.READ, false);
+    List<Integer> parameterTypes = insertParameterTypes.getIfPresent(insert);
+    if (parameterTypes == null) {
+      Response description =
+          context
+              .getSessions(List.of(source.getMergeShardId()), true)
+              .getFirst()
+              .describeStatement(insert);
+      description.awaitCompletion();
+      parameterTypes = description.getParameterTypes();
+      if (isCacheable(source.query())) {
+        insertParameterTypes.put(insert, parameterTypes);
+      }
+    }
+    StatementBinder binder = untyped.withParameterTypes(parameterTypes);
     new InsertBatcher(route, context, binder.parameters(), prepareRead(source, context, binder))
         .writeBatches(batchWriter);
   }
@@ -70,18 +96,27 @@ public final class CrossShardExecutor {
         // Another session would miss the transaction's DDL and wait for its table locks.
         ShardSession session =
             context.getSessions(List.of(route.getMergeShardId()), true).getFirst();
-        prepared = PreparedRead.prepareRead(query, new ShardPlanningSession(session, binder, true));
+        prepared = planRead(query, session, binder, true);
       } else {
         try (ShardSession session = context.openScratchSession(route.getMergeShardId())) {
-          prepared =
-              PreparedRead.prepareRead(query, new ShardPlanningSession(session, binder, false));
+          prepared = planRead(query, session, binder, false);
         }
       }
-      // The versions in the key do not cover the columns of an unpartitioned table.
-      if (!query.hasUnmanagedRelations() && !query.sources().isEmpty()) {
-        plans.put(key, prepared);
+      if (isCacheable(query)) {
+        plans.put(key, prepared.asRepeated());
       }
     }
     return prepared;
+  }
+
+  private PreparedRead planRead(
+      ResolvedQuery query, ShardSession session, StatementBinder binder, boolean inTransaction) {
+    return PreparedRead.prepareRead(
+        query,
+        new ShardPlanningSession(
+            session,
+            binder,
+            inTransaction,
+            isCacheable(query) ? descriptions : createCache(List::size)));
   }
 }

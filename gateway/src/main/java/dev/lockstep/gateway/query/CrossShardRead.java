@@ -20,12 +20,16 @@ final class CrossShardRead {
   /** Bounds the parse time of the VALUES list; more values go to a temporary table. */
   private static final int MAX_INLINE_VALUE_COUNT = 5_000;
 
+  /** The text of a final query depends on its row count, so a large one rarely recurs. */
+  private static final int MAX_PREPARED_VALUE_COUNT = 500;
+
   private final Route.CrossShard route;
   private final QueryContext context;
   private final ReadPlan plan;
   private final StatementBinder binder;
   private final List<Field> fields = new ArrayList<>();
   private final int fetchSize;
+  private final boolean repeated;
 
   CrossShardRead(
       Route.CrossShard route,
@@ -40,6 +44,7 @@ final class CrossShardRead {
         new StatementBinder(context.getVersions(), route.parameters())
             .withParameterTypes(prepared.parameterTypes());
     this.fetchSize = fetchSize;
+    this.repeated = prepared.repeated();
     if (!formats.isValidFor(prepared.fields().size())) {
       throw new SqlException(
           SqlState.PROTOCOL_VIOLATION,
@@ -77,8 +82,7 @@ final class CrossShardRead {
       List<Integer> shardIds, String sql, Formats formats, int maxBatchSize) {
     Access access = route.query().syntax().locksRows() ? Access.WRITE : Access.READ;
     BoundStatement statement =
-        binder.bindTemplate(
-            binder.createTemplate(sql, access, !binder.parameters().isEmpty()), formats);
+        binder.bindTemplate(binder.createTemplate(sql, access, repeated), formats);
     int batchSize = ShardPortal.getBatchSize(maxBatchSize, shardIds.size());
     return context.getSessions(shardIds, batchSize > 0).stream()
         .map(session -> new ShardPortal(session, statement, batchSize))
@@ -120,7 +124,12 @@ final class CrossShardRead {
         tables == null
             ? context.getSessions(List.of(route.getMergeShardId()), fetchSize > 0).getFirst()
             : tables.getSession();
-    BoundStatement statement = collector.getFinalBinder().bindStatement(sql, getFormats(0));
+    StatementBinder finalBinder = collector.getFinalBinder();
+    boolean reusable =
+        repeated && tables == null && finalBinder.parameters().size() <= MAX_PREPARED_VALUE_COUNT;
+    BoundStatement statement =
+        finalBinder.bindTemplate(
+            finalBinder.createTemplate(sql, Access.READ, reusable), getFormats(0));
     if (tables != null) {
       tables.preventWrites(
           route.query().syntax().tokens().asList().stream()

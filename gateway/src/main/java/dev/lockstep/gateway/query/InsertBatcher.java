@@ -1,6 +1,7 @@
 package dev.lockstep.gateway.query;
 
 import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.route.ArrayInsert;
 import dev.lockstep.sql.route.QueryPlan;
 import dev.lockstep.sql.route.Route;
 import dev.lockstep.wire.DataRows;
@@ -13,13 +14,16 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts the rows of an {@code INSERT ... SELECT} to {@code INSERT ... VALUES} statements whose
- * parameters have the query's column types, so the shards apply the same assignment casts.
+ * Converts the rows of an {@code INSERT ... SELECT} to statements whose parameters have the query's
+ * column types, so the shards apply the same assignment casts. Where an {@link ArrayInsert} is
+ * impossible, they have a VALUES list.
  */
 final class InsertBatcher {
   private static final int TEXT_OID = 25;
   private static final int FIRST_BATCH_ROW_COUNT = 32;
   private static final int MAX_BATCH_VALUE_COUNT = 16_384;
+  private static final int MAX_ARRAY_VALUE_COUNT = 131_072;
+  private static final int MAX_BATCH_ROW_COUNT = 16_384;
   private static final long TARGET_BATCH_BYTES = 2 << 20;
 
   private final Route.InsertSelect route;
@@ -27,6 +31,7 @@ final class InsertBatcher {
   private final List<Parameter> clientParameters;
   private final PreparedRead source;
   private final Formats formats;
+  private final @Nullable ArrayInsert arrayInsert;
   private @Nullable QueryPlan batchPlan;
   private int plannedRowCount;
 
@@ -39,6 +44,11 @@ final class InsertBatcher {
     this.context = context;
     this.clientParameters = clientParameters;
     this.source = source;
+    this.arrayInsert =
+        ArrayInsert.planInsert(
+            route.target(),
+            source.fields().stream().map(Field::typeOid).toList(),
+            clientParameters);
     this.formats = new Formats(source.fields().stream().map(InsertBatcher::keepsType).toList());
   }
 
@@ -48,7 +58,11 @@ final class InsertBatcher {
   }
 
   void writeBatches(Consumer<Route> batchWriter) {
-    int maxRowCount = MAX_BATCH_VALUE_COUNT / Math.max(1, source.fields().size());
+    int maxRowCount =
+        Math.min(
+            MAX_BATCH_ROW_COUNT,
+            (arrayInsert == null ? MAX_BATCH_VALUE_COUNT : MAX_ARRAY_VALUE_COUNT)
+                / Math.max(1, source.fields().size()));
     try (RowCursor cursor =
         new CrossShardRead(route.source(), context, source, formats, FIRST_BATCH_ROW_COUNT)
             .openCursor()) {
@@ -64,6 +78,9 @@ final class InsertBatcher {
   }
 
   private Route routeBatch(List<Message> rows) {
+    if (arrayInsert != null) {
+      return arrayInsert.routeRows(rows.stream().map(DataRows::decodeValues).toList(), context);
+    }
     List<Field> fields = source.fields();
     if (batchPlan == null || plannedRowCount != rows.size()) {
       plannedRowCount = rows.size();

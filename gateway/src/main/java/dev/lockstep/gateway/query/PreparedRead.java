@@ -7,8 +7,17 @@ import dev.lockstep.wire.Field;
 import dev.lockstep.wire.link.Response;
 import java.util.List;
 
-/** A plan with the parameter types and result columns that PostgreSQL gives the client's query. */
-record PreparedRead(ReadPlan plan, List<Integer> parameterTypes, List<Field> fields) {
+/**
+ * A plan with the parameter types and result columns that PostgreSQL gives the client's query.
+ *
+ * @param repeated whether the query has run before, so that the shards should keep it prepared
+ */
+record PreparedRead(
+    ReadPlan plan, List<Integer> parameterTypes, List<Field> fields, boolean repeated) {
+  PreparedRead asRepeated() {
+    return new PreparedRead(plan, parameterTypes, fields, true);
+  }
+
   /** Plans {@code query}. An invalid query fails here, with PostgreSQL's error for its text. */
   static PreparedRead prepareRead(ResolvedQuery query, ShardPlanningSession untyped) {
     Response description = untyped.describeStatement(query.renderWithParents());
@@ -18,8 +27,9 @@ record PreparedRead(ReadPlan plan, List<Integer> parameterTypes, List<Field> fie
         new ShardPlanningSession(
             untyped.session(),
             untyped.binder().withParameterTypes(parameterTypes),
-            untyped.inTransaction());
+            untyped.inTransaction(),
+            untyped.descriptions());
     ReadPlanner planner = new ReadPlanner(query, ShardPlanningSession.toColumns(fields), typed);
-    return new PreparedRead(planner.planRead(), parameterTypes, fields);
+    return new PreparedRead(planner.planRead(), parameterTypes, fields, false);
   }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Combines portals into one row sequence: by a k-way merge that holds one row per portal, or by
- * concatenation if there are no sort keys.
+ * concatenation of their batches if there are no sort keys.
  */
 final class RowMerger {
   /** A portal's next row, without its trailing sort key columns. */
@@ -54,12 +54,28 @@ final class RowMerger {
 
   /** Returns the next row, or null after the last. */
   @Nullable Message readRow() {
+    return sortKeys.isEmpty() ? readUnorderedRow() : readOrderedRow();
+  }
+
+  /** Rotating after each batch lets the shards of an INSERT ... SELECT work concurrently. */
+  private @Nullable Message readUnorderedRow() {
     while (!unreadPortals.isEmpty()) {
-      Message row = unreadPortals.element().readRow();
-      if (row != null && sortKeys.isEmpty()) {
+      Message row = unreadPortals.element().readBatchRow();
+      if (row != null) {
         return row;
       }
       ShardPortal portal = unreadPortals.remove();
+      if (portal.requestNextBatch()) {
+        unreadPortals.add(portal);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Message readOrderedRow() {
+    while (!unreadPortals.isEmpty()) {
+      ShardPortal portal = unreadPortals.remove();
+      Message row = portal.readRow();
       if (row != null) {
         heads.add(new Head(portal, row, sortKeys.size()));
       }

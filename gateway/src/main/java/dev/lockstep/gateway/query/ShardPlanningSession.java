@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.query;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import dev.lockstep.sql.merge.PlanningSession;
 import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.Field;
@@ -9,6 +10,7 @@ import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
+import dev.lockstep.wire.link.StatementTemplate;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -17,8 +19,13 @@ import java.util.function.Supplier;
  *
  * @param inTransaction whether the session is in the client's transaction, where each request needs
  *     a savepoint because a rejected candidate would abort it
+ * @param descriptions earlier results, which queries that differ only in their WHERE clauses share
  */
-record ShardPlanningSession(ShardSession session, StatementBinder binder, boolean inTransaction)
+record ShardPlanningSession(
+    ShardSession session,
+    StatementBinder binder,
+    boolean inTransaction,
+    Cache<StatementTemplate, List<Column>> descriptions)
     implements PlanningSession {
   static List<Field> readFields(Response response) {
     Message description = response.awaitRowDescription();
@@ -37,7 +44,13 @@ record ShardPlanningSession(ShardSession session, StatementBinder binder, boolea
 
   @Override
   public List<Column> describeQuery(String sql) {
-    return runRequest(() -> toColumns(readFields(describeStatement(sql))));
+    StatementTemplate key = binder.createTemplate(sql, Access.READ, false);
+    List<Column> columns = descriptions.getIfPresent(key);
+    if (columns == null) {
+      columns = runRequest(() -> toColumns(readFields(describeStatement(sql))));
+      descriptions.put(key, columns);
+    }
+    return columns;
   }
 
   @Override

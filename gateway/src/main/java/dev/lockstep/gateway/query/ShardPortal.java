@@ -50,12 +50,23 @@ final class ShardPortal {
 
   /** Returns the next row, or null after the last. */
   @Nullable Message readRow() {
-    Message row = bufferedRows.isEmpty() ? response.readRow() : bufferedRows.remove();
-    if (row == null && response.isSuspended()) {
-      response = session.fetchRows(name, batchSize);
-      return response.readRow();
+    Message row = readBatchRow();
+    return row == null && requestNextBatch() ? readBatchRow() : row;
+  }
+
+  /** Returns the next row, or null at the end of the current batch. */
+  @Nullable Message readBatchRow() {
+    return bufferedRows.isEmpty() ? response.readRow() : bufferedRows.remove();
+  }
+
+  /** At the end of a batch, starts the next one; returns false if there is none. */
+  boolean requestNextBatch() {
+    if (!response.isSuspended()) {
+      return false;
     }
-    return row;
+    response = session.fetchRows(name, batchSize);
+    session.flush();
+    return true;
   }
 
   /** Buffers the remainder of the current batch, so that the session can run other statements. */

@@ -42,6 +42,10 @@ public record StatementTraits(
       jsonb_build_object jsonb_set left length lower lpad make_date make_interval max md5 min mod now
       power random repeat replace right round string_agg substr substring sum to_char to_date to_json
       to_jsonb to_timestamp trim unnest upper
+          operator array_to_string array_upper col_description format_type generate_series obj_description
+          pg_get_constraintdef pg_get_expr pg_get_indexdef pg_get_partkeydef pg_get_statisticsobjdef_columns
+          pg_get_triggerdef pg_get_userbyid pg_partition_ancestors pg_relation_is_publishable
+          pg_table_is_visible quote_ident
 """);
 
   /**
@@ -117,6 +121,7 @@ public record StatementTraits(
     Token previous = tokens.get(index - (qualified ? 3 : 1));
     return !previous.isWord("into")
         && !previous.isWord("as")
-        && (qualified || !token.isAnyWord(INERT_WORDS));
+        && ((qualified && !tokens.get(index - 2).isWord("pg_catalog"))
+            || !token.isAnyWord(INERT_WORDS));
   }
 }

@@ -3,6 +3,7 @@ package dev.lockstep.gateway.session;
 import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.ShardClient;
+import dev.lockstep.gateway.copy.EmptyCopyCache;
 import dev.lockstep.gateway.query.CrossShardExecutor;
 import dev.lockstep.gateway.routing.ShardDirectory;
 import dev.lockstep.gateway.routing.StatementCache;
@@ -15,6 +16,7 @@ public record GatewayServices(
     StatementCache statements,
     ShardDirectory shards,
     CrossShardExecutor crossShard,
+    EmptyCopyCache emptyCopies,
     SettingValidator settingValidator,
     RequestMetrics metrics,
     MemoryBudget memory) {}

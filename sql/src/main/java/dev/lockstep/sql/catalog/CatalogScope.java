@@ -110,6 +110,7 @@ record CatalogScope(ParsedQuery query, List<Parameter> parameters, NameResolver 
         .filter(
             reference ->
                 !reference.name().name().equals("pg_attrdef") || !referencesTable("pg_attribute"))
+        .filter(reference -> !selectsForeignKeys(reference))
         .allMatch(
             reference ->
                 findRelationConditions(reference).stream()
@@ -117,6 +118,19 @@ record CatalogScope(ParsedQuery query, List<Parameter> parameters, NameResolver 
                         condition ->
                             condition.values().stream()
                                 .allMatch(name -> isOnShard(name, shardId))));
+  }
+
+  /** A sharded table has no foreign key, so no other shard contributes to such a reference. */
+  private boolean selectsForeignKeys(RelationReference reference) {
+    return reference.name().name().equals("pg_constraint")
+        && NameCondition.findConditions(reference.getFilter(), parameters).stream()
+            .anyMatch(
+                condition ->
+                    condition.values().equals(List.of("f"))
+                        && "contype"
+                            .equals(
+                                Expressions.findColumnName(
+                                    condition.column(), reference.getExposedName())));
   }
 
   private List<NameCondition> findRelationConditions(RelationReference reference) {

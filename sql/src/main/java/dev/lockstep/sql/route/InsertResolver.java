@@ -11,11 +11,8 @@ import dev.lockstep.sql.key.KeyExpression;
 import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.InsertStatement;
 import dev.lockstep.sql.query.ResolvedQuery;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.StringJoiner;
 
 /**
@@ -23,7 +20,6 @@ import java.util.StringJoiner;
  * {@code nextval(...)}, is evaluated once and replaced by its value.
  */
 final class InsertResolver implements RouteResolver {
-  private record Row(int index, OptionalLong key, int shardId) {}
 
   private final ResolvedQuery query;
   private final InsertTarget target;
@@ -62,10 +58,9 @@ final class InsertResolver implements RouteResolver {
   public Route resolveRoute(List<Parameter> parameters, RoutingContext context) {
     KeyEvaluator evaluator = new KeyEvaluator(parameters, context);
     BitSet shardIds = filters.combineShards(filters.findShards(evaluator, context));
-    List<Row> rows = new ArrayList<>(keys.size());
-    for (OptionalLong key : evaluator.evaluateKeys(keys, keyType)) {
-      rows.add(new Row(rows.size(), key, target.findShard(key, context)));
-      shardIds.set(rows.getLast().shardId());
+    List<RoutedRow> rows = RoutedRow.routeKeys(target, evaluator, keys, context);
+    for (RoutedRow row : rows) {
+      shardIds.set(row.shardId());
     }
     if (shardIds.cardinality() == 1) {
       return new Route.SingleShard(
@@ -74,30 +69,10 @@ final class InsertResolver implements RouteResolver {
               : renderStatement(rows, parameters));
     }
     filters.checkMultiShardWrite(shardIds);
-    // DO UPDATE needs all rows of a shard in one statement, to reject a key that occurs twice.
-    // DO NOTHING omits rows from RETURNING, so only sending them in order preserves their order.
-    if (!insert.hasReturning() || !insert.suffix().containsKeywords("do", "nothing")) {
-      rows.sort(Comparator.comparingInt(Row::shardId));
-    }
-    return new Route.MultiShardWrite(
-        splitRows(rows, parameters), rows.stream().map(Row::index).toList());
+    return RoutedRow.splitRows(insert, rows, shardRows -> renderStatement(shardRows, parameters));
   }
 
-  /** Returns one statement for each run of rows that have the same shard. */
-  private List<ShardStatement> splitRows(List<Row> rows, List<Parameter> parameters) {
-
-    List<ShardStatement> statements = new ArrayList<>();
-    int start = 0;
-    for (int end = 1; end <= rows.size(); end++) {
-      if (end == rows.size() || rows.get(end).shardId() != rows.get(start).shardId()) {
-        statements.add(renderStatement(rows.subList(start, end), parameters));
-        start = end;
-      }
-    }
-    return statements;
-  }
-
-  private ShardStatement renderStatement(List<Row> rows, List<Parameter> parameters) {
+  private ShardStatement renderStatement(List<RoutedRow> rows, List<Parameter> parameters) {
     ParameterMapper mapper = new ParameterMapper(parameters);
     TokenRange tokens = query.syntax().tokens();
     String prefix = mapper.renderText(tokens.sliceBefore(insert.source()));
@@ -108,7 +83,7 @@ final class InsertResolver implements RouteResolver {
         rows.getFirst().shardId(), (text + suffix).stripTrailing(), mapper.getParameters());
   }
 
-  private String renderRow(Row row, ParameterMapper mapper) {
+  private String renderRow(RoutedRow row, ParameterMapper mapper) {
     List<TokenRange> values = insert.rows().get(row.index());
     StringJoiner text = new StringJoiner(", ", "(", ")");
     for (int index = 0; index < values.size(); index++) {

@@ -1,0 +1,146 @@
+package dev.lockstep.sql.route;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.ParameterMapper;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.key.KeyEvaluator;
+import dev.lockstep.sql.key.KeyExpression;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes the rows of an {@code INSERT ... SELECT} to statements that have one array parameter per
+ * column. Their text does not depend on the row count, so a shard plans it once. Not thread-safe.
+ */
+public final class ArrayInsert {
+  private static final int TEXT_OID = 25;
+  private static final int ARRAY_HEADER_BYTES = 20;
+
+  /** Maps the OIDs of common built-in types to those of their array types. */
+  private static final Map<Integer, Integer> ARRAY_TYPE_OIDS =
+      Map.ofEntries(
+          Map.entry(16, 1000), // boolean
+          Map.entry(17, 1001), // bytea
+          Map.entry(20, 1016), // bigint
+          Map.entry(21, 1005), // smallint
+          Map.entry(23, 1007), // integer
+          Map.entry(25, 1009), // text
+          Map.entry(114, 199), // json
+          Map.entry(700, 1021), // real
+          Map.entry(701, 1022), // double precision
+          Map.entry(869, 1041), // inet
+          Map.entry(1042, 1014), // character
+          Map.entry(1043, 1015), // character varying
+          Map.entry(1082, 1182), // date
+          Map.entry(1083, 1183), // time
+          Map.entry(1114, 1115), // timestamp
+          Map.entry(1184, 1185), // timestamptz
+          Map.entry(1186, 1187), // interval
+          Map.entry(1700, 1231), // numeric
+          Map.entry(2950, 2951), // uuid
+          Map.entry(3802, 3807)); // jsonb
+
+  private final InsertTarget target;
+  private final List<Integer> typeOids;
+  private final int keyIndex;
+  private final List<KeyExpression> keyPlaceholders = new ArrayList<>();
+  private final List<Parameter> suffixParameters;
+  private final String sql;
+
+  private ArrayInsert(
+      InsertTarget target, List<Integer> typeOids, int keyIndex, List<Parameter> clientParameters) {
+    this.target = target;
+    this.typeOids = typeOids;
+    this.keyIndex = keyIndex;
+    ParameterMapper mapper = new ParameterMapper(clientParameters);
+    String suffix = mapper.renderText(target.insert().suffix());
+    this.suffixParameters = mapper.getParameters();
+    StringJoiner text =
+        new StringJoiner(
+            ", ", target.renderHeader(typeOids.size(), List.of()) + " SELECT ", " " + suffix);
+    for (int number = 1; number <= typeOids.size(); number++) {
+      text.add("pg_catalog.unnest($" + (suffixParameters.size() + number) + ")");
+    }
+    this.sql = text.toString();
+  }
+
+  /** Returns null if the key is a default, or a column of the source has no usable array type. */
+  public static @Nullable ArrayInsert planInsert(
+      InsertTarget target, List<Integer> typeOids, List<Parameter> clientParameters) {
+    List<String> columns = target.getColumnNames(typeOids.size());
+    int keyIndex = columns.indexOf(target.getTable().keyColumn());
+    boolean supported =
+        keyIndex >= 0
+            && ARRAY_TYPE_OIDS.keySet().containsAll(typeOids)
+            && IntStream.range(0, typeOids.size())
+                .allMatch(
+                    index ->
+                        typeOids.get(index) != TEXT_OID
+                            || isStringColumn(target, columns.get(index)));
+    return supported ? new ArrayInsert(target, typeOids, keyIndex, clientParameters) : null;
+  }
+
+  /** For any other column, a text value was a string constant, which has no assignment cast. */
+  private static boolean isStringColumn(InsertTarget target, String name) {
+    return target.getTable().schema().columns().stream()
+        .anyMatch(
+            column -> column.name().equals(name) && column.type().matches("text|character[^\\[]*"));
+  }
+
+  /** Routes rows of values in binary format. */
+  public Route routeRows(List<List<byte @Nullable []>> rows, RoutingContext context) {
+    while (keyPlaceholders.size() < rows.size()) {
+      keyPlaceholders.add(
+          new KeyExpression(TokenRange.tokenize("$" + (keyPlaceholders.size() + 1))));
+    }
+    List<Parameter> keys =
+        rows.stream()
+            .map(row -> new Parameter(typeOids.get(keyIndex), true, row.get(keyIndex)))
+            .toList();
+    List<RoutedRow> routedRows =
+        RoutedRow.routeKeys(
+            target,
+            new KeyEvaluator(keys, context),
+            keyPlaceholders.subList(0, rows.size()),
+            context);
+    return RoutedRow.splitRows(target.insert(), routedRows, shardRows -> bindRows(shardRows, rows));
+  }
+
+  private ShardStatement bindRows(List<RoutedRow> shardRows, List<List<byte @Nullable []>> rows) {
+    List<List<byte @Nullable []>> values =
+        shardRows.stream().map(row -> rows.get(row.index())).toList();
+    List<Parameter> parameters = new ArrayList<>(suffixParameters);
+    for (int columnIndex = 0; columnIndex < typeOids.size(); columnIndex++) {
+      parameters.add(encodeColumn(values, columnIndex));
+    }
+    return new ShardStatement(shardRows.getFirst().shardId(), sql, parameters);
+  }
+
+  private Parameter encodeColumn(List<List<byte @Nullable []>> rows, int columnIndex) {
+    int size = ARRAY_HEADER_BYTES;
+    for (List<byte @Nullable []> row : rows) {
+      byte[] value = row.get(columnIndex);
+      size += Integer.BYTES + (value == null ? 0 : value.length);
+    }
+    int typeOid = typeOids.get(columnIndex);
+    // Dimension count, whether NULL can occur, element type, length, lower bound.
+    ByteBuffer array =
+        ByteBuffer.allocate(size).putInt(1).putInt(1).putInt(typeOid).putInt(rows.size()).putInt(1);
+    for (List<byte @Nullable []> row : rows) {
+      byte[] value = row.get(columnIndex);
+      if (value == null) {
+        array.putInt(-1);
+      } else {
+        array.putInt(value.length).put(value);
+      }
+    }
+    return new Parameter(requireNonNull(ARRAY_TYPE_OIDS.get(typeOid)), true, array.array());
+  }
+}

@@ -1,0 +1,47 @@
+package dev.lockstep.sql.route;
+
+import dev.lockstep.sql.key.KeyEvaluator;
+import dev.lockstep.sql.key.KeyExpression;
+import dev.lockstep.sql.query.InsertStatement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Function;
+
+/** The row at {@code index} of an INSERT, with its partition key and the shard that stores it. */
+record RoutedRow(int index, OptionalLong key, int shardId) {
+  /** Returns a mutable list with one row for each of {@code keys}. */
+  static List<RoutedRow> routeKeys(
+      InsertTarget target,
+      KeyEvaluator evaluator,
+      List<KeyExpression> keys,
+      RoutingContext context) {
+    List<RoutedRow> rows = new ArrayList<>(keys.size());
+    for (OptionalLong key : evaluator.evaluateKeys(keys, target.getTable().keyType())) {
+      rows.add(new RoutedRow(rows.size(), key, target.findShard(key, context)));
+    }
+    return rows;
+  }
+
+  /** Reorders {@code rows}, and renders one statement for each run that has the same shard. */
+  static Route splitRows(
+      InsertStatement insert,
+      List<RoutedRow> rows,
+      Function<List<RoutedRow>, ShardStatement> renderer) {
+    // DO UPDATE needs all rows of a shard in one statement, to reject a key that occurs twice.
+    // DO NOTHING omits rows from RETURNING, so only sending them in order preserves their order.
+    if (!insert.hasReturning() || !insert.suffix().containsKeywords("do", "nothing")) {
+      rows.sort(Comparator.comparingInt(RoutedRow::shardId));
+    }
+    List<ShardStatement> statements = new ArrayList<>();
+    int start = 0;
+    for (int end = 1; end <= rows.size(); end++) {
+      if (end == rows.size() || rows.get(end).shardId() != rows.get(start).shardId()) {
+        statements.add(renderer.apply(rows.subList(start, end)));
+        start = end;
+      }
+    }
+    return new Route.MultiShardWrite(statements, rows.stream().map(RoutedRow::index).toList());
+  }
+}
