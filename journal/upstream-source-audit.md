@@ -56,7 +56,7 @@ invalid as a time, and lets PostgreSQL decide.
 
 About 175 statements, each written against one assumption of the planner, ran through a gateway and on
 PostgreSQL 15. These gave wrong rows without an error; the generated differential tests produce none of
-the forms. `evaluation.sql` has a case for each.
+the forms. `evaluation.sql` and `ProtocolDifferentialTest` now have a case for each.
 
 | Statement | Cause | Fix |
 |---|---|---|
@@ -66,6 +66,11 @@ the forms. `evaluation.sql` has a case for each.
 | `JOIN … USING (id) WHERE id / 2 = 11.5` lost rows | The merged column has the common type | Only direct comparisons of it are pushed down |
 | `t.count` returned a row per shard; `t.row_to_json` omitted columns | Field notation calls functions | The whole rows are gathered |
 | `OVERRIDING USER VALUE` stored the client's value | The gateway replaced the clause to supply an identity key | Refused |
+| `INSERT …; COMMIT; SELEC 1` committed | PostgreSQL parses a whole query string first | So does a shard, if a statement before the last can commit |
+| `SET SESSION CHARACTERISTICS` changed the running transaction | A shard that joined later began under the new defaults | It restores the initial modes |
+
+77 unusual changes were compared in the same way, by rows, columns, indexes and constraints. None gave a
+wrong result.
 
 ## Assumptions that hold
 
@@ -110,6 +115,4 @@ retry cache decides nothing.
 - A rewritten INSERT can succeed where PostgreSQL rejects the original: a key expression of type text,
   or a value for a second `GENERATED ALWAYS` column. If it is split, each part infers the type of a
   repeated untyped parameter by itself.
-- A syntax error does not prevent the statements before a `COMMIT` in the same query string.
-- A change of `default_transaction_read_only` inside a transaction applies to the shards that join it later, and
-  `SET TRANSACTION READ ONLY` after writes on two shards makes the commit fail with 25006.
+- `SET TRANSACTION READ ONLY` after writes on two shards makes the commit fail with 25006.

@@ -67,6 +67,14 @@ public final class PostgresException extends RuntimeException {
     return new PostgresException(copy);
   }
 
+  /** Returns a copy whose position in the statement, if any, is {@code characterCount} higher. */
+  public PostgresException shiftPosition(int characterCount) {
+    String position = getField(POSITION_FIELD);
+    return position == null
+        ? this
+        : withField(POSITION_FIELD, Integer.toString(Integer.parseInt(position) + characterCount));
+  }
+
   public PostgresException withSeverity(String severity) {
     return withField(LOCALIZED_SEVERITY_FIELD, severity).withField(SEVERITY_FIELD, severity);
   }

@@ -131,6 +131,31 @@ class ProtocolDifferentialTest {
   }
 
   @Test
+  void runsNoPartOfAScriptThatHasASyntaxError() throws Exception {
+    assertSameReplies(
+        client ->
+            client.runQueries(
+                """
+                INSERT INTO t VALUES (16); COMMIT; SELECT FROM FROM
+                ALTER TABLE t ADD extra int; SELEC 1
+                """));
+  }
+
+  @Test
+  void appliesTransactionDefaultsFromTheNextTransactionOn() throws Exception {
+    assertSameReplies(
+        client ->
+            client.runQueries(
+                """
+                SET default_transaction_isolation = 'repeatable read'
+                BEGIN; SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY, ISOLATION LEVEL READ COMMITTED
+                INSERT INTO t VALUES (1017) RETURNING current_setting('transaction_isolation')
+                COMMIT
+                INSERT INTO t VALUES (1018)
+                """));
+  }
+
+  @Test
   void tracksSettings() throws Exception {
     assertSameReplies(
         client ->

@@ -121,6 +121,43 @@ public final class StatementExecutor {
         session.runWithRetry(_ -> queries.describeOnShard(Session.HOME_SHARD_ID, template)));
   }
 
+  /**
+   * PostgreSQL parses a whole script before it runs any statement. This reports a syntax error just
+   * as early if a rollback could not undo one of the statements.
+   */
+  public void checkScriptSyntax(String script, List<AnalyzedStatement> statements) {
+    if (statements.stream()
+        .limit(statements.size() - 1L)
+        .map(AnalyzedStatement::getStatement)
+        .noneMatch(StatementExecutor::canCommit)) {
+      return;
+    }
+    // Parse refuses several statements, but only after it has parsed all of them.
+    String prefix = "SELECT;";
+    try {
+      session.evaluateQuery(prefix + script.replaceFirst("^\uFEFF", " "), List.of(), false);
+    } catch (PostgresException error) {
+      if (!"exec_parse_message".equals(error.getField(PostgresException.ROUTINE_FIELD))) {
+        throw error.shiftPosition(-prefix.length());
+      }
+    }
+  }
+
+  private static boolean canCommit(Statement statement) {
+    return switch (statement) {
+      case Statement.Commit _,
+          Statement.CreatePartitionedTable _,
+          Statement.CreatePartition _,
+          Statement.AlterTable _,
+          Statement.CreateIndex _,
+          Statement.AlterIndex _,
+          Statement.DropIndex _,
+          Statement.DropTable _ ->
+          true;
+      default -> false;
+    };
+  }
+
   /** Commits the current transaction unless it is an explicit block. */
   public void commitImplicitTransaction() {
     if (session.hasTransaction() && !session.getTransaction().isExplicit()) {

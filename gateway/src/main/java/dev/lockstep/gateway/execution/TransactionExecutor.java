@@ -83,9 +83,7 @@ record TransactionExecutor(Session session) {
       session
           .getTransaction()
           .applyModes(
-              "SET TRANSACTION ISOLATION LEVEL "
-                  + transaction.getIsolationLevel()
-                  + (transaction.isReadOnly() ? " READ ONLY" : " READ WRITE"));
+              Transaction.formatModes(transaction.getIsolationLevel(), transaction.isReadOnly()));
     }
     return command;
   }

@@ -141,6 +141,7 @@ final class MessageLoop {
     }
     List<AnalyzedStatement> statements =
         texts.stream().map(session.getServices().statements()::analyzeStatement).toList();
+    executor.checkScriptSyntax(script, statements);
     int offset = 0;
     for (int index = 0; index < statements.size(); index++) {
       offset = script.indexOf(texts.get(index), offset);
@@ -148,12 +149,7 @@ final class MessageLoop {
       try {
         executeStatement(statements.get(index), index == statements.size() - 1);
       } catch (PostgresException error) {
-        String position = error.getField(PostgresException.POSITION_FIELD);
-        throw position == null
-            ? error
-            : error.withField(
-                PostgresException.POSITION_FIELD,
-                Integer.toString(Integer.parseInt(position) + script.codePointCount(0, offset)));
+        throw error.shiftPosition(script.codePointCount(0, offset));
       }
       offset += texts.get(index).length();
     }

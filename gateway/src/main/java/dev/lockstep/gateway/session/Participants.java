@@ -56,6 +56,7 @@ public final class Participants {
     if (needsTransaction && !participant.inTransaction) {
       participant.inTransaction = true;
       participant.session.executeSql("BEGIN");
+      session.getTransaction().findInitialModes().ifPresent(participant.session::executeSql);
       controlStatements.forEach(participant.session::executeSql);
     }
     return participant.session;

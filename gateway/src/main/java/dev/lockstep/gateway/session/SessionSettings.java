@@ -61,6 +61,14 @@ public final class SessionSettings {
     return values;
   }
 
+  String getDefaultIsolationLevel() {
+    return values.getOrDefault("default_transaction_isolation", "read committed");
+  }
+
+  boolean isReadOnlyByDefault() {
+    return "on".equals(values.get("default_transaction_read_only"));
+  }
+
   /** Shards send warnings under any client_min_messages, because their agents depend on them. */
   public boolean isNoticeSuppressed(@Nullable String severity) {
     return "WARNING".equals(severity) && "error".equals(values.get("client_min_messages"));

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,17 +85,30 @@ public final class Transaction {
   }
 
   public String getIsolationLevel() {
-    return isolationLevel != null
-        ? isolationLevel
-        : initialSettings
-            .getValues()
-            .getOrDefault("default_transaction_isolation", "read committed");
+    return isolationLevel != null ? isolationLevel : initialSettings.getDefaultIsolationLevel();
   }
 
   public boolean isReadOnly() {
-    return readOnly != null
-        ? readOnly
-        : "on".equals(initialSettings.getValues().get("default_transaction_read_only"));
+    return readOnly != null ? readOnly : initialSettings.isReadOnlyByDefault();
+  }
+
+  /**
+   * Returns a statement that restores the initial modes, if the session's defaults have changed.
+   */
+  Optional<String> findInitialModes() {
+    SessionSettings current = session.getSessionSettings();
+    String level = initialSettings.getDefaultIsolationLevel();
+    boolean wasReadOnly = initialSettings.isReadOnlyByDefault();
+    return level.equals(current.getDefaultIsolationLevel())
+            && wasReadOnly == current.isReadOnlyByDefault()
+        ? Optional.empty()
+        : Optional.of(formatModes(level, wasReadOnly));
+  }
+
+  public static String formatModes(String isolationLevel, boolean readOnly) {
+    return "SET TRANSACTION ISOLATION LEVEL "
+        + isolationLevel
+        + (readOnly ? " READ ONLY" : " READ WRITE");
   }
 
   /** Applies SET TRANSACTION or SET CONSTRAINTS. */
