@@ -185,6 +185,24 @@
   </build>
 
   <profiles>
+    <!-- Uses the classes of an earlier build, so that several test runs can share them. -->
+    <profile>
+      <id>prebuilt</id>
+      <properties>
+        <maven.resources.skip>true</maven.resources.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- The formatter and Error Prone on all code, and NullAway on source. -Dquick skips them. -->
     <profile>
       <id>lint</id>

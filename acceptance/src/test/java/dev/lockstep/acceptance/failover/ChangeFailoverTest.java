@@ -31,9 +31,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Faults of the busiest shard's primary in each phase of a change, and of one of its standbys. */
+@Tag("slow")
 class ChangeFailoverTest extends LoadedClusterTestBase {
   private String changeId;
 

@@ -19,6 +19,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Kills a process before and after each durable transition of a change, under writes. The change
  * must reach its outcome while the process is still dead.
  */
+@Tag("slow")
 class CrashMatrixTest {
   private static final List<Class<?>> COMMIT_TRANSITIONS =
       List.of(
