@@ -27,6 +27,7 @@ public final class Coordinator {
   private final CallSchedule viewSchedule = new CallSchedule();
   private final CallSchedule acquireSchedule = new CallSchedule();
 
+  private final TimeoutTracker timeoutTracker = new TimeoutTracker();
   private @Nullable CoordinatorView view;
   private @Nullable LeaseHolder holder;
   private long lastHeldEpoch;
@@ -101,7 +102,7 @@ public final class Coordinator {
     }
     CoordinatorLease lease = reply.get().lease();
     leaseMonitor = leaseMonitor.observeLease(lease);
-    view = reply.get();
+    view = timeoutTracker.adjustTimers(reply.get(), nowMillis);
     if (!lease.isHeldBy(nodeName, incarnationId)) {
       holder = null;
     } else if (lease.epoch() > lastHeldEpoch) {

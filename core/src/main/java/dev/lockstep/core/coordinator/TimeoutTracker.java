@@ -1,0 +1,82 @@
+package dev.lockstep.core.coordinator;
+
+import dev.lockstep.core.metadata.ActiveChange;
+import dev.lockstep.core.metadata.CoordinatorView;
+import dev.lockstep.core.model.ChangePhase;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/**
+ * Adds to the shard and vote timeouts the time that the quorum clock omits. That clock advances
+ * only with lease renewals, so it stops during each takeover and metadata election, although a
+ * quorum exists. Every candidate therefore also measures the age of each timer on its own clock,
+ * from the first view that contains it. An age never exceeds the real one. Not thread-safe.
+ */
+final class TimeoutTracker {
+  /** A longer gap between two views is not an election, and counts as the quorum clock says. */
+  private static final long MAX_VIEW_GAP_MILLIS = 5_000;
+
+  private enum Kind {
+    SUBMISSION,
+    VOTE,
+    UNREACHABLE_SHARD
+  }
+
+  /** {@code subject} is a change id or shard id, and {@code startMillis} is on the quorum clock. */
+  private record Timer(Kind kind, String subject, long startMillis) {}
+
+  private Map<Timer, Long> agesMillis = Map.of();
+  private long lastViewMillis;
+  private long lastQuorumClockMillis;
+
+  /** Returns {@code view} with the start of each timer moved back by the omitted time. */
+  CoordinatorView adjustTimers(CoordinatorView view, long nowMillis) {
+    long clockMillis = view.quorumClockMillis();
+    long gapMillis = nowMillis - lastViewMillis;
+    long elapsedMillis =
+        gapMillis <= MAX_VIEW_GAP_MILLIS
+            ? gapMillis
+            : Math.clamp(clockMillis - lastQuorumClockMillis, 0, gapMillis);
+    lastViewMillis = nowMillis;
+    lastQuorumClockMillis = clockMillis;
+
+    Map<Timer, Long> previousAgesMillis = agesMillis;
+    agesMillis = new HashMap<>();
+    ToLongFunction<Timer> adjustStart =
+        timer -> {
+          Long previousAgeMillis = previousAgesMillis.get(timer);
+          long ageMillis =
+              Math.max(
+                  clockMillis - timer.startMillis(),
+                  previousAgeMillis == null ? 0 : previousAgeMillis + elapsedMillis);
+          agesMillis.put(timer, ageMillis);
+          return clockMillis - ageMillis;
+        };
+
+    Map<Integer, Long> unreachableSinceMillis = new HashMap<>(view.unreachableSinceMillis());
+    unreachableSinceMillis.replaceAll(
+        (shardId, startMillis) ->
+            adjustStart.applyAsLong(
+                new Timer(Kind.UNREACHABLE_SHARD, shardId.toString(), startMillis)));
+    return new CoordinatorView(
+        view.position(),
+        view.lease(),
+        view.shardCount(),
+        clockMillis,
+        unreachableSinceMillis,
+        view.changes().stream().map(active -> adjustChange(active, adjustStart)).toList());
+  }
+
+  private static ActiveChange adjustChange(ActiveChange active, ToLongFunction<Timer> adjustStart) {
+    String changeId = active.change().changeId();
+    return new ActiveChange(
+        active.change(),
+        active.intentShardIds(),
+        active.startEpoch(),
+        adjustStart.applyAsLong(new Timer(Kind.SUBMISSION, changeId, active.submittedAtMillis())),
+        active.change().phase() == ChangePhase.VOTING
+            ? adjustStart.applyAsLong(new Timer(Kind.VOTE, changeId, active.voteOpenedAtMillis()))
+            : active.voteOpenedAtMillis());
+  }
+}
