@@ -31,6 +31,15 @@ install_conda_package() {
   "$installer" create -y -q -p "$tools_directory/$1" --override-channels -c conda-forge "$2" >&2
 }
 
+# Like the JDK packages of Linux distributions, this one then trusts the system's authorities.
+install_conda_java() {
+  local trust_store
+  install_conda_package jdk openjdk=25 || return
+  for trust_store in /etc/ssl/certs/java/cacerts /etc/pki/java/cacerts; do
+    [ ! -f "$trust_store" ] || ln -sf "$trust_store" "$tools_directory/jdk/lib/jvm/lib/security/"
+  done
+}
+
 find_java() {
   local candidate on_path
   on_path=$(readlink -f "$(command -v java)" 2>/dev/null || true)
@@ -66,6 +75,6 @@ require_postgres() {
 }
 
 find_java ||
-  { install_conda_package jdk openjdk=25 && find_java; } ||
+  { install_conda_java && find_java; } ||
   { install_debian_packages openjdk-25-jdk-headless && find_java; } ||
   exit_with_error "install JDK 25, or set JAVA_HOME to it"

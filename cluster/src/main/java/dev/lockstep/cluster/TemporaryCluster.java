@@ -1,6 +1,7 @@
 package dev.lockstep.cluster;
 
 import dev.lockstep.postgres.external.Fleet;
+import dev.lockstep.rpc.ClusterConfig;
 import dev.lockstep.rpc.DiskFingerprint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -44,8 +45,12 @@ public final class TemporaryCluster implements AutoCloseable {
     closed = true;
     try (ports;
         ClusterConnection connection = cluster.connection()) {
+      // During JVM shutdown, another thread can still start a node. It exits without this file.
+      Files.deleteIfExists(ClusterConfig.resolveFile(connection.directory()));
       cluster.kill();
+      // A session of its own keeps a repeated Ctrl-C from reaching rm.
       new ProcessBuilder(
+              "setsid",
               "rm",
               "-rf",
               connection.directory().toString(),

@@ -44,7 +44,8 @@ public final class SharedMemory {
         Files.deleteIfExists(file);
       }
       if (!systemVIds.isEmpty()) {
-        List<String> command = new ArrayList<>(List.of("ipcrm"));
+        // A session of its own keeps Ctrl-C from reaching ipcrm.
+        List<String> command = new ArrayList<>(List.of("setsid", "ipcrm"));
         systemVIds.forEach(id -> command.add("--shmem-id=" + id));
         // The exit code is nonzero if the server has removed a segment itself.
         new ProcessBuilder(command)
