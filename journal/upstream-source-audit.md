@@ -18,6 +18,7 @@ Each could lose a committed decision (P3), and no chaos run had met one.
 | An acknowledged entry is synced | `SegmentedRaftLog.appendImpl` | An entry that is already in the cache is not waited for. |
 | A follower commits only the leader's entries | `checkInconsistentAppendEntries`, `RaftLogBase.updateCommitIndex` | A heartbeat can match a queued entry while the log still has the stale one. Not reproduced. |
 | A vote survives a power loss | `AtomicFileOutputStream.close` | The directory is not synced after the rename. Not reproduced. |
+| A received snapshot survives a power loss | `SnapshotManager.appendSnapshot`, `finalizeSnapshot` | Nothing is synced, and the log is purged. The files are now synced before the reply. Not reproduced. |
 | A replica with an old disk votes once per term | `VoteContext.checkTerm` | Only the stored vote prevents a second one, and `VoteGate` compared only logs. It now also refuses the terms that a peer had reached. |
 
 | Option | Against it |
@@ -54,7 +55,7 @@ invalid as a time, and lets PostgreSQL decide.
 
 ## Cross-shard queries
 
-About 175 statements, each written against one assumption of the planner, ran through a gateway and on
+Over 150 statements, each written against one assumption of the planner, ran through a gateway and on
 PostgreSQL 15. These gave wrong rows without an error; the generated differential tests produce none of
 the forms. `evaluation.sql` and `ProtocolDifferentialTest` now have a case for each.
 
@@ -69,7 +70,7 @@ the forms. `evaluation.sql` and `ProtocolDifferentialTest` now have a case for e
 | `INSERT …; COMMIT; SELEC 1` committed | PostgreSQL parses a whole query string first | So does a shard, if a statement before the last can commit |
 | `SET SESSION CHARACTERISTICS` changed the running transaction | A shard that joined later began under the new defaults | It restores the initial modes |
 
-77 unusual changes were compared in the same way, by rows, columns, indexes and constraints. None gave a
+75 unusual changes were compared in the same way, by rows, columns, indexes and constraints. None gave a
 wrong result.
 
 ## Assumptions that hold
@@ -85,6 +86,9 @@ wrong result.
 | ENABLE ALWAYS triggers fire under every `session_replication_role` | `trigger.c` `TriggerEnabled` |
 | A row that moves between partitions is a delete and an insert | `nodeModifyTable.c` `ExecCrossPartitionUpdate` |
 | A `ctid` range selects visible versions by their own position, whatever HOT chain they belong to | `heapam.c` `heap_getnextslot_tidrange` |
+| A copied row shares no TOAST value with the retired table | `toast_helper.c` `toast_tuple_init` |
+| A concurrently built index is valid only once it is complete and older snapshots have ended | `indexcmds.c` `DefineIndex` |
+| A slot beyond `max_slot_wal_keep_size` loses its sender and is reported as `lost` | `slot.c` `InvalidatePossiblyObsoleteSlot`, `slotfuncs.c` `pg_get_replication_slots` |
 | A schema rename locks no table and invalidates every cached plan | `schemacmds.c` `RenameSchema`, `plancache.c` `InitPlanCache` |
 | Bind gives a SELECT its snapshot, so a portal pins the old tables | `pquery.c` `PortalStart` |
 | CREATE INDEX attaches a partition index regardless of its sort order | `index.c` `CompareIndexInfo` |
@@ -97,9 +101,10 @@ wrong result.
 | SCRAM without channel binding accepts the flags `n` and `y` | `auth-scram.c` `read_client_final_message` |
 | pgjdbc prepares a statement again if the error names `RevalidateCachedQuery` | `QueryExecutorBase.willHealViaReparse` |
 
-Not compared with the source: TOAST, slot invalidation, the phases of CREATE INDEX CONCURRENTLY, and
-Ratis's snapshot transfer. Lockstep uses no Ratis reconfiguration, and never repeats a call id, so the
-retry cache decides nothing.
+Lockstep uses no Ratis reconfiguration and never repeats a call id, so the retry cache decides nothing.
+
+The DDL, capture hazard, replica and differential tests, about 200 in all, also pass on PostgreSQL 16.14
+and 17.10. That build of 16 has no ICU, so the POSIX collation replaced the tests' ICU collation.
 
 ## Open
 
@@ -116,3 +121,5 @@ retry cache decides nothing.
   or a value for a second `GENERATED ALWAYS` column. If it is split, each part infers the type of a
   repeated untyped parameter by itself.
 - `SET TRANSACTION READ ONLY` after writes on two shards makes the commit fail with 25006.
+- Ratis closes its server after an unexpected exception in its log worker. The process then stays up, and
+  the replica takes no part until it is restarted.

@@ -2,12 +2,18 @@ package dev.lockstep.metadata;
 
 import dev.lockstep.rpc.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -17,8 +23,8 @@ import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.ProtoUtils;
 
 /**
- * Runs a replica's appends and votes one at a time, and answers each only once it is durable.
- * Heartbeats do not wait. Thread-safe.
+ * Runs a replica's appends, votes and snapshot installations one at a time, and answers each only
+ * once it is durable. Heartbeats do not wait. Thread-safe.
  *
  * <p>Without it, a Ratis 3.3.1 follower can acknowledge entries that it never appended, that it has
  * not synced, or that a candidate with its vote lacks. See journal/upstream-source-audit.md.
@@ -66,6 +72,34 @@ final class FollowerGuard {
               .getStorageDir()
               .getCurrentDir()
               .toPath());
+      return reply;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** An installation discards queued log writes, whose append would then never complete. */
+  InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    lock.lock();
+    try {
+      InstallSnapshotReplyProto reply = server.installSnapshot(request);
+      if (request.getSnapshotChunk().getDone()
+          && reply.getResult() == InstallSnapshotResult.SUCCESS) {
+        // Ratis syncs neither the received files nor the rename of their directory.
+        Path directory =
+            getDivision(request.getServerRequest())
+                .getRaftStorage()
+                .getStorageDir()
+                .getStateMachineDir()
+                .toPath();
+        try (Stream<Path> paths = Files.walk(directory)) {
+          for (Path path : paths.toList()) {
+            DurableFiles.syncPath(path);
+          }
+        }
+        DurableFiles.syncPath(directory.resolveSibling("."));
+      }
       return reply;
     } finally {
       lock.unlock();

@@ -12,6 +12,7 @@ import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServices;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
@@ -61,6 +62,8 @@ public final class GatedRpcType implements RpcType {
                   switch (method.getName()) {
                     case "appendEntriesAsync" ->
                         guard.appendEntries((AppendEntriesRequestProto) arguments[0]);
+                    case "installSnapshot" ->
+                        guard.installSnapshot((InstallSnapshotRequestProto) arguments[0]);
                     case "requestVote" -> guard.requestVote((RequestVoteRequestProto) arguments[0]);
                     default -> method.invoke(server, arguments);
                   });
