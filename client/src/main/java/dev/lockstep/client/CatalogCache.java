@@ -12,18 +12,23 @@ import java.util.List;
  */
 public final class CatalogCache {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final long NO_VERSION = -1;
 
   private final SharedRead<Catalog> catalogRead;
   private final SharedRead<Topology> topologyRead;
   private volatile Catalog catalog = Catalog.EMPTY;
+  private volatile long staleVersion = NO_VERSION;
   private volatile Topology topology = new Topology(List.of());
 
   public CatalogCache(MetadataClient metadata) {
     catalogRead =
         new SharedRead<>(
             () -> {
-              long version = metadata.query(new Query.GetSummary(), TIMEOUT).catalogVersion();
-              if (version != catalog.version()) {
+              if (staleVersion == catalog.version()) {
+                staleVersion = NO_VERSION;
+                catalog = metadata.query(new Query.GetCatalog(), TIMEOUT);
+              } else if (metadata.query(new Query.GetSummary(), TIMEOUT).catalogVersion()
+                  != catalog.version()) {
                 catalog = metadata.query(new Query.GetCatalog());
               }
               return catalog;
@@ -46,6 +51,11 @@ public final class CatalogCache {
 
   public Catalog refreshCatalog() {
     return catalogRead.read();
+  }
+
+  /** Makes the next refresh of catalog {@code version} skip the read that compares versions. */
+  public void markCatalogStale(long version) {
+    staleVersion = version;
   }
 
   public Topology refreshTopology() {

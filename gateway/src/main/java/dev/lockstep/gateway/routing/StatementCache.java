@@ -3,9 +3,13 @@ package dev.lockstep.gateway.routing;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.client.CatalogCache;
+import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.sql.Analyzer;
 import dev.lockstep.sql.route.Router;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** The router of the newest known catalog, and analyzed statements by text. Thread-safe. */
 public final class StatementCache {
@@ -19,6 +23,8 @@ public final class StatementCache {
           .maximumWeight(MAX_CACHED_CHARACTERS)
           .<String, AnalyzedStatement>weigher((sql, _) -> sql.length())
           .build();
+  private final AtomicReference<@Nullable CompletableFuture<Router>> runningRefresh =
+      new AtomicReference<>();
   private volatile Router router = new Router(Catalog.EMPTY);
 
   public StatementCache(CatalogCache catalogs) {
@@ -49,6 +55,31 @@ public final class StatementCache {
   public Router refreshRouter() {
     catalogs.refreshCatalog();
     return getRouter();
+  }
+
+  /**
+   * Tries to replace the catalog {@code staleVersion}, which a shard has refused. A swap makes all
+   * clients call this at once, so they share one read. It may have started before the refusal; the
+   * shard then refuses again.
+   */
+  public void refreshStaleCatalog(long staleVersion) {
+    CompletableFuture<Router> refresh = new CompletableFuture<>();
+    CompletableFuture<Router> running = runningRefresh.compareAndExchange(null, refresh);
+    if (running != null) {
+      running.join();
+      return;
+    }
+    try {
+      if (getRouter().getCatalog().version() == staleVersion) {
+        catalogs.markCatalogStale(staleVersion);
+        refreshRouter();
+      }
+    } catch (MetadataUnavailableException unavailable) {
+      // The caller retries until its timeout.
+    } finally {
+      runningRefresh.set(null);
+      refresh.complete(router);
+    }
   }
 
   private synchronized Router rebuildRouter() {

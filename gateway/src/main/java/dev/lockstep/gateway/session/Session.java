@@ -233,7 +233,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
             ? query.readValuesWithoutWrites()
             : Optional.of(query.readValues());
       } catch (LinkException failure) {
-        awaitRetry(backoff, failure);
+        awaitRetry(backoff, failure, services.statements().getRouter().getCatalog().version());
       }
     }
   }
@@ -257,7 +257,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
           throw failure;
         }
         backoff = backoff == null ? new Backoff() : backoff;
-        awaitRetry(backoff, failure);
+        awaitRetry(backoff, failure, router.getCatalog().version());
       }
     }
   }
@@ -267,7 +267,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
     return retryCount;
   }
 
-  private void awaitRetry(Backoff backoff, LinkException failure) {
+  private void awaitRetry(Backoff backoff, LinkException failure, long catalogVersion) {
     cancellation.checkNotRequested();
     if (failure.getKind() == LinkException.Kind.OVERLOADED) {
       throw new PostgresException(
@@ -278,7 +278,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
           "the statement was not executed within %d s: %s"
               .formatted(Backoff.HOLD_TIMEOUT.toSeconds(), failure.getMessage()));
     } else if (failure.getKind() == LinkException.Kind.STALE) {
-      refreshCatalog();
+      services.statements().refreshStaleCatalog(catalogVersion);
     }
   }
 

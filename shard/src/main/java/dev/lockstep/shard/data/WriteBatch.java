@@ -4,6 +4,7 @@ import dev.lockstep.shard.data.WritePipeline.Failure;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.Versions;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;
@@ -42,6 +43,11 @@ final class WriteBatch {
       new LinkException(LinkException.Kind.REQUIRES_SESSION, "the write exceeds a limit of batches")
           .toMessage();
 
+  private static final Message SWAP_STARTED =
+      new LinkException(
+              LinkException.Kind.STALE, "the swap of a committed schema change has started")
+          .toMessage();
+
   private final DataService service;
   private final ConnectionPool pool;
   private final List<WriteRequest> unanswered;
@@ -71,6 +77,12 @@ final class WriteBatch {
     try (ConnectionLease lease = new ConnectionLease(pool, service.getAdmission())) {
       service.getAdmission().checkServing();
       returnUncheckedWrites();
+      if (tableIds.stream().anyMatch(service.getGate()::isClosed)) {
+        refuseOutdatedWrites();
+      }
+      if (unanswered.isEmpty()) {
+        return;
+      }
       service.getGate().enterTables(lease, tableIds);
       try {
         unanswered.removeIf(this::deferUnlessCurrent);
@@ -107,6 +119,20 @@ final class WriteBatch {
         acceptedSql.add(sql);
       } else {
         returnToGateway(index);
+      }
+    }
+  }
+
+  /**
+   * A gate closes only for a committed change, so the version that is still current here is about
+   * to be refused. Refusing it now lets the gateways read the new catalog during the swap.
+   */
+  private void refuseOutdatedWrites() {
+    for (int index = unanswered.size() - 1; index >= 0; index--) {
+      Versions versions = unanswered.get(index).getVersions();
+      if (versions.tables().stream().anyMatch(table -> service.getGate().isClosed(table.tableId()))
+          && service.getAdmission().checkVersions(versions) == ServingAuthority.Verdict.CURRENT) {
+        unanswered.remove(index).appendReply(List.of(SWAP_STARTED));
       }
     }
   }

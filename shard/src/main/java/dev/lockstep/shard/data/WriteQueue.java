@@ -94,8 +94,6 @@ final class WriteQueue {
     return batch;
   }
 
-  private static final boolean SPLIT = Boolean.getBoolean("x.split");
-
   private List<WriteRequest> removeWrites(WriteRequest first) {
     List<WriteRequest> batch = new ArrayList<>();
     List<WriteRequest> skipped = new ArrayList<>();
@@ -104,8 +102,7 @@ final class WriteQueue {
         && batch.size() < MAX_BATCH_WRITES
         && byteCount < MAX_BATCH_BYTES) {
       WriteRequest request = readyWrites.remove();
-      if (request.settings().equals(first.settings())
-          && (!SPLIT || request.locksExistingRows() == first.locksExistingRows())) {
+      if (request.settings().equals(first.settings())) {
         batch.add(request);
         byteCount += request.getByteCount();
       } else {
