@@ -44,5 +44,23 @@ and a new log would start at index 0, behind every witness. Resetting the witnes
 node to be up. `metadata recover` instead seeds each replica with a snapshot whose index and term are
 1,000,000 above anything seen. No other component has a special case for recovery.
 
-Known gap: shards export their state through a running primary. If every metadata disk is lost *and*
-a shard's primary has restarted, recovery refuses.
+## Recovery after every machine restarted
+
+At first shards exported their state through a running primary, and a primary needs an election, which
+needs the metadata. A power loss that also destroyed the metadata disks was therefore final.
+
+| Option | Verdict |
+|---|---|
+| Seed a topology, elect, then seed the catalog | Needs a mode in which primaries ignore an empty catalog; a mistake there drops every table |
+| Let the command run the elections | A second writer of terms |
+| Start each stopped replica as a standby without a source, and read it | Chosen: it writes no WAL, so the later election is unaffected |
+
+All three nodes must answer. An absent one may hold an unreplicated swap and win the election later,
+after recovery has reported that change as aborted. A standby that crashed inside a transaction with
+over 64 subtransactions may not open for reads; recovery then reports that after 60 s. This was not
+tested.
+
+Reading a stopped replica exposed a second bug. A shard stored its catalog only when all of it was
+applied, but served new partitions while a drop waited for a reader. A recovered catalog would have
+omitted such a partition, and the shard would have dropped it with its rows. The catalog is now stored
+before it is served.

@@ -64,8 +64,8 @@ failed on seed 2726, one of 4,000:
 The old disk was far behind the witness, but so is any honest standby after an outage, so that proves
 nothing. The metadata now records a position for each replica, and one behind its own has no vote.
 That seed passed without a change to the simulation. Its rollbacks were then restricted to copies
-behind the replica's own position, the exact limit of the guarantee. Closing the remaining window
-needs a metadata write per commit, or waiting for all three replicas after every restart.
+behind the replica's own position, the exact limit of the guarantee. The remaining window was
+[closed later](recent-rollbacks.md).
 
 The simulation runs the production planner, election and commands, but a model of the replica. The
 agent's roles are tested on real servers in `ShardReplicaTest`.

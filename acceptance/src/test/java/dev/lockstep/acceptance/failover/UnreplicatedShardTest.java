@@ -8,9 +8,13 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.lockstep.bench.StandardChange;
 import dev.lockstep.bench.load.EventTable;
 import dev.lockstep.bench.load.LoadGenerator;
+import dev.lockstep.client.MetadataClient;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.LocalNode;
+import dev.lockstep.core.Namespaces;
+import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.testkit.CommandOutput;
@@ -18,6 +22,7 @@ import dev.lockstep.testkit.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +107,39 @@ class UnreplicatedShardTest {
       node.kill();
       LoadedCluster.runCommand("umount", "--lazy", disk);
     }
+  }
+
+  @Test
+  void metadataRecoveryKeepsAPartitionOfAPartlyAppliedCatalog() throws Exception {
+    cluster.getCluster().start();
+    MetadataClient metadata = cluster.getConnection().metadata();
+    try (Connection client = cluster.connectToGateway();
+        Connection reader = cluster.connectToShard(0)) {
+      Jdbc.execute(client, "CREATE TABLE events (id int PRIMARY KEY) PARTITION BY RANGE (id)");
+      Jdbc.execute(client, "CREATE TABLE dropped PARTITION OF events FOR VALUES FROM (0) TO (10)");
+      Table table = metadata.query(new Query.GetCatalog()).findTable("events").orElseThrow();
+      reader.setAutoCommit(false);
+      Jdbc.execute(reader, "TABLE " + Namespaces.getLive(table.tableId()) + ".dropped");
+      metadata.execute(
+          new CatalogCommand.DropPartition(
+              "drop", table.tableId(), table.partitions().getFirst().partitionId()));
+      var partition = new CatalogCommand.NewPartition("created", 10, 20, null);
+      metadata.execute(
+          new CatalogCommand.CreatePartitions("create", table.tableId(), List.of(partition)));
+      await()
+          .atMost(LoadedCluster.TIMEOUT)
+          .ignoreExceptions()
+          .untilAsserted(() -> Jdbc.execute(client, "INSERT INTO events VALUES (10)"));
+      cluster.getCluster().kill();
+    }
+    LoadedCluster.runCommand("rm", "-r", cluster.getNode("metadata-0").getDataDirectory());
+    cluster.getCluster().startNodes(cluster.getCluster().getNodes());
+
+    CommandOutput recovery = cluster.runCli("metadata", "recover");
+
+    assertThat(recovery.exitCode()).as(recovery.stderr()).isZero();
+    cluster.getCluster().waitUntilServing();
+    assertThat(countRows()).isOne();
   }
 
   private void restoreDisk(String backupName) throws Exception {

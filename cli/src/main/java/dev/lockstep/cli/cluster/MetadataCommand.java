@@ -15,7 +15,7 @@ public final class MetadataCommand {
       name = "recover",
       description =
           "Rebuilds the metadata from the shards after a majority of its disks is lost. Every"
-              + " metadata replica and every shard must be running.")
+              + " metadata replica must be running, and of each shard the primary or all nodes.")
   void recoverMetadata(@Mixin ClusterOption cluster, @Mixin JsonOption json)
       throws IOException, InterruptedException {
     try (ClusterConnection connection = cluster.openConnection()) {

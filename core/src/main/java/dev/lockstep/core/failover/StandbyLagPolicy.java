@@ -17,8 +17,8 @@ public final class StandbyLagPolicy {
   /** The lag that is acceptable at any replay rate. */
   public static final long MIN_LAG_LIMIT_BYTES = 32L << 20;
 
-  /** Below the wait for the old primary's lease, which the replay overlaps. */
-  static final long MAX_REPLAY_MILLIS = 1_500;
+  /** Below the failure detection timeout, during which the replay continues. */
+  static final long MAX_REPLAY_MILLIS = 1_000;
 
   static final long STALL_TIMEOUT_MILLIS = 10_000;
   static final long CONVERGENCE_WINDOW_MILLIS = 30_000;

@@ -29,7 +29,7 @@ class StandbyLagPolicyTest {
   void ignoresAStalledStandbyUntilItAdvances() {
     primaryLsn = 1_000 * MEGABYTE;
     assertThat(measureDelayMillis(120_000, 0, 0)).isEqualTo(STALL_TIMEOUT_MILLIS);
-    assertThat(measureDelayMillis(60_000, 0, 100)).isBetween(7_500L, 8_500L);
+    assertThat(measureDelayMillis(60_000, 0, 100)).isBetween(8_000L, 9_000L);
   }
 
   @Test
