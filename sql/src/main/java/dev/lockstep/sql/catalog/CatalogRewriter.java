@@ -75,8 +75,8 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
       RemoteRelations relations = new RemoteRelations(catalog);
       String json =
           scope.needsRemoteDetails(shardId, catalog, context)
-              ? relations.readDetails(shardId, context)
-              : relations.readNamesAndBounds(shardId, context);
+              ? relations.readDetails(shardId, scope, context)
+              : relations.readNamesAndBounds(shardId, scope, context);
       remoteRelations = addParameter(parameters, JSONB_OID, json);
     }
     CatalogFunctions functions =

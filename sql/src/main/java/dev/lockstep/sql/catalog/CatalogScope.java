@@ -11,7 +11,10 @@ import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.query.RelationReference;
 import dev.lockstep.sql.query.Words;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +58,50 @@ record CatalogScope(ParsedQuery query, List<Parameter> parameters, NameResolver 
   }
 
   boolean needsRemotePartitions(int localShardId) {
-    return referencesTable("pg_inherits") || !isRestrictedToShard(localShardId);
+    return (referencesTable("pg_inherits") || !isRestrictedToShard(localShardId))
+        && !streamExtendedTables().allMatch(this::isInLocalJoin);
+  }
+
+  private boolean isInLocalJoin(RelationReference reference) {
+    int blockOffset = reference.block().tokens().getStartOffset();
+    return new LocalJoin(
+            query.relations().stream()
+                .filter(other -> other.block().tokens().getStartOffset() == blockOffset)
+                .toList(),
+            parameters)
+        .isLocal(reference);
+  }
+
+  private Stream<RelationReference> streamExtendedTables() {
+    return query.relations().stream()
+        .filter(reference -> CatalogTables.EXTENDED_TABLES.contains(reference.name().name()));
+  }
+
+  /** Selects the partitions that can match, if the query reads only pg_class rows by name. */
+  Predicate<Partition> getPartitionFilter() {
+    List<RelationReference> references = streamExtendedTables().toList();
+    if (references.size() == 1 && references.getFirst().name().name().equals("pg_class")) {
+      for (NameCondition condition : findRelationConditions(references.getFirst())) {
+        List<Partition> partitions =
+            condition.values().stream()
+                .map(names::findOwningPartition)
+                .filter(Objects::nonNull)
+                .toList();
+        if (partitions.stream().map(Partition::name).toList().equals(condition.values())
+            && "relname"
+                .equals(
+                    Expressions.findColumnName(
+                        condition.column(), references.getFirst().getExposedName()))) {
+          return Set.copyOf(partitions)::contains;
+        }
+      }
+    }
+    return _ -> true;
+  }
+
+  boolean containsIdentifier(String name) {
+    return query.tokens().asList().stream()
+        .anyMatch(token -> token.isIdentifier() && token.value().equals(name));
   }
 
   /** Returns whether the query can see remote indexes, sizes or statistics. */
@@ -74,11 +120,18 @@ record CatalogScope(ParsedQuery query, List<Parameter> parameters, NameResolver 
             .flatMap(reference -> reference.getFilter().asList().stream())
             .anyMatch(
                 token -> token.kind() == Token.Kind.STRING && token.value().matches("[rpvmSf]"));
-    return tokens.stream()
-            .anyMatch(token -> token.kind() == Token.Kind.STRING && token.value().equals("i"))
+    return query.tokens().containsIndex(this::selectsIndexes)
         || referencesTable("pg_index")
         || referencesTable("pg_constraint")
         || !(selectsKinds || referencesTable("pg_attribute") || referencesTable("pg_type"));
+  }
+
+  /** psql labels every kind with {@code CASE relkind WHEN 'i' THEN}, whichever kinds it selects. */
+  private boolean selectsIndexes(int tokenIndex) {
+    Token token = query.tokens().get(tokenIndex);
+    return token.kind() == Token.Kind.STRING
+        && token.value().equals("i")
+        && !query.tokens().get(tokenIndex - 1).isWord("when");
   }
 
   private static boolean isStatistic(Token token) {
@@ -105,8 +158,7 @@ record CatalogScope(ParsedQuery query, List<Parameter> parameters, NameResolver 
 
   /** Returns whether each block that reads relations names only relations of the shard. */
   private boolean isRestrictedToShard(int shardId) {
-    return query.relations().stream()
-        .filter(reference -> CatalogTables.EXTENDED_TABLES.contains(reference.name().name()))
+    return streamExtendedTables()
         .filter(
             reference ->
                 !reference.name().name().equals("pg_attrdef") || !referencesTable("pg_attribute"))

@@ -18,7 +18,7 @@ final class CatalogTables {
   private static final Map<String, String> RELATION_COLUMNS =
       Map.of(
           "pg_class", "oid",
-          "pg_attribute", "attrelid",
+          "pg_attribute", "lockstep_oid",
           "pg_index", "indexrelid",
           "pg_inherits", "inhrelid",
           "pg_attrdef", "adrelid",
@@ -27,11 +27,12 @@ final class CatalogTables {
           "pg_sequence", "seqrelid",
           "pg_trigger", "tgrelid");
 
-  private static final String HIDDEN_RELATIONS =
+  /** A condition on the pg_class row {@code hidden}. */
+  private static final String IS_HIDDEN =
       """
-      (SELECT c.oid FROM pg_catalog.pg_class c WHERE c.relnamespace = ANY (ARRAY(
-         SELECT oid FROM pg_catalog.pg_namespace WHERE nspname ~ '^lockstep($|_(?!t[0-9]+$))'))
-       OR c.relkind IN ('i', 'I') AND pg_catalog.starts_with(c.relname, 'lockstep_'))
+      (hidden.relnamespace = ANY (ARRAY(
+        SELECT oid FROM pg_catalog.pg_namespace WHERE nspname ~ '^lockstep($|_(?!t[0-9]+$))'))
+        OR hidden.relkind IN ('i', 'I') AND pg_catalog.starts_with(hidden.relname, 'lockstep_'))
       """;
 
   private CatalogTables() {}
@@ -76,7 +77,9 @@ final class CatalogTables {
    * replaced column is renamed by position and remains as an additional column.
    */
   private static String renderLocalRows(String table) {
-    String filter = " WHERE " + RELATION_COLUMNS.get(table) + " NOT IN " + HIDDEN_RELATIONS;
+    String filter =
+        " WHERE NOT EXISTS (SELECT FROM pg_catalog.pg_class hidden WHERE hidden.oid = %s AND %s)"
+            .formatted(RELATION_COLUMNS.get(table), IS_HIDDEN);
     return switch (table) {
       case "pg_namespace" ->
           "SELECT * FROM pg_catalog.pg_namespace WHERE nspname !~ '^lockstep($|_)'";
@@ -90,16 +93,15 @@ final class CatalogTables {
             relisshared, relpersistence, relkind, relnatts, relchecks, relhasrules, relhastriggers,
             relhassubclass, relrowsecurity, relforcerowsecurity, relispopulated, relreplident,
             relispartition, relrewrite, relfrozenxid, relminmxid, relacl, reloptions, relpartbound
-          FROM pg_catalog.pg_class %s
+          FROM pg_catalog.pg_class hidden WHERE NOT %s
           """
-              .formatted(mapNamespace("relnamespace"), filter);
+              .formatted(mapNamespace("relnamespace"), IS_HIDDEN);
       case "pg_constraint" ->
           "SELECT *, %s AS connamespace FROM pg_catalog.pg_constraint c (oid, conname, lockstep_oid)%s"
               .formatted(mapNamespace("lockstep_oid"), filter);
       case "pg_attribute" ->
           "SELECT lockstep_oid AS attrelid, * FROM pg_catalog.pg_attribute a (lockstep_oid)"
-              + " WHERE lockstep_oid NOT IN "
-              + HIDDEN_RELATIONS;
+              + filter;
       case "pg_trigger" ->
           "SELECT * FROM pg_catalog.pg_trigger" + filter + " AND tgname !~ '^lockstep_'";
       default -> "SELECT * FROM pg_catalog." + table + filter;

@@ -10,6 +10,7 @@ import dev.lockstep.sql.query.ManagedRelation;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,13 +39,17 @@ record RemoteRelations(Catalog catalog) {
   /** An expression that identifies a relation on the shard that stores it. */
   record Location(int shardId, String expression) {}
 
+  static boolean isVirtualOid(String text) {
+    return text.matches("[34][0-9]{9}");
+  }
+
   Optional<Location> findByVirtualOid(String text) {
-    if (!text.matches("[34][0-9]{9}")) {
+    if (!isVirtualOid(text)) {
       return Optional.empty();
     }
     long oid = Long.parseLong(text);
     long offset = oid % OIDS_PER_PARTITION;
-    return streamEntries(-1)
+    return streamEntries(-1, _ -> true)
         .filter(entry -> entry.getVirtualOid() == oid - offset)
         .findFirst()
         .map(
@@ -63,16 +68,18 @@ record RemoteRelations(Catalog catalog) {
         .formatted(partitionOid);
   }
 
-  private Stream<Entry> streamEntries(int excludedShardId) {
+  private Stream<Entry> streamEntries(int excludedShardId, Predicate<Partition> filter) {
     return catalog.tables().stream()
         .flatMap(table -> table.partitions().stream().map(partition -> new Entry(table, partition)))
-        .filter(entry -> entry.partition().shardId() != excludedShardId);
+        .filter(
+            entry ->
+                entry.partition().shardId() != excludedShardId && filter.test(entry.partition()));
   }
 
   /** Describes the partitions from the metadata catalog, so their shards need not be available. */
-  String readNamesAndBounds(int localShardId, CatalogContext context) {
+  String readNamesAndBounds(int localShardId, CatalogScope scope, CatalogContext context) {
     String rows =
-        streamEntries(localShardId)
+        streamEntries(localShardId, scope.getPartitionFilter())
             .map(RemoteRelations::renderRow)
             .collect(Collectors.joining(","));
     String sql =
@@ -107,18 +114,38 @@ record RemoteRelations(Catalog catalog) {
   }
 
   /** Reads the partitions, their indexes, sizes and statistics from their shards. */
-  String readDetails(int localShardId, CatalogContext context) {
+  String readDetails(int localShardId, CatalogScope scope, CatalogContext context) {
+    String properties = renderOptionalProperties(scope);
     Map<Integer, String> queries =
-        streamEntries(localShardId)
+        streamEntries(localShardId, scope.getPartitionFilter())
             .collect(
                 Collectors.groupingBy(
                     entry -> entry.partition().shardId(),
                     Collectors.collectingAndThen(
-                        Collectors.toList(), RemoteRelations::renderDetailQuery)));
+                        Collectors.toList(), entries -> renderDetailQuery(entries, properties))));
     return "{" + String.join(",", context.queryShards(queries)) + "}";
   }
 
-  private static String renderDetailQuery(List<Entry> entries) {
+  /** Returns the arguments of json_build_object for the costly properties that the query uses. */
+  private static String renderOptionalProperties(CatalogScope scope) {
+    String functions =
+        Stream.concat(CatalogFunctions.SIZE_FUNCTIONS.stream(), Stream.of("pg_get_indexdef"))
+            .filter(scope::containsIdentifier)
+            .map(name -> ", '" + name + "', " + name + "(c.oid)")
+            .collect(Collectors.joining());
+    return !scope.containsIdentifier("pg_constraint")
+        ? functions
+        : functions
+            + """
+            , 'constraints', ARRAY(SELECT to_jsonb(k) - 'conbin' || jsonb_build_object(
+              'parent_name', COALESCE((SELECT conname FROM pg_constraint WHERE oid = k.conparentid), conname),
+              'conrelid', virtual_oid, 'conindid', COALESCE(virtual_oid - 1 + array_position(%s, conindid), 0))
+              FROM pg_catalog.pg_constraint k WHERE conrelid = c.oid)
+            """
+                .formatted(renderMemberArray("real_oid"));
+  }
+
+  private static String renderDetailQuery(List<Entry> entries, String optionalProperties) {
     String rows =
         entries.stream()
             .map(entry -> "(" + entry.getVirtualOid() + "," + entry.renderRealOid() + ")")
@@ -127,19 +154,11 @@ record RemoteRelations(Catalog catalog) {
     SELECT '"' || virtual_oid + position - 1 || '":' || pg_catalog.json_build_object(
       'name', c.relname, 'kind', c.relkind, 'partition', virtual_oid,
       'parent', (pg_catalog.pg_identify_object('pg_class'::regclass, inhparent, 0)).identity,
-      'constraints', ARRAY(SELECT to_jsonb(k) - 'conbin' || jsonb_build_object(
-          'parent_name', COALESCE((SELECT conname FROM pg_constraint WHERE oid = k.conparentid), conname),
-          'conrelid', virtual_oid, 'conindid', COALESCE(virtual_oid - 1 + array_position(%2$s, conindid), 0))
-        FROM pg_catalog.pg_constraint k WHERE conrelid = c.oid),
-      'pages', c.relpages, 'tuples', c.reltuples,
-      'pg_get_expr', pg_get_expr(c.relpartbound, c.oid), 'pg_get_indexdef', pg_get_indexdef(c.oid),
-      'pg_relation_size', pg_relation_size(c.oid), 'pg_table_size', pg_table_size(c.oid),
-      'pg_indexes_size', pg_indexes_size(c.oid),
-      'pg_total_relation_size', pg_total_relation_size(c.oid))
+      'pages', c.relpages, 'tuples', c.reltuples, 'pg_get_expr', pg_get_expr(c.relpartbound, c.oid)%3$s)
     FROM (VALUES %1$s) AS partitions (virtual_oid, real_oid),
       pg_catalog.unnest(%2$s) WITH ORDINALITY AS members (oid, position)
       JOIN pg_catalog.pg_class c USING (oid) JOIN pg_catalog.pg_inherits ON inhrelid = c.oid
     """
-        .formatted(rows, renderMemberArray("real_oid"));
+        .formatted(rows, renderMemberArray("real_oid"), optionalProperties);
   }
 }

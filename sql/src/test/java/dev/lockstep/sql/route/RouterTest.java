@@ -151,6 +151,26 @@ class RouterTest {
         .hasFieldOrPropertyWithValue("sqlState", "0A000");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "SELECT FROM pg_constraint WHERE contype = 'f' | []",
+        "SELECT FROM pg_constraint WHERE contype IN ('f', 'p') | [1, 2, 3]",
+        "SELECT CASE relkind WHEN 'i' THEN 1 END FROM pg_class WHERE relkind = 'r' | [0]",
+        "SELECT FROM pg_class WHERE relname OPERATOR(pg_catalog.~) '^(p2)$' | [2]",
+        "SELECT FROM pg_class c JOIN pg_inherits ON c.oid = inhparent WHERE inhrelid = 20000 | []",
+        "SELECT FROM pg_class c JOIN pg_inherits ON c.oid = inhrelid | [1, 2, 3]",
+        "SELECT FROM pg_class c LEFT JOIN pg_inherits ON c.oid = inhparent AND inhrelid = 1 | [1,"
+            + " 2, 3]"
+      })
+  void catalogQueryReadsOnlyTheShardsThatCanMatch(String sql, String expectedShardIds) {
+    RoutingFixture context = new RoutingFixture();
+    context.resolveRoute(sql);
+    assertThat(context.queriedShardIds.stream().sorted().toList()).hasToString(expectedShardIds);
+  }
+
   @Test
   void acceptsColumnNamedLikeManagedTable() {
     assertThatCode(

@@ -12,8 +12,10 @@ import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Table {@code t} with partition {@code p<n>} for day {@code n + 1} of January 2000 on shard n. */
@@ -23,6 +25,7 @@ final class RoutingFixture implements RoutingContext {
 
   boolean metadataAvailable = true;
   int confirmationCount;
+  final Set<Integer> queriedShardIds = new HashSet<>();
 
   private static Table createTable() {
     List<Column> columns =
@@ -81,6 +84,7 @@ final class RoutingFixture implements RoutingContext {
 
   @Override
   public List<String> queryShards(Map<Integer, String> sqlByShardId) {
+    queriedShardIds.addAll(sqlByShardId.keySet());
     return List.of("{}");
   }
 }
