@@ -39,6 +39,21 @@ version, `pg_attver`, in every column's `attoptions` (`src/backend/catalog/READM
 not. It also explained why the rewrite above was already detected on 15, by accident. Begin had been
 running one ignored `ALTER ... SET (pg_attver=...)` per column and partition, and now skips them.
 
+**Found by generated DDL.** The differential test now also runs random direct statements after the vote.
+In 3 of 240 seeds a client's `CREATE INDEX` attached the temporary index of an in-place change, and the
+swap built its own under the lock. Such an index is now renamed and left to the client, and built again.
+
+## Cost
+
+The wider fingerprint doubled the swap's locked section, from about 28 to 54 ms. The comparison now runs
+before the lock, and under the lock only the row versions of the catalog are compared. With 17 empty
+partitions of 20 columns, PostgreSQL 15, a loaded machine, and three alternating runs of 7 swaps:
+
+| Median (range), ms | Before | After |
+|---|--:|--:|
+| Longest wait of a direct client | 27 (21-54) | 16 (13-30) |
+| Whole swap step, for which gateways wait | 75 (56-164) | 128 (99-247) |
+
 ## Left as it was
 
 Column DDL still costs a second copy, since the mirror did not carry the new values. Foreign keys,

@@ -45,6 +45,11 @@ rows, on PostgreSQL 15 and 18, with writes through both the log and the mirror.
   oldest matching index of the partition, and the copy built them in parallel, so their age was a race.
   The match ignores `DESC`, so different definitions could be exchanged too. Indexes on the same columns
   are now built one after another, in their parents' order.
+- The type change was a cause too, but not ours. PostgreSQL rebuilds indexes in the physical order of
+  `pg_depend`: on plain 15.20 and 18.6 the same statements named one index `p_a_idx`, or `p_a_idx1` if that
+  catalog had been vacuumed. The differential test now ignores this number after a type change.
+- Of two invalid actions in one statement, the split for `SET DEFAULT` reported the other one than
+  PostgreSQL (seed 1029). The whole statement now runs first, in a savepoint.
 
 **Intermediate schemas.** PostgreSQL validates rows after each statement; the shadow has only the last
 schema. `ADD CHECK (n >= 0)` followed by `DROP CONSTRAINT`, or by `ALTER n TYPE int USING abs(n)`,

@@ -138,12 +138,14 @@ class AdoptionTest {
             "SET ROLE events_owner; CREATE TABLE stray PARTITION OF events FOR VALUES FROM (5) TO"
                 + " (9)");
     servers.get(2).executeAsAdmin("ALTER TABLE events ALTER note TYPE varchar(20)");
+    servers.get(2).executeAsAdmin("CREATE SCHEMA lockstep_app CREATE TABLE events ()");
     assertThat(runCli(2, "adopt", shardFile, "events").stdout())
         .contains(
             "shard 0: a swap cannot preserve: rule _RETURN on view public.recent",
             "shard 0: requires: GRANT pg_signal_backend TO lockstep_agent",
             "\"events_5\" on shard 2 overlaps partition \"stray\" on shard 1",
             "drift: 2 partitions (such as \"events_4\") on shard 2 differ from 5 partitions",
+            "shard 2: the default search path has another relation named events",
             "missing column note text",
             "unexpected column note character varying(20)");
     for (PlainServer server : servers) {
@@ -222,7 +224,7 @@ class AdoptionTest {
   }
 
   @Test
-  void createsItsClusterAndExcludesAnother() throws Exception {
+  void createsItsClusterExcludesAnotherAndChecksTheDiskCapacity() throws Exception {
     startFleet("public");
     String newCluster = "--cluster=" + directory.resolve("cluster");
     try {
@@ -236,7 +238,11 @@ class AdoptionTest {
     } finally {
       cluster.runCli("cluster", "down", newCluster);
     }
+    Files.write(
+        Path.of(shardFile),
+        servers.stream().map(server -> server.formatUrl() + "&disk_capacity=20MB").toList());
     runCli(0, "adopt", shardFile, "events");
+    assertThat(runCli(2, "alter", "-c", REWRITE.formatted("events")).toString()).contains("free");
   }
 
   @Test
@@ -317,16 +323,6 @@ class AdoptionTest {
       }
       Jdbc.execute(report, "INSERT INTO events (bucket) VALUES (6)");
     }
-  }
-
-  @Test
-  void refusesAChangeThatExceedsTheDeclaredDiskCapacity() throws Exception {
-    startFleet("public");
-    Files.write(
-        Path.of(shardFile),
-        servers.stream().map(server -> server.formatUrl() + "&disk_capacity=20MB").toList());
-    runCli(0, "adopt", shardFile, "events");
-    assertThat(runCli(2, "alter", "-c", REWRITE.formatted("events")).toString()).contains("free");
   }
 
   private void waitForStatus(String expectedText) {

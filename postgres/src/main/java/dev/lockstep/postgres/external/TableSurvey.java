@@ -85,7 +85,10 @@ public record TableSurvey(
         (NOT EXISTS (SELECT FROM pg_publication p WHERE puballtables OR EXISTS (
            SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid AND pnnspid = c.relnamespace)),
           'a swap cannot preserve: a publication of all tables or of the schema'),
-        (NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = c.oid),
+        (NOT EXISTS (SELECT FROM pg_class other JOIN pg_namespace n ON n.oid = other.relnamespace
+          WHERE other.relname = c.relname AND other.oid <> c.oid AND nspname IN ('public', application)),
+        format('the default search path has another relation named %I, which gateways would take for %s', c.relname, relid)),
+      (NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = c.oid),
           'a swap cannot preserve: a subscription')) requirement(holds, problem)
       WHERE parent.oid = ?::regclass AND c.oid = tree.relid AND NOT holds ORDER BY 1
       """;

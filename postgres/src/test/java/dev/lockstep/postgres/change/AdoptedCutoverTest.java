@@ -5,15 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
+import dev.lockstep.postgres.external.ExternalDisk;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import dev.lockstep.postgres.table.TableDdl;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -184,6 +189,44 @@ class AdoptedCutoverTest {
     reader.commit();
     Jdbc.runInTransaction(agent, createPartition);
     assertThat(countRows(reader)).isEqualTo(ROW_COUNT + 1);
+  }
+
+  @Test
+  void completesACopyWithTheFingerprintsOfTheFirstRelease() throws Exception {
+    table.buildChange(DDL).close();
+    table.executeIn(
+        table.getLayout().workNamespace(),
+        """
+        UPDATE change SET fingerprint = split_part(fingerprint, '+', 1);
+        UPDATE partitions SET fingerprint = split_part(fingerprint, '+', 1)
+        """);
+
+    table.commitAndCompare(table.reopenChange());
+  }
+
+  @Test
+  void refusesALargeCopyOnlyIfTheFreeSpaceIsUnknown() throws Exception {
+    ChangePlan plan = table.planChange(DDL, Map.of());
+    table.executeOnBoth("CREATE TABLE sparse PARTITION OF t FOR VALUES FROM (3) TO (4)");
+    Path heap =
+        POSTGRES
+            .getServer()
+            .getDataDirectory()
+            .resolve(table.queryValues("SELECT pg_relation_filepath('sparse')").getFirst());
+    try (RandomAccessFile file = new RandomAccessFile(heap.toFile(), "rw")) {
+      file.setLength(1L << 30);
+    }
+
+    assertThatThrownBy(() -> table.getEngine().estimateChange(0, table.getLayout(), plan))
+        .hasMessageContaining("disk_capacity");
+    long capacityBytes = 10L << 30;
+    table
+        .getEnvironment()
+        .setFreeDiskBytes(
+            new ExternalDisk(POSTGRES.getAgentLogin(), () -> capacityBytes).getFreeBytes());
+    // The partition and max_wal_size each take 1 GiB.
+    assertThat(table.getEngine().estimateChange(0, table.getLayout(), plan).freeDiskBytes())
+        .isBetween(7L << 30, 8L << 30);
   }
 
   @Test

@@ -36,6 +36,19 @@ class DifferentialDdlTest {
       DELETE FROM t WHERE id < 0
       """;
 
+  /**
+   * A type change rebuilds indexes in the physical order of pg_depend. The numbers that then
+   * distinguish the generated names of partition indexes vary between runs of PostgreSQL itself.
+   */
+  private static final String REPLACE_INDEX_NUMBERS =
+      """
+      DO $$ BEGIN EXECUTE concat((
+        SELECT string_agg(format('ALTER INDEX %I RENAME TO %I', relname,
+          rtrim(relname, '0123456789') || left(md5(inhparent::regclass::text), 6) || '_'), ';')
+        FROM pg_class JOIN pg_inherits ON inhrelid = oid
+        WHERE relnamespace = current_schema::regnamespace AND relname ~ '_idx[0-9]*$')); END $$
+      """;
+
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("lockstep.firstSeed", 1);
     return LongStream.range(firstSeed, firstSeed + Long.getLong("lockstep.seedCount", 8));
@@ -44,23 +57,31 @@ class DifferentialDdlTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void generatedChangesEqualNativeDdl(long seed) throws Exception {
-    runSeed(seed, Strategy.COPY);
+    runSeed(seed, Strategy.COPY, false);
   }
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void generatedChangesEqualNativeDdlUnderAuto(long seed) throws Exception {
-    runSeed(seed, Strategy.AUTO);
+    runSeed(seed, Strategy.AUTO, false);
   }
 
-  private static void runSeed(long seed, Strategy strategy) throws Exception {
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void generatedChangesFollowDirectDdlAfterTheVote(long seed) throws Exception {
+    runSeed(seed, seed % 2 == 0 ? Strategy.COPY : Strategy.AUTO, true);
+  }
+
+  private static void runSeed(long seed, Strategy strategy, boolean adopted) throws Exception {
     DdlGenerator generator = new DdlGenerator(seed);
-    try (TableFixture table = new TableFixture(POSTGRES, "t", SCHEMA).setStrategy(strategy)) {
+    try (TableFixture table =
+        new TableFixture(POSTGRES, "t", SCHEMA, adopted).setStrategy(strategy)) {
       Connection control = table.openSession(POSTGRES.getAgentLogin());
       Jdbc.execute(control, "SET search_path = " + table.getControlNamespace());
       control.setAutoCommit(false);
       for (int index = 0; index < CHANGES_PER_SEED; index++) {
         String ddl = generateChange(generator, control);
+        table.setNormalizationScript(ddl.contains(" TYPE ") ? REPLACE_INDEX_NUMBERS : "");
         try {
           runChange(table, control, generator, ddl);
         } catch (AssertionError | SQLException failure) {
@@ -119,7 +140,25 @@ class DifferentialDdlTest {
     for (int index = 0; index < WRITES_PER_PHASE; index++) {
       executeWrite(table, generator);
     }
-    table.swapAndCompare(change);
+    if (table.getLayout().sharesNamespace()) {
+      executeDirectDdl(table, control, generator, ddl);
+      table.retrySwapAndCompare(change);
+    } else {
+      table.swapAndCompare(change);
+    }
+  }
+
+  /** Executes some statements after which PostgreSQL still accepts {@code ddl}. */
+  private static void executeDirectDdl(
+      TableFixture table, Connection control, DdlGenerator generator, String ddl)
+      throws SQLException {
+    for (int remaining = generator.pickCount(6); remaining > 0; remaining--) {
+      String statement = generator.generateStatement();
+      if (findNativeFailure(control, statement + "; " + ddl).isEmpty()) {
+        table.executeOnBoth(
+            statement + (statement.contains(" TYPE ") ? ";" + REPLACE_INDEX_NUMBERS : ""));
+      }
+    }
   }
 
   private static void executeWrite(TableFixture table, DdlGenerator generator) {

@@ -3,11 +3,13 @@ package dev.lockstep.postgres.change;
 import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.core.model.Strategy;
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +30,10 @@ class DirectDdlTest {
       INSERT INTO t VALUES (3, 0, 'a', 1);
       ALTER TABLE p3 ADD CONSTRAINT unchecked CHECK (n > 1) NOT VALID, ALTER n SET DEFAULT 2
       """;
+
+  /** Makes the partition large enough for a concurrent index build. */
+  private static final String FILL_PARTITION =
+      "INSERT INTO t SELECT 3, i, repeat('x', 1000), NULL FROM generate_series(1, 5000) i";
 
   private TableFixture table;
 
@@ -52,7 +58,8 @@ class DirectDdlTest {
         "ALTER TABLE t ALTER v SET DEFAULT 'x', ALTER n DROP DEFAULT, ALTER v SET STATISTICS 7",
         "ALTER TABLE p0 SET (fillfactor = 50), CLUSTER ON p0_pkey, REPLICA IDENTITY FULL",
         "DROP INDEX by_v; ALTER TABLE t DROP CONSTRAINT positive; ALTER INDEX t_pkey RENAME TO k",
-        CREATE_PARTITION
+        CREATE_PARTITION,
+        CREATE_PARTITION + ";" + FILL_PARTITION
       })
   void keepsTheCopyAfterDdlThatChangesNoRow(String directDdl) throws Exception {
     table.executeOnBoth(
@@ -83,6 +90,8 @@ class DirectDdlTest {
   @ValueSource(
       strings = {
         "DROP TABLE p1",
+        "CREATE INDEX same_columns ON t (n)",
+        CREATE_PARTITION + ";" + FILL_PARTITION,
         "CREATE INDEX local_index ON p1 (n)",
         "ALTER TABLE t RENAME n TO m; ALTER TABLE t ADD n int",
         "CREATE INDEX requires_a_rebuild ON t (v)",
@@ -95,7 +104,37 @@ class DirectDdlTest {
     change.prepare(NO_HOOK);
     table.executeOnBoth(directDdl);
 
-    retrySwapAndCompare(change, ddl);
+    table.retrySwapAndCompare(change);
+  }
+
+  @Test
+  void keepsAGrantThatCommitsWhileTheSwapWaitsForItsLock() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+    String grant = "GRANT SELECT ON t TO PUBLIC";
+    table.executeIn(table.getControlNamespace(), grant);
+    Connection client = table.openSession(POSTGRES.getAdminLogin());
+    Jdbc.execute(client, "BEGIN; LOCK TABLE t IN ACCESS SHARE MODE");
+    change.drainSnapshots(NO_HOOK);
+    FutureTask<Boolean> granted =
+        new FutureTask<>(
+            () -> {
+              Jdbc.execute(
+                  client,
+                  """
+                  DO $$ BEGIN
+                    WHILE NOT EXISTS (SELECT FROM pg_locks WHERE relation = 't'::regclass AND NOT granted) LOOP
+                      PERFORM pg_sleep(0.002);
+                    END LOOP;
+                  END $$; %s; COMMIT
+                  """
+                      .formatted(grant));
+              return true;
+            });
+    Thread.startVirtualThread(granted);
+
+    table.retrySwapAndCompare(change);
+    granted.get();
   }
 
   @Test
@@ -127,7 +166,7 @@ class DirectDdlTest {
     ChangeExecution change = table.buildChange(DDL);
     change.prepare(NO_HOOK);
     table.executeOnBoth(directDdl);
-    retrySwapAndCompare(change, DDL);
+    table.retrySwapAndCompare(change);
   }
 
   @Test
@@ -135,7 +174,8 @@ class DirectDdlTest {
     ChangeExecution change = table.buildChange(DDL);
     change.prepare(NO_HOOK);
     table.executeOnBoth("ALTER TABLE t RENAME n TO renamed");
-    assertThatThrownBy(() -> retrySwap(change)).hasFieldOrPropertyWithValue("SQLState", "42703");
+    assertThatThrownBy(() -> table.retrySwapAndCompare(change))
+        .hasFieldOrPropertyWithValue("SQLState", "42703");
     change.close();
     table.executeOnBoth("ALTER TABLE t RENAME renamed TO n");
     ChangeExecution resumed = table.reopenChange();
@@ -143,7 +183,7 @@ class DirectDdlTest {
     assertThatThrownBy(() -> resumed.swap(NO_HOOK, SwapGate.NONE))
         .hasMessageContaining("copied again");
     table.executeOnBoth("ALTER TABLE t ADD note text; UPDATE t SET note = id");
-    retrySwapAndCompare(resumed, DDL);
+    table.retrySwapAndCompare(resumed);
   }
 
   @Test
@@ -155,23 +195,5 @@ class DirectDdlTest {
         .hasMessageContaining("view " + table.getLiveNamespace() + ".ids");
     table.executeOnBoth("DROP VIEW ids");
     table.swapAndCompare(change);
-  }
-
-  private void retrySwapAndCompare(ChangeExecution change, String ddl) throws Exception {
-    retrySwap(change);
-    table.cleanUpChange(change);
-    table.executeIn(table.getControlNamespace(), ddl);
-    table.assertEqualToControl();
-  }
-
-  private static void retrySwap(ChangeExecution change) {
-    await()
-        .atMost(TableFixture.TIMEOUT)
-        .pollInSameThread()
-        .ignoreExceptionsMatching(
-            failure ->
-                failure instanceof SQLException cause
-                    && SqlFailures.getState(cause).startsWith("55"))
-        .untilAsserted(() -> change.swap(NO_HOOK, SwapGate.NONE));
   }
 }

@@ -48,6 +48,7 @@ public final class TableFixture implements AutoCloseable {
   private long version = 1;
   private Strategy strategy = Strategy.COPY;
   private Intent intent;
+  private String normalizationScript = "";
 
   /** Runs {@code script}, which creates table {@code tableName}, in both namespaces. */
   public TableFixture(TemporaryPostgres postgres, String tableName, String script)
@@ -55,7 +56,7 @@ public final class TableFixture implements AutoCloseable {
     this(postgres, tableName, script, false);
   }
 
-  private TableFixture(TemporaryPostgres postgres, String tableName, String script, boolean adopted)
+  TableFixture(TemporaryPostgres postgres, String tableName, String script, boolean adopted)
       throws SQLException {
     this.adoptedNamespace = adopted ? "adopted_" + tableId : null;
     this.postgres = postgres;
@@ -225,6 +226,24 @@ public final class TableFixture implements AutoCloseable {
   /** Swaps a prepared change, runs its DDL on the control table, and compares the two tables. */
   public void swapAndCompare(ChangeExecution change) throws Exception {
     change.swap(NO_HOOK, SwapGate.NONE);
+    compareSwappedChange(change);
+  }
+
+  /** Repeats the swap of an adopted table, as its agent does, after a wait or a conflict. */
+  public void retrySwapAndCompare(ChangeExecution change) throws Exception {
+    await()
+        .atMost(TIMEOUT)
+        .pollInSameThread()
+        .pollDelay(Duration.ZERO)
+        .ignoreExceptionsMatching(
+            failure ->
+                failure instanceof SQLException cause
+                    && SqlFailures.getState(cause).matches("55...|40001"))
+        .untilAsserted(() -> change.swap(NO_HOOK, SwapGate.NONE));
+    compareSwappedChange(change);
+  }
+
+  private void compareSwappedChange(ChangeExecution change) throws Exception {
     cleanUpChange(change);
     executeIn(getControlNamespace(), String.join("\n;", intent.plan().statements()));
     assertEqualToControl();
@@ -274,7 +293,13 @@ public final class TableFixture implements AutoCloseable {
         .isEmpty();
   }
 
+  /** Sets a script that runs on both tables before each comparison. */
+  void setNormalizationScript(String script) {
+    normalizationScript = script;
+  }
+
   public void assertEqualToControl() throws Exception {
+    executeOnBoth(normalizationScript);
     List<String> actual = dumpSchema(getLiveNamespace());
     List<String> expected = dumpSchema(getControlNamespace());
     assertThat(actual)

@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -191,6 +192,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
     List<String> swapStatements =
         connections.callWithConnection(checkpoints::readDefinition).swapStatements();
     AtomicBoolean gateClosed = new AtomicBoolean();
+    AtomicReference<TransactionHook> definitionCheck = new AtomicReference<>(_ -> {});
     Action beforeLock =
         connection -> {
           if (layout.sharesNamespace() && hierarchy.followLivePartitions(connection)) {
@@ -204,12 +206,13 @@ public final class CopyAndSwapChange implements ChangeExecution {
             gate.closeGate();
             gateClosed.set(true);
           }
+          if (layout.sharesNamespace()) {
+            definitionCheck.set(hierarchy.watchLiveDefinition(connection));
+          }
         };
     Action underLock =
         connection -> {
-          if (layout.sharesNamespace()) {
-            hierarchy.checkLiveDefinition(connection);
-          }
+          definitionCheck.getPlain().run(connection);
           VerbatimSql.executeAll(connection, swapStatements);
           swapMethod.exchangeTables(connection, layout);
         };

@@ -31,7 +31,36 @@ final class Fingerprints {
       FROM pg_class c WHERE oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass)))
       """;
 
+  /**
+   * Covers the DDL that SHARE UPDATE EXCLUSIVE admits: GRANT, new dependents, index renames,
+   * comments.
+   */
+  private static final String QUERY_CATALOG_VERSIONS =
+      """
+      WITH member AS (SELECT ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass)) AS tables),
+      part AS MATERIALIZED (SELECT tables, tables || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = ANY (tables))
+        || ARRAY(SELECT objid FROM pg_depend WHERE refclassid = ANY ('{pg_class,pg_type}'::regclass[])
+          AND classid <> 'pg_attrdef'::regclass
+          AND refobjid = ANY (tables || ARRAY(SELECT reltype FROM pg_class WHERE oid = ANY (tables)))) AS objects
+        FROM member)
+      SELECT string_agg(version, ' ' ORDER BY version COLLATE "C") FROM part, LATERAL (
+        SELECT unnest(objects)::text
+        UNION ALL SELECT xmin::text FROM pg_class WHERE oid = ANY (objects)
+        UNION ALL SELECT xmin::text FROM pg_attribute WHERE attrelid = ANY (tables) AND attacl IS NOT NULL
+        UNION ALL SELECT xmin::text FROM pg_description WHERE objoid = ANY (objects)
+        UNION ALL SELECT xmin::text FROM pg_sequence WHERE seqrelid = ANY (objects)) catalog(version)
+      """;
+
   private Fingerprints() {}
+
+  /**
+   * Returns a value that changes with any DDL on the live table while the caller holds its
+   * definition lock. Unlike a fingerprint, it is cheap enough to read while clients wait.
+   */
+  static String readCatalogVersions(Connection connection, TableLayout layout) throws SQLException {
+    return Jdbc.queryOne(
+        connection, QUERY_CATALOG_VERSIONS, row -> row.getString(1), layout.getLiveTable());
+  }
 
   /** Returns the fingerprint of each relation of {@code live}, by name. */
   static Map<String, String> readFingerprints(Connection connection, HierarchyDefinition live)

@@ -6,6 +6,7 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
@@ -204,6 +205,21 @@ final class ShadowHierarchy {
           "a session outside Lockstep modified these tables during the change: "
               + String.join(", ", modified));
     }
+  }
+
+  /**
+   * Runs {@link #checkLiveDefinition}, and returns a cheap check that throws 40001 after later DDL.
+   */
+  TransactionHook watchLiveDefinition(Connection connection) throws SQLException {
+    String versions = Fingerprints.readCatalogVersions(connection, layout);
+    checkLiveDefinition(connection);
+    return transaction -> {
+      if (!versions.equals(Fingerprints.readCatalogVersions(transaction, layout))) {
+        throw new SQLException(
+            "table \"%s\" was modified during the swap".formatted(layout.tableName()),
+            SqlState.SERIALIZATION_FAILURE);
+      }
+    };
   }
 
   /** Returns up to ten tables modified since Begin. Throws if the table has a swap obstacle. */

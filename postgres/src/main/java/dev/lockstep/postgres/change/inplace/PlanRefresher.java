@@ -45,6 +45,7 @@ record PlanRefresher(InPlacePlanner planner, ChangeConnections connections) {
       return votedPlan;
     }
     TableLayout layout = planner.layout();
+    new TemporaryIndexes(layout, connections).releaseAttachedIndexes();
     InPlacePlan plan =
         connections.callInTransaction(Durability.ASYNCHRONOUS, planner::planDespiteDependents);
     List<String> statements =

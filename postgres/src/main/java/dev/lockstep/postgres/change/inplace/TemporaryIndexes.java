@@ -7,9 +7,11 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -28,6 +30,41 @@ record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
       WHERE indrelid = ANY (ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = to_regclass(?)))
         AND relname ~ ?
       """;
+
+  /** The name is the one that PostgreSQL generates, except in how it truncates to 63 bytes. */
+  private static final String QUERY_ATTACHED_INDEX =
+      """
+      SELECT format('ALTER INDEX %s RENAME TO %I', indexrelid::regclass, new_name)
+      FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_class t ON t.oid = indrelid,
+        LATERAL (SELECT substr((repeat(' ', 8) || t.relname || '_' || string_agg(attname, '_' ORDER BY attnum))::name, 9)
+          FROM pg_attribute WHERE attrelid = indexrelid) name(prefix),
+        generate_series(0, 999) number, concat(prefix, '_idx', nullif(number, 0)) new_name
+      WHERE indrelid = ANY (ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = to_regclass(?)))
+        AND c.relname ~ ? AND c.relispartition
+        AND to_regclass(format('%s.%I', c.relnamespace::regnamespace, new_name)) IS NULL
+      ORDER BY number LIMIT 1
+      """;
+
+  /** Gives up, by renaming them, the indexes that a direct client's CREATE INDEX has attached. */
+  void releaseAttachedIndexes() throws SQLException, InterruptedException {
+    boolean found = layout.sharesNamespace();
+    while (found) {
+      found =
+          connections.callInTransaction(
+              Durability.ASYNCHRONOUS,
+              connection -> {
+                List<String> rename =
+                    Jdbc.queryList(
+                        connection,
+                        QUERY_ATTACHED_INDEX,
+                        row -> WriterLocks.SET_LONG_LOCK_TIMEOUT + "; " + row.getString(1),
+                        layout.getLiveTable(),
+                        TableLayout.TEMPORARY_NAME_PATTERN);
+                VerbatimSql.executeAll(connection, rename);
+                return !rename.isEmpty();
+              });
+    }
+  }
 
   /** Returns whether each temporary index of the table is valid, by name, for every change. */
   Map<String, Boolean> readValidity(Connection connection) throws SQLException {
@@ -105,6 +142,7 @@ record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
    * @throws SQLException with state 55P03 while a transaction uses one of their partitions
    */
   void dropIndexes(Predicate<String> filter) throws SQLException, InterruptedException {
+    releaseAttachedIndexes();
     connections.callWithConnection(
         connection -> {
           for (String name : readValidity(connection).keySet().stream().filter(filter).toList()) {

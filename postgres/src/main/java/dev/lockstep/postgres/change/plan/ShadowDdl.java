@@ -136,6 +136,12 @@ public final class ShadowDdl {
             .filter(action -> !(action instanceof AlterAction.ChangeDefault))
             .toList();
     boolean isSplit = !defaultActions.isEmpty() && !rowActions.isEmpty();
+    if (isSplit) {
+      // Of several invalid actions, the original statement decides which is reported.
+      executeDdl(
+          "SAVEPOINT unsplit; %s\n; ROLLBACK TO unsplit; RELEASE unsplit"
+              .formatted(statement.redirectTo(layout.shadowNamespace())));
+    }
     executeDdl(
         isSplit ? buildAlterTable(rowActions) : statement.redirectTo(layout.shadowNamespace()));
     List<ColumnDefinition> after = readColumns();
