@@ -93,7 +93,12 @@ public final class ShardMethods {
   public record Validated(TableDefinition definition, TableSchema schema)
       implements ValidateResult {}
 
-  public record SyncRequest(int shardId, long catalogVersion) {}
+  /** With {@code ignoresDrops}, a drop that waits for a reader does not delay the answer. */
+  public record SyncRequest(int shardId, long catalogVersion, boolean ignoresDrops) {
+    public SyncRequest(int shardId, long catalogVersion) {
+      this(shardId, catalogVersion, false);
+    }
+  }
 
   /** {@code refusal} is PostgreSQL's error for a relation of the catalog that it cannot create. */
   public record SyncResult(@Nullable Refusal refusal) {}

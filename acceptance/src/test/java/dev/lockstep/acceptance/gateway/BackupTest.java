@@ -4,9 +4,11 @@ import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.cluster.backup.BackupManifest;
 import dev.lockstep.cluster.backup.BackupWriter;
+import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
@@ -18,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -140,6 +143,39 @@ class BackupTest {
             .containsExactly("1\ta\t0", "1001\tb\t0", "2001\tc\t0");
       }
     }
+  }
+
+  /** If each CREATE waited for the drop until its own timeout, the drop would time out first. */
+  @Test
+  void delaysADropButNoCreation() throws Exception {
+    try (Connection dropper = GATEWAY.createTable("retained");
+        Connection creator = GATEWAY.openConnection(0);
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      Jdbc.execute(dropper, "INSERT INTO retained VALUES (1001, 'a')");
+      try (BackupWriter writer =
+          BackupWriter.takeSnapshot(GATEWAY.getCluster().getConnection(), directory)) {
+        Future<?> drop = executor.submit(() -> Jdbc.update(dropper, "DROP TABLE retained_1"));
+        await().atMost(Duration.ofMinutes(1)).until(() -> getPartitionCount("retained") == 2);
+        for (int index = 0; index < 2; index++) {
+          Jdbc.execute(creator, GatewayFixture.getTableDdl("created" + index));
+        }
+        assertThat(readRows(directory, writer.writeFiles(), "retained"))
+            .containsExactly("1001\ta\t0");
+        drop.get();
+      }
+    }
+  }
+
+  private static int getPartitionCount(String tableName) {
+    return GATEWAY
+        .getCluster()
+        .getConnection()
+        .metadata()
+        .query(new Query.GetCatalog())
+        .findTable(tableName)
+        .orElseThrow()
+        .partitions()
+        .size();
   }
 
   /**

@@ -78,7 +78,7 @@ record CatalogEditor(Session session) {
         }
       }
     }
-    syncShards(getAllShardIds(), SYNC_TIMEOUT);
+    syncShards(getAllShardIds(), /* ignoresDrops= */ true, SYNC_TIMEOUT);
   }
 
   void createPartitions(List<Statement.CreatePartition> statements) {
@@ -109,7 +109,10 @@ record CatalogEditor(Session session) {
             .map(Partition::shardId)
             .distinct()
             .toList();
-    if (!syncShards(shardIds, table.isAdopted() ? Backoff.HOLD_TIMEOUT : SYNC_TIMEOUT)
+    if (!syncShards(
+            shardIds,
+            /* ignoresDrops= */ true,
+            table.isAdopted() ? Backoff.HOLD_TIMEOUT : SYNC_TIMEOUT)
         && table.isAdopted()) {
       throw createUnappliedError("a new partition of \"" + table.name() + "\"");
     }
@@ -181,6 +184,7 @@ record CatalogEditor(Session session) {
                 generateRequestId(), tableId, partition.partitionId()));
     if (!syncShards(
         partition == null ? getAllShardIds() : List.of(partition.shardId()),
+        /* ignoresDrops= */ false,
         Backoff.HOLD_TIMEOUT)) {
       throw createUnappliedError(
           "the drop of \""
@@ -255,14 +259,14 @@ record CatalogEditor(Session session) {
    * Returns whether all shards have applied the catalog. The others create its relations before
    * they serve a statement routed by it.
    */
-  private boolean syncShards(List<Integer> shardIds, Duration timeout) {
+  private boolean syncShards(List<Integer> shardIds, boolean ignoresDrops, Duration timeout) {
     long catalogVersion = getRouter().getCatalog().version();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       return shardIds.stream()
           .map(
               shardId ->
                   CompletableFuture.supplyAsync(
-                      () -> syncShard(shardId, catalogVersion, timeout), executor))
+                      () -> syncShard(shardId, catalogVersion, ignoresDrops, timeout), executor))
           .toList()
           .stream()
           .allMatch(CompletableFuture::join);
@@ -271,7 +275,8 @@ record CatalogEditor(Session session) {
     }
   }
 
-  private boolean syncShard(int shardId, long catalogVersion, Duration timeout) {
+  private boolean syncShard(
+      int shardId, long catalogVersion, boolean ignoresDrops, Duration timeout) {
     try {
       ShardMethods.Refusal refusal =
           session
@@ -280,7 +285,7 @@ record CatalogEditor(Session session) {
               .call(
                   shardId,
                   ShardMethods.SYNC_CATALOG,
-                  new ShardMethods.SyncRequest(shardId, catalogVersion),
+                  new ShardMethods.SyncRequest(shardId, catalogVersion, ignoresDrops),
                   timeout)
               .refusal();
       if (refusal != null) {

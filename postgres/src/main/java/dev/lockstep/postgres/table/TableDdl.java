@@ -4,6 +4,7 @@ import static dev.lockstep.core.Sql.qualifyName;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
 import dev.lockstep.core.Namespaces;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.postgres.Jdbc;
@@ -24,6 +25,15 @@ public record TableDdl(String namespace, String tableName) {
   private static final String APPLICATION_ROLE = PostgresRole.APPLICATION.getRoleName();
   private static final String GRANT_TABLE =
       "GRANT SELECT, INSERT, UPDATE, DELETE, TRUNCATE ON %s TO " + APPLICATION_ROLE;
+
+  private static final String QUERY_HAS_LONG_READER =
+      """
+      SELECT EXISTS (
+        SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
+        WHERE granted AND mode = 'AccessShareLock' AND relation IN (?::regclass, ?::regclass)
+          AND datname = current_database() AND pid <> pg_backend_pid()
+          AND xact_start < clock_timestamp() - interval '1 s')
+      """;
 
   public static TableDdl ofManagedTable(long tableId, String tableName) {
     return new TableDdl(Namespaces.getLive(tableId), tableName);
@@ -144,6 +154,12 @@ public record TableDdl(String namespace, String tableName) {
   }
 
   private void dropRelation(Connection connection, String relation) throws SQLException {
+    if (Jdbc.queryOne(
+        connection, QUERY_HAS_LONG_READER, row -> row.getBoolean(1), getTable(), relation)) {
+      // Each request for the lock would delay every client of the table until its timeout.
+      throw new SQLException(
+          "a long transaction delays the drop of " + relation, SqlState.LOCK_NOT_AVAILABLE);
+    }
     Jdbc.execute(
         connection,
         """

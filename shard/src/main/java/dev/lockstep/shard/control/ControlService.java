@@ -50,7 +50,9 @@ public final class ControlService implements PrimaryLifecycle {
         request -> getPrimary(request.shardId()).getPreflight().validateTable(request));
     server.register(
         ShardMethods.SYNC_CATALOG,
-        request -> getPrimary(request.shardId()).syncCatalog(request.catalogVersion()));
+        request ->
+            getPrimary(request.shardId())
+                .syncCatalog(request.catalogVersion(), request.ignoresDrops()));
     server.register(
         ShardMethods.EXPORT_STATE, request -> getPrimary(request.shardId()).exportState());
   }

@@ -71,14 +71,14 @@ final class ShardPrimary implements AutoCloseable {
   }
 
   /** Waits until the shard has applied {@code catalogVersion}. */
-  ShardMethods.SyncResult syncCatalog(long catalogVersion)
+  ShardMethods.SyncResult syncCatalog(long catalogVersion, boolean ignoresDrops)
       throws SQLException, InterruptedException {
     leaseRenewal.trigger();
     if (!state.awaitCondition(
             () ->
                 state.getStored().catalogVersion() >= catalogVersion
                     || (state.getServableCatalogVersion() >= catalogVersion
-                        && state.getCreationFailure() != null),
+                        && (ignoresDrops || state.getCreationFailure() != null)),
             SYNC_TIMEOUT)
         || !authority.confirmPrimary()) {
       throw new RequestDeclinedException("the shard does not serve catalog " + catalogVersion);

@@ -1,6 +1,7 @@
 package dev.lockstep.shard.data;
 
 import dev.lockstep.core.Sql;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.PostgresException;
@@ -63,14 +64,7 @@ final class TransactionFinisher implements AutoCloseable {
             lease,
             () -> runSynchronously(lease, (mayLackWal ? REPLICATE_SEQUENCES : "") + "COMMIT"));
       }
-      case PREPARE -> {
-        preparedId = GlobalTransactionId.parse(argument).orElseThrow();
-        try {
-          commitTransaction(lease, () -> runSynchronously(lease, "PREPARE TRANSACTION " + literal));
-        } finally {
-          service.getResolver().requestScan();
-        }
-      }
+      case PREPARE -> prepareTransaction(lease, GlobalTransactionId.parse(argument).orElseThrow());
       case COMMIT_WITH_DECISION ->
           commitTransaction(lease, () -> commitWithDecision(lease.getConnection(), argument));
       case COMMIT_PREPARED -> finishPrepared(lease, "COMMIT PREPARED " + literal);
@@ -109,6 +103,25 @@ final class TransactionFinisher implements AutoCloseable {
     lease.runCommit(command);
     if (session.hasWrittenTables()) {
       service.getLatencyMonitor().recordWrite(System.nanoTime() - startNanos);
+    }
+  }
+
+  private void prepareTransaction(ConnectionLease lease, GlobalTransactionId globalId)
+      throws IOException {
+    String command = "PREPARE TRANSACTION " + Sql.quoteLiteral(globalId.toString());
+    preparedId = globalId;
+    try {
+      commitTransaction(lease, () -> runSynchronously(lease, command));
+    } catch (PostgresException error) {
+      if (error.getSqlState().equals(SqlState.OUT_OF_MEMORY)) {
+        // A shard has more sessions than max_prepared_transactions; a retry finds a free slot.
+        throw new LinkException(
+            LinkException.Kind.ABORTED,
+            "shard " + service.getShardId() + ": " + error.getMessage());
+      }
+      throw error;
+    } finally {
+      service.getResolver().requestScan();
     }
   }
 

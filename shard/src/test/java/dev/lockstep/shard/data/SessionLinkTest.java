@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.postgres.external.Attachment;
 import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.GlobalTransactionId;
 import dev.lockstep.wire.link.LinkException.Kind;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.SessionLinkBudget;
@@ -155,6 +156,22 @@ class SessionLinkTest {
       }
       try (ShardSession session = DataPathFixture.openSession(second, 2, Map.of())) {
         assertThat(SHARD.queryValue(session, READ, "SELECT 1")).isEqualTo("1");
+      }
+    }
+  }
+
+  @Test
+  void reportsARetryableFailureAtTheLimitOfPreparedTransactions() throws Exception {
+    long limit = SHARD.queryDirectly("SHOW max_prepared_transactions");
+    try (ShardSession session = SHARD.openSession("BEGIN")) {
+      for (int index = 0; index < limit; index++) {
+        SHARD.executeDirectly("BEGIN; PREPARE TRANSACTION 'other " + index + "'");
+      }
+      String globalId = GlobalTransactionId.fromToken(0, "token").toString();
+      assertFailure(Kind.ABORTED, session.endTransaction(TransactionAction.PREPARE, globalId));
+    } finally {
+      for (int index = 0; index < limit; index++) {
+        SHARD.executeDirectly("ROLLBACK PREPARED 'other " + index + "'");
       }
     }
   }
