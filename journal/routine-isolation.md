@@ -36,6 +36,10 @@ The function manager does not read `prosecdef` for a built-in OID. `query_to_xml
 therefore replaced by copies with new OIDs. A view from before the upgrade that calls one fails with
 42501 until it is created again.
 
+**Bug found.** The first version converted every function. That broke pg_repack, and would have let
+clients call the restricted functions of an administrator's extension, because they are members of the
+new owner. Only functions that clients can already call are converted.
+
 **Not closed.** `RESET ROLE` in a `DO` block or procedure returns to the login role. Preventing it needs
 a second login, and so a second connection that cannot share the client's transaction.
 

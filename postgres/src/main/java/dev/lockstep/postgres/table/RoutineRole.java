@@ -28,8 +28,9 @@ public final class RoutineRole {
       "prosrc IN ('ts_stat1', 'ts_stat2', 'tsquery_rewrite_query', " + QUERY_FUNCTION_NAMES + ")";
 
   /**
-   * An IMMUTABLE function in C reads no table. The setting of session_replication_role prevents
-   * recursion.
+   * An IMMUTABLE function in C reads no table. Administration tools keep their caller's role, and a
+   * function that clients cannot call keeps its owner, as ownership would let them call it. The
+   * setting of session_replication_role prevents recursion.
    */
   private static final String CREATE_ROLE =
       """
@@ -43,12 +44,20 @@ public final class RoutineRole {
       DECLARE
         signature regprocedure;
       BEGIN
+        -- An extension's script can revoke EXECUTE later, so its functions wait for its end.
+        IF (tg_tag = 'GRANT' AND session_user = 'lockstep_agent') OR (tg_tag !~ 'EXTENSION'
+          AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE in_extension)) THEN
+          RETURN;
+        END IF;
         FOR signature IN
           SELECT p.oid FROM pg_proc p
           JOIN pg_language l ON l.oid = prolang JOIN pg_namespace n ON n.oid = pronamespace
           WHERE p.oid >= 16384 AND prokind = 'f' AND prorettype <> 'event_trigger'::regtype
             AND NOT (prosecdef AND proowner = 'lockstep_routine'::regrole)
             AND NOT (lanname IN ('c', 'internal') AND provolatile = 'i')
+            AND concat(probin) !~ '/(pageinspect|pg_prewarm|pg_repack|pg_stat_statements|pg_surgery|pgrowlocks)$'
+            AND has_function_privilege('lockstep_app', p.oid, 'EXECUTE')
+            AND has_schema_privilege('lockstep_app', n.oid, 'USAGE')
             AND NOT (proowner = 'lockstep_agent'::regrole AND nspname ~ '^(lockstep|pg_temp)')
         LOOP
           EXECUTE format(
@@ -57,7 +66,8 @@ public final class RoutineRole {
         END LOOP;
       END $$;
       CREATE EVENT TRIGGER lockstep_isolate_functions ON ddl_command_end
-      WHEN TAG IN ('CREATE FUNCTION', 'ALTER FUNCTION', 'ALTER ROUTINE', 'CREATE EXTENSION', 'ALTER EXTENSION')
+      WHEN TAG IN ('CREATE FUNCTION', 'ALTER FUNCTION', 'ALTER ROUTINE', 'CREATE EXTENSION',
+        'ALTER EXTENSION', 'GRANT')
       EXECUTE FUNCTION lockstep_isolation.isolate_functions();
       """;
 

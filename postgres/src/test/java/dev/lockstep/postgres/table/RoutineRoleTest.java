@@ -37,6 +37,21 @@ class RoutineRoleTest {
           "SELECT execute_sql('INSERT INTO labels DEFAULT VALUES; ALTER TABLE labels ADD name"
               + " text')");
       assertAccessDenied(client, "SELECT execute_sql('TABLE lockstep_t1.items')");
+      try (Connection admin = postgres.getAdminLogin().openConnection()) {
+        String check = "SELECT bt_index_check('pg_class_oid_index')";
+        Jdbc.execute(admin, "CREATE EXTENSION amcheck;" + check);
+        assertThatThrownBy(() -> Jdbc.execute(client, check))
+            .hasMessageContaining("permission denied for function");
+        Jdbc.execute(
+            admin,
+"""
+CREATE SCHEMA tools;
+CREATE FUNCTION tools.count_items() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM lockstep_t1.items';
+SELECT tools.count_items();
+GRANT USAGE ON SCHEMA tools TO PUBLIC
+""");
+        assertAccessDenied(client, "SELECT tools.count_items()");
+      }
       Jdbc.execute(agent, "CREATE EXTENSION tablefunc");
       for (String sql :
           List.of(
