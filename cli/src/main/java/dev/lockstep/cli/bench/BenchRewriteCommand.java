@@ -1,5 +1,7 @@
 package dev.lockstep.cli.bench;
 
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cli.ClusterOption;
 import dev.lockstep.bench.RewriteComparison;
 import dev.lockstep.bench.RewriteComparison.Measurement;
 import dev.lockstep.bench.RewriteComparison.Method;
@@ -20,10 +22,12 @@ import picocli.CommandLine.Option;
 /** The {@code bench rewrite} command. */
 @Command(
     name = "rewrite",
-    description =
-        "Compares copy-and-swap with a bare parallel copy and with pg_repack, on a temporary shard"
-            + " with three copies.")
+    description = {
+      "Compares copy-and-swap with a bare parallel copy and with pg_repack, on one shard.",
+      "Run it on the host of the shard's primary. Without a cluster it runs on a temporary one."
+    })
 final class BenchRewriteCommand implements Callable<Integer> {
+  @Mixin ClusterOption cluster = new ClusterOption();
   @Mixin JsonOption output = new JsonOption();
 
   @Option(names = "--partitions", paramLabel = "N", description = "Daily partitions.")
@@ -56,13 +60,22 @@ final class BenchRewriteCommand implements Callable<Integer> {
             Duration.ofSeconds(warmupSeconds),
             methods,
             maxRowsPerSecond);
+    Report report = runComparison(comparison);
+    output.printReport(report, BenchRewriteCommand::printReport);
+    return report.violations().isEmpty() ? 0 : 1;
+  }
+
+  private Report runComparison(RewriteComparison comparison) throws Exception {
+    BenchmarkConsole console = new BenchmarkConsole();
+    if (cluster.isPresent()) {
+      try (ClusterConnection connection = cluster.openConnection()) {
+        return comparison.run(connection, console::printLine);
+      }
+    }
     try (TemporaryCluster temporary =
         new TemporaryCluster(ClusterLayout.ofLocalNodes(1, 3, 5, 3, 2))) {
       temporary.getCluster().start();
-      Report report =
-          comparison.run(temporary.getCluster().connection(), new BenchmarkConsole()::printLine);
-      output.printReport(report, BenchRewriteCommand::printReport);
-      return report.violations().isEmpty() ? 0 : 1;
+      return comparison.run(temporary.getCluster().connection(), console::printLine);
     }
   }
 
