@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -155,9 +156,14 @@ public final class ChangeClient {
       String changeId, Duration quorumTimeout, Consumer<ChangeStatus> observer)
       throws InterruptedException {
     double percent = 0;
+    long startNanos = System.nanoTime();
     for (long pollMillis = MIN_POLL_MILLIS;
         ;
-        pollMillis = Math.min(pollMillis + 2, MAX_POLL_MILLIS)) {
+        pollMillis =
+            Math.clamp(
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) / 100,
+                MIN_POLL_MILLIS,
+                MAX_POLL_MILLIS)) {
       ChangeStatus status = readStatus(changeId, quorumTimeout);
       if (status.state() != ChangeState.RUNNING) {
         return status;

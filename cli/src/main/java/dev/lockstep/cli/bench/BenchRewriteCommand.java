@@ -1,13 +1,13 @@
 package dev.lockstep.cli.bench;
 
-import dev.lockstep.cluster.ClusterConnection;
-import dev.lockstep.cli.ClusterOption;
 import dev.lockstep.bench.RewriteComparison;
 import dev.lockstep.bench.RewriteComparison.Measurement;
 import dev.lockstep.bench.RewriteComparison.Method;
 import dev.lockstep.bench.RewriteComparison.Report;
 import dev.lockstep.bench.load.EventTable;
+import dev.lockstep.cli.ClusterOption;
 import dev.lockstep.cli.JsonOption;
+import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.cluster.TemporaryCluster;
 import java.time.Duration;

@@ -27,6 +27,11 @@ final class ChangeDriver {
   private static final long MIN_POLL_MILLIS = 100;
   private static final long MAX_POLL_MILLIS = 500;
 
+  /** The last few shards determine when the vote opens, so they are polled more often. */
+  private static final long LAST_SHARD_COUNT = 4;
+
+  private static final long LAST_SHARD_POLL_FACTOR = 5;
+
   private final long epoch;
   private final String changeId;
   private final CoordinatorEnvironment environment;
@@ -40,6 +45,7 @@ final class ChangeDriver {
   private final long startedAtMillis;
 
   private @Nullable Long decisionReadAtMillis;
+  private long copyingShardCount;
   private Transition transition = new Transition.RecordIntents();
 
   /** The request that is being repeated to a shard: a step, or a report request if null. */
@@ -96,6 +102,8 @@ final class ChangeDriver {
       }
     }
     progressTracker.recordSample(nowMillis, reports);
+    copyingShardCount =
+        reports.stream().filter(report -> report.phase().compareTo(ShardPhase.READY) < 0).count();
   }
 
   ChangeProgress summarizeProgress(boolean includeShards) {
@@ -183,6 +191,9 @@ final class ChangeDriver {
         waitingForOthers
             ? MAX_POLL_MILLIS
             : Math.clamp((nowMillis - startedAtMillis) / 20, MIN_POLL_MILLIS, MAX_POLL_MILLIS);
+    if (!waitingForOthers && copyingShardCount <= LAST_SHARD_COUNT) {
+      delayMillis /= LAST_SHARD_POLL_FACTOR;
+    }
     call.schedule().completeCall(nowMillis + delayMillis);
   }
 }

@@ -33,11 +33,16 @@ public final class ParallelTasks {
             return true;
           });
     } catch (ExecutionException failure) {
-      if (failure.getCause() instanceof SQLException cause) {
-        throw cause;
-      }
-      throw new IllegalStateException("a parallel task failed", failure);
+      throw unwrapFailure(failure);
     }
+  }
+
+  /** Returns the {@link SQLException} that a task threw; any other cause is a defect. */
+  public static SQLException unwrapFailure(ExecutionException failure) {
+    if (failure.getCause() instanceof SQLException cause) {
+      return cause;
+    }
+    throw new IllegalStateException("a parallel task failed", failure);
   }
 
   /**

@@ -26,7 +26,7 @@ public final class Throttle {
   /** The free space that a change leaves to client writes and WAL. */
   public static final long DISK_RESERVE_BYTES = 512L << 20;
 
-  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
+  private static final Duration MAX_BURST_TIME = Duration.ofMillis(250);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(2);
 
@@ -37,6 +37,7 @@ public final class Throttle {
   private final ReentrantLock rateQueue = new ReentrantLock(true);
   private final ReentrantLock stateLock = new ReentrantLock();
   private final Condition taskEnded = stateLock.newCondition();
+  private final LatencyController controller;
   private final WorkerAllowance allowance;
   private final AtomicLong unchargedRowCount = new AtomicLong();
   private volatile ChangeControls controls = ChangeControls.DEFAULT;
@@ -48,7 +49,7 @@ public final class Throttle {
   private long idleUntilNanos = System.nanoTime();
 
   private final AtomicLong lastSampleNanos =
-      new AtomicLong(System.nanoTime() - SAMPLE_INTERVAL.toNanos());
+      new AtomicLong(System.nanoTime() - LatencyController.SAMPLE_INTERVAL.toNanos());
   private volatile Optional<String> replicationDelay =
       Optional.of("the first sample of the replication lag");
 
@@ -60,9 +61,8 @@ public final class Throttle {
     this.environment = environment;
     this.connections = connections;
     this.maxWorkerCount = environment.getMaxWorkerCount();
-    this.allowance =
-        new WorkerAllowance(
-            maxWorkerCount, environment.getWriteLatencyMonitor().getBaselineP99Micros());
+    this.controller = new LatencyController(environment.getWriteLatencyMonitor(), maxWorkerCount);
+    this.allowance = controller.getAllowance();
   }
 
   public void setControls(ChangeControls controls) {
@@ -71,6 +71,16 @@ public final class Throttle {
 
   public int getMaxWorkerCount() {
     return maxWorkerCount;
+  }
+
+  /** Returns the number of copy chunks that may run at once. */
+  public int getStreamCount() {
+    stateLock.lock();
+    try {
+      return allowance.getStreamCount();
+    } finally {
+      stateLock.unlock();
+    }
   }
 
   /** Returns the number of rows that the rate limit permits in {@code duration}. */
@@ -107,7 +117,7 @@ public final class Throttle {
   public void awaitRowBudget(long rowCount) throws InterruptedException {
     rateQueue.lockInterruptibly();
     try {
-      rowCredit = Math.min(rowCredit + collectRowCredit(), getRowBudget(SAMPLE_INTERVAL));
+      rowCredit = Math.min(rowCredit + collectRowCredit(), getRowBudget(MAX_BURST_TIME));
       rowCredit -= (double) (rowCount + unchargedRowCount.getAndSet(0));
       while (rowCredit < 0 || controls.paused()) {
         Thread.sleep(POLL_INTERVAL);
@@ -161,7 +171,7 @@ public final class Throttle {
       }
       long now = System.nanoTime();
       long delayNanos = Math.max(0, nextChunkNanos - now);
-      nextChunkNanos = now + delayNanos + (isAdaptive() ? allowance.getCopyNanos(byteCount) : 0);
+      nextChunkNanos = now + delayNanos + allowance.getCopyNanos(byteCount);
       return OptionalLong.of(delayNanos);
     } finally {
       stateLock.unlock();
@@ -195,8 +205,7 @@ public final class Throttle {
     stateLock.lock();
     try {
       waitReason = findDelay();
-      int freeCount =
-          (isAdaptive() ? allowance.getWorkerCount() : maxWorkerCount) - busyWorkerCount;
+      int freeCount = allowance.getWorkerCount() - busyWorkerCount;
       if (waitReason != null || freeCount <= 0) {
         taskEnded.awaitNanos(POLL_INTERVAL.toNanos());
         return 0;
@@ -222,10 +231,6 @@ public final class Throttle {
     }
   }
 
-  private boolean isAdaptive() {
-    return controls.maxRowsPerSecond() == 0;
-  }
-
   private @Nullable String findDelay() {
     if (controls.paused()) {
       return "the operator to resume the change";
@@ -234,7 +239,7 @@ public final class Throttle {
     if (delay.isPresent()) {
       return delay.get();
     }
-    return isAdaptive() && System.nanoTime() - idleUntilNanos < 0
+    return controller.isMeasuringBaseline() || System.nanoTime() - idleUntilNanos < 0
         ? "client write latency to decrease"
         : null;
   }
@@ -242,14 +247,14 @@ public final class Throttle {
   private void sampleLoad() throws SQLException, InterruptedException {
     long previousNanos = lastSampleNanos.get();
     Duration elapsed = Duration.ofNanos(System.nanoTime() - previousNanos);
-    if (elapsed.compareTo(SAMPLE_INTERVAL) < 0
+    if (elapsed.compareTo(LatencyController.SAMPLE_INTERVAL) < 0
         || !lastSampleNanos.compareAndSet(previousNanos, previousNanos + elapsed.toNanos())) {
       return;
     }
     replicationDelay = connections.callWithConnection(environment::findReplicationDelay);
     stateLock.lock();
     try {
-      allowance.recordLatency(environment.getWriteLatencyMonitor().getP99Micros(elapsed));
+      controller.recordSample(elapsed, controls.maxRowsPerSecond() != 0, busyWorkerCount > 0);
     } finally {
       stateLock.unlock();
     }

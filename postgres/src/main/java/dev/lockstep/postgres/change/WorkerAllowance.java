@@ -1,60 +1,90 @@
 package dev.lockstep.postgres.change;
 
 /**
- * The number of workers that bulk work may use, adjusted by additive increase and multiplicative
- * decrease so that client write latency stays near its value before the change. A value below 1 is
- * the duty cycle of a single worker. Not thread-safe.
+ * The level of bulk work that client write latency permits. An integral controller holds the
+ * fraction of slow writes below 1%, which is the same as holding their 99th percentile below the
+ * limit that defines a slow write. Not thread-safe.
  */
 final class WorkerAllowance {
   /** Load that is unrelated to the change slows it down but never stops it. */
-  static final double MINIMUM = 0.5;
+  private static final double MIN_LEVEL = 0.5;
 
-  /** About the rate at which one worker indexes and verifies what was copied. */
-  private static final double COPY_BYTES_PER_SECOND_PER_WORKER = 20 << 20;
+  private static final double COPY_BYTES_PER_SECOND_PER_LEVEL = 20 << 20;
 
-  private static final double TOLERATED_LATENCY_RATIO = 1.5;
-  private static final long MIN_LATENCY_LIMIT_MICROS = 2_000;
-  private static final long LATENCY_LIMIT_WITHOUT_BASELINE_MICROS = 20_000;
+  /** The processors that index and verify what one level copies. */
+  private static final double WORKERS_PER_LEVEL = 2.0 / 3;
+
+  private static final double STREAMS_PER_LEVEL = 0.5;
+
+  /** The rest of the 1% is left to Prepare and Swap. */
+  private static final double TARGET_SLOW_FRACTION = 0.007;
+
+  /** The relative increase per interval without slow writes. */
+  private static final double GAIN = 0.015;
+
+  private static final double INITIAL_GAIN = 0.05;
+
+  /** Bounds the effect of one stall, which need not come from the change. */
+  private static final double MAX_DECREASE = 0.3;
+
+  /** An interval with fewer writes has a proportionally smaller effect. */
+  private static final double FULL_WEIGHT_WRITE_COUNT = 100;
+
+  private static final double MIN_WEIGHT = 0.1;
 
   private final int maxWorkerCount;
-  private final long latencyLimitMicros;
-  private double value;
+  private final double maxLevel;
+  private double level;
+  private boolean hasDecreased;
 
-  /** Creates an allowance; {@code baselineP99Micros} is 0 if there were too few writes. */
-  WorkerAllowance(int maxWorkerCount, long baselineP99Micros) {
+  /** Creates an allowance at {@code initialFraction} of the maximum. */
+  WorkerAllowance(int maxWorkerCount, double initialFraction) {
     this.maxWorkerCount = maxWorkerCount;
-    this.latencyLimitMicros =
-        baselineP99Micros == 0
-            ? LATENCY_LIMIT_WITHOUT_BASELINE_MICROS
-            : Math.max(
-                MIN_LATENCY_LIMIT_MICROS, (long) (baselineP99Micros * TOLERATED_LATENCY_RATIO));
-    this.value = baselineP99Micros == 0 ? maxWorkerCount : Math.max(1, maxWorkerCount / 3.0);
+    this.maxLevel = maxWorkerCount / WORKERS_PER_LEVEL;
+    this.level = Math.max(MIN_LEVEL, maxLevel * initialFraction);
   }
 
-  /** Adjusts the allowance to the write latency of the last interval; 0 means too few writes. */
-  void recordLatency(long p99Micros) {
-    value =
-        p99Micros > latencyLimitMicros
-            ? Math.max(MINIMUM, value * 0.85)
-            : Math.min(maxWorkerCount, value + (p99Micros == 0 ? value : 0.25));
+  /** Adjusts the level to the writes of one sampling interval. */
+  void recordInterval(WriteLatencyMonitor.Counts counts) {
+    double sampleSize = Math.max(FULL_WEIGHT_WRITE_COUNT, (double) counts.writeCount());
+    double weight = Math.max(MIN_WEIGHT, counts.writeCount() / sampleSize);
+    double error = weight - counts.slowCount() / sampleSize / TARGET_SLOW_FRACTION;
+    hasDecreased |= error < 0;
+    scaleLevel(1 + (hasDecreased ? Math.max(-MAX_DECREASE, GAIN * error) : INITIAL_GAIN));
   }
 
+  /** Raises the level after a sampling interval on a shard that has no client writes. */
+  void recordIdleInterval() {
+    scaleLevel(4);
+  }
+
+  boolean isMinimal() {
+    return level < 2 * MIN_LEVEL;
+  }
+
+  /** Returns the number of processors for index builds and verification. */
   int getWorkerCount() {
-    return (int) Math.max(1, Math.round(value));
+    return Math.clamp(Math.round(level * WORKERS_PER_LEVEL), 1, maxWorkerCount);
   }
 
-  /**
-   * Returns the time that copying {@code byteCount} bytes may take at least; 0 at the full
-   * allowance.
-   */
+  /** Returns the number of copy chunks that run at once. */
+  int getStreamCount() {
+    return (int) Math.ceil(level * STREAMS_PER_LEVEL);
+  }
+
+  /** Returns the least time that copying {@code byteCount} bytes may take; 0 at the maximum. */
   long getCopyNanos(long byteCount) {
-    return value >= maxWorkerCount
+    return level >= maxLevel
         ? 0
-        : (long) (byteCount * 1e9 / (value * COPY_BYTES_PER_SECOND_PER_WORKER));
+        : (long) (byteCount * 1e9 / (level * COPY_BYTES_PER_SECOND_PER_LEVEL));
   }
 
   /** Returns how long to stay idle after a task that took {@code busyNanos}. */
   long getIdleNanos(long busyNanos) {
-    return value >= 1 ? 0 : (long) (busyNanos * (1 / value - 1));
+    return level >= 1 ? 0 : (long) (busyNanos * (1 / level - 1));
+  }
+
+  private void scaleLevel(double factor) {
+    level = Math.clamp(level * factor, MIN_LEVEL, maxLevel);
   }
 }

@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,38 @@ public final class WriteLatencyMonitor {
 
   private final AtomicReferenceArray<@Nullable Slot> slots = new AtomicReferenceArray<>(SLOT_COUNT);
 
+  private final AtomicLongArray totalCounts = new AtomicLongArray(BUCKET_COUNT);
+
+  /** The writes of one interval, of which {@code slowCount} exceeded a latency limit. */
+  record Counts(long writeCount, double slowCount) {}
+
+  /** Reports each write once. Not thread-safe. */
+  final class Cursor {
+    private final long[] reportedCounts = new long[BUCKET_COUNT];
+
+    /** Counts the writes since the previous call. */
+    Counts countNewWrites(long limitMicros) {
+      long writeCount = 0;
+      double slowCount = 0;
+      for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+        long count = totalCounts.get(bucket) - reportedCounts[bucket];
+        reportedCounts[bucket] += count;
+        writeCount += count;
+        double upperMicros = getLowerBoundMicros(bucket + 1);
+        double width = upperMicros - getLowerBoundMicros(bucket);
+        slowCount += count * Math.clamp((upperMicros - limitMicros) / width, 0, 1);
+      }
+      return new Counts(writeCount, slowCount);
+    }
+  }
+
+  /** Returns a cursor that starts after the writes recorded so far. */
+  Cursor createCursor() {
+    Cursor cursor = new Cursor();
+    cursor.countNewWrites(0);
+    return cursor;
+  }
+
   /** Records one client write, measured from its arrival at the shard to its reply. */
   public void recordWrite(long latencyNanos) {
     long number = getCurrentSlotNumber();
@@ -35,7 +68,9 @@ public final class WriteLatencyMonitor {
       // A thread that loses this race drops one sample.
       slots.compareAndSet(index, expired, slot);
     }
-    slot.counts().incrementAndGet(getBucket(latencyNanos / 1000));
+    int bucket = getBucket(latencyNanos / 1000);
+    slot.counts().incrementAndGet(bucket);
+    totalCounts.incrementAndGet(bucket);
   }
 
   /** Returns the 99th percentile over the last {@code window}, or 0 with too few samples. */
@@ -61,8 +96,7 @@ public final class WriteLatencyMonitor {
         slowerCount += counts[bucket]) {
       bucket--;
     }
-    double mantissa = 1 + (bucket % BUCKETS_PER_OCTAVE + 1.0) / BUCKETS_PER_OCTAVE;
-    return (long) Math.scalb(mantissa, bucket / BUCKETS_PER_OCTAVE);
+    return (long) getLowerBoundMicros(bucket + 1);
   }
 
   /**
@@ -79,6 +113,11 @@ public final class WriteLatencyMonitor {
 
   private static long getCurrentSlotNumber() {
     return Math.floorDiv(System.nanoTime(), SLOT_NANOS);
+  }
+
+  private static double getLowerBoundMicros(int bucket) {
+    double mantissa = 1 + (double) (bucket % BUCKETS_PER_OCTAVE) / BUCKETS_PER_OCTAVE;
+    return Math.scalb(mantissa, bucket / BUCKETS_PER_OCTAVE);
   }
 
   private static int getBucket(long micros) {

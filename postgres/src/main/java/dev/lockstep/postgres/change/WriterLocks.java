@@ -52,6 +52,11 @@ public final class WriterLocks {
 
   private static final Logger LOG = LoggerFactory.getLogger(WriterLocks.class);
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(40);
+
+  /** Sets the timeout of lock requests for which clients may be waiting. */
+  public static final String SET_SHORT_LOCK_TIMEOUT =
+      "SET LOCAL lock_timeout = " + SHORT_TIMEOUT.toMillis();
+
   private static final Duration MAX_TIMEOUT = Duration.ofMillis(640);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
   private static final int ATTEMPTS_PER_TIMEOUT = 4;

@@ -62,6 +62,18 @@ class CaptureHazardTest {
   }
 
   @Test
+  void deferrableConstraintIsNotCheckedWithinAMirroredStatement() throws Exception {
+    table.executeOnBoth(
+        "ALTER TABLE t ADD UNIQUE (day, v) DEFERRABLE; ALTER TABLE p0 ADD UNIQUE (v) DEFERRABLE");
+    ChangeExecution change = table.buildChange("ALTER TABLE t ALTER n TYPE bigint");
+    change.prepare(NO_HOOK);
+    table.executeOnBoth("UPDATE t SET v = 9 - id WHERE id IN (3, 6)");
+    assertThatThrownBy(() -> Jdbc.execute(table.openClient(), "UPDATE t SET v = 1 WHERE id = 4"))
+        .hasFieldOrPropertyWithValue("SQLState", "23505");
+    table.swapAndCompare(change);
+  }
+
+  @Test
   void uniqueValuesThatMoveBetweenRowsDoNotAbortAParallelReplay() throws Exception {
     table.executeOnBoth("INSERT INTO t SELECT 0, -i, -i FROM generate_series(1, 25000) i");
     table.buildChange(UNIQUE_DDL).close();

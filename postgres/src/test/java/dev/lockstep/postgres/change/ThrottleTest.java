@@ -3,8 +3,10 @@ package dev.lockstep.postgres.change;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.postgres.change.WriteLatencyMonitor.Counts;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -27,17 +29,56 @@ class ThrottleTest {
 
   @Test
   void allowanceFallsUnderHighLatencyWithoutStoppingAndRecovers() {
-    WorkerAllowance allowance = new WorkerAllowance(8, 5000);
-    long initialCopyNanos = allowance.getCopyNanos(1 << 20);
-    IntStream.range(0, 100).forEach(_ -> allowance.recordLatency(10_000));
+    WorkerAllowance allowance = new WorkerAllowance(8, 0.5);
+    IntStream.range(0, 200).forEach(_ -> allowance.recordInterval(new Counts(1000, 20)));
     assertThat(allowance.getWorkerCount()).isEqualTo(1);
+    assertThat(allowance.getStreamCount()).isEqualTo(1);
     assertThat(allowance.getIdleNanos(1000)).isEqualTo(1000);
-    assertThat(allowance.getCopyNanos(1 << 20))
-        .isGreaterThan(initialCopyNanos)
-        .isEqualTo(100_000_000);
-    IntStream.range(0, 100).forEach(_ -> allowance.recordLatency(6000));
+    assertThat(allowance.getCopyNanos(1 << 20)).isEqualTo(100_000_000);
+    IntStream.range(0, 500).forEach(_ -> allowance.recordInterval(new Counts(1000, 2)));
     assertThat(allowance.getWorkerCount()).isEqualTo(8);
     assertThat(allowance.getCopyNanos(1 << 20)).isZero();
+  }
+
+  @Test
+  void baselineIsMeasuredAgainWhenTheTrafficAloneIsSlow() {
+    WriteLatencyMonitor monitor = new WriteLatencyMonitor();
+    recordWrites(monitor, Duration.ofMillis(3));
+    LatencyController controller = new LatencyController(monitor, 8);
+    recordSamples(monitor, controller, 200, true);
+    assertThat(controller.isMeasuringBaseline()).isTrue();
+    recordSamples(monitor, controller, 500, false);
+    assertThat(controller.isMeasuringBaseline()).isFalse();
+    assertThat(controller.getAllowance().getWorkerCount()).isEqualTo(8);
+  }
+
+  @Test
+  void onlyOverloadSlowsAChangeThatHasARateLimit() {
+    WriteLatencyMonitor monitor = new WriteLatencyMonitor();
+    recordWrites(monitor, Duration.ofMillis(3));
+    LatencyController controller = new LatencyController(monitor, 8);
+    for (int millis : List.of(50, 900)) {
+      for (int sample = 0; sample < 30; sample++) {
+        recordWrites(monitor, Duration.ofMillis(millis));
+        controller.recordSample(LatencyController.SAMPLE_INTERVAL, true, false);
+      }
+      assertThat(controller.getAllowance().getWorkerCount()).isEqualTo(millis == 50 ? 8 : 1);
+    }
+  }
+
+  private static void recordWrites(WriteLatencyMonitor monitor, Duration latency) {
+    IntStream.range(0, 100).forEach(_ -> monitor.recordWrite(latency.toNanos()));
+  }
+
+  private static void recordSamples(
+      WriteLatencyMonitor monitor,
+      LatencyController controller,
+      int sampleCount,
+      boolean hasRunningTask) {
+    for (int sample = 0; sample < sampleCount; sample++) {
+      recordWrites(monitor, Duration.ofMillis(30));
+      controller.recordSample(LatencyController.SAMPLE_INTERVAL, false, hasRunningTask);
+    }
   }
 
   @Test
@@ -54,7 +95,10 @@ class ThrottleTest {
       TableFixture.waitUntil(() -> throttle.findWait().isPresent() || task.isDone());
       assertThat(task).isNotDone();
       throttle.setControls(ChangeControls.DEFAULT);
-      assertThat(task.get()).isEqualTo(environment.getMaxWorkerCount());
+      assertThat(task.get()).isPositive();
+      TableFixture.waitUntil(
+          () ->
+              throttle.runTask(100, workerCount -> workerCount) == environment.getMaxWorkerCount());
     }
   }
 

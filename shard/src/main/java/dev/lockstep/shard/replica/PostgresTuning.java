@@ -53,7 +53,10 @@ public record PostgresTuning(Map<String, String> settings, int walSegmentMegabyt
     // Zero-filling a new segment blocks every commit for 30 ms or more (journal/copy-throttle.md).
     settings.put("wal_init_zero", "off");
     // Both need two segments of the largest size, which another machine may have chosen.
-    settings.put("min_wal_size", "32MB");
+    // A flush to a recycled segment allocates no blocks, and is two to seven times as fast.
+    settings.put(
+        "min_wal_size",
+        formatSize(machine.freeDiskBytes() / MEBIBYTE / machine.serverCount() / 6, 32, 16_384));
     settings.put("max_wal_size", formatSize(diskMegabytes / 6, 32, 16_384));
     settings.put("max_slot_wal_keep_size", formatSize(diskMegabytes / 4, 16, 262_144));
     // A promoted standby had no slots, and its peer may be behind its last restartpoint.

@@ -5,13 +5,8 @@ import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.plan.RowMapping;
-import java.util.concurrent.Semaphore;
 
-/**
- * The collaborators that the background work of one change shares.
- *
- * @param chunkPermits bounds the number of copy chunks that run at once, over all partitions
- */
+/** The collaborators that the background work of one change shares. */
 record BuildContext(
     TableLayout layout,
     ChangeConnections connections,
@@ -19,4 +14,4 @@ record BuildContext(
     WriterLocks locks,
     Throttle throttle,
     RowMapping mapping,
-    Semaphore chunkPermits) {}
+    CopyStreams streams) {}

@@ -11,7 +11,6 @@ import dev.lockstep.postgres.change.plan.ChangeEstimator.PartitionSize;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -34,10 +33,17 @@ import java.util.stream.Collectors;
  * The other methods may be called from any thread.
  */
 final class BuildScheduler {
-  private static final Duration REPLAY_INTERVAL = Duration.ofMillis(200);
-  private static final Duration WRITE_RATE_WINDOW = Duration.ofSeconds(1);
+  private static final Duration MIN_REPLAY_INTERVAL = Duration.ofMillis(20);
+  private static final Duration MAX_REPLAY_INTERVAL = Duration.ofMillis(500);
 
-  private static final int MAX_COPYING_PARTITIONS = 3;
+  /** A larger round is a burst of WAL and processor use that delays client commits. */
+  private static final long TARGET_ENTRIES_PER_ROUND = 1_000;
+
+  private static final Duration WRITE_RATE_WINDOW = Duration.ofSeconds(1);
+  private static final int MAX_REPLAY_THREAD_COUNT = 6;
+
+  /** A quiet shard replays on few connections, because a new backend costs more than it saves. */
+  private static final long ENTRIES_PER_REPLAY_THREAD = 100;
 
   /** Prepare would block writers for about a second to replay a backlog of this size. */
   private static final long MAX_READY_BACKLOG = 50_000;
@@ -59,6 +65,7 @@ final class BuildScheduler {
   private boolean initialized;
   private long lastSizeSampleNanos;
   private long lastReplayNanos = System.nanoTime();
+  private long replayIntervalNanos = MAX_REPLAY_INTERVAL.toNanos();
 
   /**
    * Until write rates are measured, {@code catalogPartitions} with higher bounds count as busier.
@@ -103,7 +110,7 @@ final class BuildScheduler {
         () -> {
           while (failures.getPermanentFailure() == null) {
             runExclusively(this::runRound);
-            long remainingNanos = lastReplayNanos + REPLAY_INTERVAL.toNanos() - System.nanoTime();
+            long remainingNanos = lastReplayNanos + replayIntervalNanos - System.nanoTime();
             var _ = phaseChanges.tryAcquire(remainingNanos, TimeUnit.NANOSECONDS);
             phaseChanges.drainPermits();
           }
@@ -152,16 +159,25 @@ final class BuildScheduler {
    * {@link #runExclusively}.
    */
   long replayFinishedPartitions() throws SQLException, InterruptedException {
+    return replayFinishedPartitions(LogReplayer::replayBacklog);
+  }
+
+  /** Applies {@code replay} to each finished partition that has a backlog, the busiest first. */
+  long replayFinishedPartitions(LogReplayer.Operation replay)
+      throws SQLException, InterruptedException {
     Queue<PartitionBuild> pending =
-        new ConcurrentLinkedQueue<>(
-            context.connections().callWithConnection(this::findBuildsWithBacklog));
+        context.connections().callWithConnection(this::findBuildsWithBacklog).stream()
+            .sorted(Comparator.comparingLong(build -> -build.getReplayer().getPreviousEntryCount()))
+            .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
     AtomicLong entryCount = new AtomicLong();
     ParallelTasks.runTasks(
-        Math.min(pending.size(), 2),
+        Math.min(
+            pending.size(),
+            Math.clamp(lastBacklog / ENTRIES_PER_REPLAY_THREAD, 2, MAX_REPLAY_THREAD_COUNT)),
         _ -> {
           for (PartitionBuild build = pending.poll(); build != null; build = pending.poll()) {
             try {
-              entryCount.addAndGet(build.getReplayer().replayBacklog());
+              entryCount.addAndGet(replay.applyTo(build.getReplayer()));
             } catch (SQLException failure) {
               throw BuildFailures.addPartitionName(build.getTables().name(), failure);
             }
@@ -184,18 +200,27 @@ final class BuildScheduler {
     context.throttle().checkFreeDisk(0);
     if (!initialized) {
       EmptyPartitions.capturePartitions(context);
-      for (PartitionBuild build : builds.values()) {
+      for (PartitionBuild build : listWaitingBuilds()) {
         if (!isSmall(build)) {
           build.detachEarly();
+          tryStartBuild(build);
         }
       }
       initialized = true;
     }
-    threads.keySet().removeIf(PartitionBuild::isReady);
+    if (threads.keySet().removeIf(PartitionBuild::isReady)) {
+      // The write rate of a newly finished partition is unknown.
+      replayIntervalNanos = Math.min(replayIntervalNanos, MAX_REPLAY_INTERVAL.toNanos() / 4);
+    }
     startBuilds();
-    if (System.nanoTime() - lastReplayNanos >= REPLAY_INTERVAL.toNanos()) {
-      lastReplayNanos = System.nanoTime();
-      replayFinishedPartitions();
+    long elapsedNanos = System.nanoTime() - lastReplayNanos;
+    if (elapsedNanos >= replayIntervalNanos) {
+      lastReplayNanos += elapsedNanos;
+      replayIntervalNanos =
+          Math.clamp(
+              elapsedNanos / Math.max(1, replayFinishedPartitions()) * TARGET_ENTRIES_PER_ROUND,
+              MIN_REPLAY_INTERVAL.toNanos(),
+              MAX_REPLAY_INTERVAL.toNanos());
     }
   }
 
@@ -238,50 +263,53 @@ final class BuildScheduler {
   }
 
   private void startBuilds() throws SQLException, InterruptedException {
-    List<PartitionBuild> waiting =
-        builds.values().stream()
-            .filter(build -> !build.isReady() && !threads.containsKey(build))
-            .collect(Collectors.toCollection(ArrayList::new));
-    if (waiting.isEmpty() || !hasFreeCapacity()) {
-      return;
-    }
-    if (System.nanoTime() - lastSizeSampleNanos > WRITE_RATE_WINDOW.toNanos()) {
+    if (System.nanoTime() - lastSizeSampleNanos > WRITE_RATE_WINDOW.toNanos()
+        && !listWaitingBuilds().isEmpty()) {
       sampleSizes();
     }
-    waiting.sort(
-        Comparator.comparing(
-                (PartitionBuild build) -> build.getState().phase() == PartitionPhase.PENDING)
-            .thenComparingLong(build -> recentWriteCounts.getOrDefault(build.getTables().oid(), 0L))
-            .thenComparingLong(
-                build -> lowerBounds.getOrDefault(build.getTables().name(), Long.MAX_VALUE))
-            .thenComparingLong(build -> build.getTables().oid()));
-    for (PartitionBuild build : waiting) {
-      if (hasFreeCapacity() && canStart(build)) {
-        threads.put(
-            build,
-            Thread.ofVirtual()
-                .name("build-" + build.getTables().name())
-                .start(() -> runBuild(build)));
-      }
-    }
+    listWaitingBuilds().forEach(this::tryStartBuild);
   }
 
-  private boolean hasFreeCapacity() {
-    return threads.size() < context.throttle().getMaxWorkerCount();
+  /** Returns the builds that are not running, in the order in which they should start. */
+  private List<PartitionBuild> listWaitingBuilds() {
+    return builds.values().stream()
+        .filter(build -> !build.isReady() && !threads.containsKey(build))
+        .sorted(
+            Comparator.comparing(
+                    (PartitionBuild build) -> build.getState().phase() == PartitionPhase.PENDING)
+                .thenComparingLong(
+                    build -> recentWriteCounts.getOrDefault(build.getTables().oid(), 0L))
+                .thenComparingLong(
+                    build -> lowerBounds.getOrDefault(build.getTables().name(), Long.MAX_VALUE))
+                .thenComparingLong(build -> build.getTables().oid()))
+        .toList();
+  }
+
+  private void tryStartBuild(PartitionBuild build) {
+    if (canStart(build)) {
+      threads.put(
+          build,
+          Thread.ofVirtual()
+              .name("build-" + build.getTables().name())
+              .start(() -> runBuild(build)));
+    }
   }
 
   /**
-   * Small partitions run one at a time, because a new backend costs more than one of them does. A
-   * few others copy at once: inserts into one heap contend, and copying all at once would keep
-   * index builds from overlapping the copy.
+   * Small partitions run one at a time, because a new backend costs more than one of them does. Any
+   * other partition starts when copy streams are free, unless the index builds are too far behind.
    */
   private boolean canStart(PartitionBuild build) {
-    return isSmall(build)
-        ? threads.keySet().stream().noneMatch(this::isSmall)
-        : threads.keySet().stream()
-                .filter(running -> !isSmall(running) && !running.isCopied())
-                .count()
-            < MAX_COPYING_PARTITIONS;
+    if (isSmall(build)) {
+      return threads.keySet().stream().noneMatch(this::isSmall);
+    }
+    int streamCount = context.throttle().getStreamCount();
+    long copyingCount =
+        threads.keySet().stream()
+            .filter(running -> !isSmall(running) && !running.isCopied())
+            .count();
+    return copyingCount * CopyStreams.USUAL_STREAMS_PER_PARTITION < streamCount
+        && threads.size() <= streamCount + 2;
   }
 
   private boolean isSmall(PartitionBuild build) {

@@ -12,7 +12,9 @@ import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.plan.RowMapping;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Builds the triggers that follow client writes to a live partition.
@@ -65,10 +67,22 @@ final class CaptureTriggers {
           END IF;
         END IF;
         IF TG_OP <> 'DELETE' THEN
+          %5$s
           %2$s;
         END IF;
         RETURN NULL;
       END
+      """;
+
+  /**
+   * Each row is mirrored by its own statement. An immediate check of a deferrable constraint would
+   * therefore see only a part of the client's statement.
+   */
+  private static final String QUERY_DEFERRALS =
+      """
+      SELECT relname, format('SET CONSTRAINTS %s.%I DEFERRED;', connamespace::regnamespace, conname)
+      FROM pg_constraint JOIN pg_class c ON c.oid = conrelid
+      WHERE connamespace = ?::regnamespace AND condeferrable AND conparentid = 0
       """;
 
   private static final String REFUSE_TRUNCATE =
@@ -121,9 +135,35 @@ final class CaptureTriggers {
             logSegment, listFields("OLD", mapping), listFields("NEW", mapping), REFUSE_TRUNCATE));
   }
 
-  /** {@code keyMatch} is the result of {@link NameBinder#bindKeyMatch}. */
-  static String buildMirrorFunction(
-      PartitionTables partition, RowMapping mapping, String keyMatch) {
+  /** Returns the statements that make the triggers of {@code partitions} mirror each write. */
+  static List<String> buildMirrorFunctions(
+      Connection connection,
+      TableLayout layout,
+      RowMapping mapping,
+      List<PartitionTables> partitions)
+      throws SQLException {
+    String keyMatch = new NameBinder(connection, layout).bindKeyMatch(mapping);
+    List<Map.Entry<String, String>> deferrals =
+        Jdbc.queryList(
+            connection,
+            QUERY_DEFERRALS,
+            row -> Map.entry(row.getString(1), row.getString(2)),
+            quoteIdentifier(layout.shadowNamespace()));
+    List<String> statements = new ArrayList<>();
+    for (PartitionTables partition : partitions) {
+      String deferral =
+          deferrals.stream()
+              .filter(
+                  entry -> List.of(layout.tableName(), partition.name()).contains(entry.getKey()))
+              .map(Map.Entry::getValue)
+              .collect(joining());
+      statements.add(buildMirrorFunction(partition, mapping, keyMatch, deferral));
+    }
+    return statements;
+  }
+
+  private static String buildMirrorFunction(
+      PartitionTables partition, RowMapping mapping, String keyMatch, String deferral) {
     String delete =
         "DELETE FROM %s shadow USING (%s) locator WHERE %s"
             .formatted(
@@ -139,7 +179,8 @@ final class CaptureTriggers {
             delete,
             mapping.buildInsert(partition.getShadowTable(), "SELECT NEW.*"),
             REFUSE_TRUNCATE,
-            RAISE_SERIALIZATION_FAILURE));
+            RAISE_SERIALIZATION_FAILURE,
+            deferral));
   }
 
   /** Makes every trigger of the change do nothing. */

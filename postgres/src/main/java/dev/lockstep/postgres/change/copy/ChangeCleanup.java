@@ -21,7 +21,6 @@ import java.util.Set;
  * an error instead of being lost. The work namespace goes last: its absence marks completion.
  */
 final class ChangeCleanup {
-  private static final String SET_SHORT_LOCK_TIMEOUT = "SET LOCAL lock_timeout = '40ms'";
 
   /**
    * DROP TRIGGER queues behind readers and blocks every client meanwhile, so it skips busy tables.
@@ -100,7 +99,7 @@ final class ChangeCleanup {
                   List.of(
                       WriterLocks.SET_LONG_LOCK_TIMEOUT,
                       "LOCK TABLE " + removal.table() + " IN SHARE UPDATE EXCLUSIVE MODE",
-                      SET_SHORT_LOCK_TIMEOUT,
+                      WriterLocks.SET_SHORT_LOCK_TIMEOUT,
                       removal.script())));
     }
   }

@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +25,14 @@ final class ChunkCopier {
   private static final long BLOCK_BYTES = 8192;
   private static final Duration RATE_LIMITED_CHUNK_TIME = Duration.ofMillis(200);
 
+  private static final Duration STREAM_POLL_INTERVAL = Duration.ofMillis(50);
+
   private final BuildContext context;
   private final PartitionCheckpoint checkpoint;
   private final double rowsPerBlock;
   private final AtomicLong copiedRowCount;
   private final Deque<BlockRange> uncopiedRanges = new ArrayDeque<>();
+  private final CountDownLatch exhausted = new CountDownLatch(1);
 
   /** Creates a copier that reports its progress in {@code copiedRowCount}. */
   ChunkCopier(BuildContext context, PartitionCheckpoint checkpoint, AtomicLong copiedRowCount) {
@@ -54,15 +59,31 @@ final class ChunkCopier {
     long maxBlockCount = Math.max(1, Math.round(MAX_CHUNK_BLOCKS * readHeapFraction()));
     long bytesPerBlock = MAX_CHUNK_BLOCKS * BLOCK_BYTES / maxBlockCount;
 
-    ParallelTasks.runTasks(
-        context.throttle().getMaxWorkerCount(),
-        _ -> {
-          for (BlockRange chunk = pollChunk(maxBlockCount);
-              chunk != null;
-              chunk = pollChunk(maxBlockCount)) {
-            copyChunk(chunk, bytesPerBlock);
-          }
-        });
+    context.streams().addPartition(checkpoint.tables());
+    try {
+      ParallelTasks.runTasks(
+          CopyStreams.MAX_STREAMS_PER_PARTITION,
+          streamIndex -> runStream(streamIndex, maxBlockCount, bytesPerBlock));
+    } finally {
+      context.streams().removePartition(checkpoint.tables());
+    }
+  }
+
+  private void runStream(int streamIndex, long maxBlockCount, long bytesPerBlock)
+      throws SQLException, InterruptedException {
+    // The partitions that start together must register before any takes a second stream.
+    boolean active = streamIndex == 0;
+    while (active || !exhausted.await(STREAM_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+      active = context.streams().isActive(checkpoint.tables(), streamIndex);
+      if (active) {
+        BlockRange chunk = pollChunk(maxBlockCount);
+        if (chunk == null) {
+          exhausted.countDown();
+          return;
+        }
+        copyChunk(chunk, bytesPerBlock);
+      }
+    }
   }
 
   /** Returns the share of the partition's bytes that is not in TOAST, which a chunk also copies. */
@@ -104,7 +125,7 @@ final class ChunkCopier {
             .formatted(partition.getLiveTable(), chunk.start(), chunk.end());
     long estimatedRowCount = Math.round((chunk.end() - chunk.start()) * rowsPerBlock);
     context.throttle().awaitRowBudget(estimatedRowCount);
-    context.chunkPermits().acquire();
+
     try {
       context.throttle().awaitChunk((chunk.end() - chunk.start()) * bytesPerBlock);
       long rowCount =
@@ -122,8 +143,6 @@ final class ChunkCopier {
       copiedRowCount.addAndGet(rowCount);
     } catch (SQLException failure) {
       throw new RejectedRowLocator(context, partition).addRowKey(failure, List.of(), rows);
-    } finally {
-      context.chunkPermits().release();
     }
   }
 }

@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -393,7 +392,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
                     locks,
                     throttle,
                     mapping,
-                    new Semaphore(throttle.getMaxWorkerCount(), true)),
+                    new CopyStreams(throttle)),
                 failures,
                 intent.partitions());
         scheduler = current;

@@ -9,6 +9,7 @@ import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.WriterLocks;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -23,15 +24,27 @@ final class LogReplayer {
   /** Prepare replays a backlog of this size in a few milliseconds. */
   static final long CAUGHT_UP_ENTRY_COUNT = 500;
 
-  private static final long ENTRIES_PER_BUCKET = 400;
-  private static final int MAX_BUCKET_COUNT = 4;
+  private static final long ENTRIES_PER_BUCKET = 250;
+  private static final int INITIAL_BUCKET_LIMIT = 4;
+
+  /** The bucket limit rises unless a slow round shrinks the backlog to this fraction. */
+  private static final double CONVERGENCE_RATIO = 0.6;
+
   private static final long ENTRIES_PER_SEGMENT = 20_000;
   private static final Duration CAUGHT_UP_ROUND_TIME = Duration.ofMillis(250);
+
+  /** One round of replay, which returns its number of entries. */
+  @FunctionalInterface
+  interface Operation {
+    long applyTo(LogReplayer replayer) throws SQLException, InterruptedException;
+  }
 
   private final BuildContext context;
   private final PartitionTables partition;
   private final ReplayStatements statements;
   private long previousEntryCount;
+  private int bucketLimit = INITIAL_BUCKET_LIMIT;
+  private boolean previousRoundSlow;
   private final BacklogTrend trend = new BacklogTrend();
   private long entriesSinceRotation;
   private boolean alternateSegmentActive;
@@ -93,8 +106,7 @@ final class LogReplayer {
                     VerbatimSql.queryOne(
                         connection,
                         "SELECT count(*) FROM (SELECT FROM %s LIMIT %d) entries"
-                            .formatted(
-                                partition.getLogTable(), ENTRIES_PER_BUCKET * MAX_BUCKET_COUNT),
+                            .formatted(partition.getLogTable(), ENTRIES_PER_BUCKET * bucketLimit),
                         row -> row.getLong(1)));
     boolean caughtUp = previousEntryCount <= CAUGHT_UP_ENTRY_COUNT;
     while (!caughtUp) {
@@ -112,13 +124,36 @@ final class LogReplayer {
    */
   long replayBacklog() throws SQLException, InterruptedException {
     long startNanos = System.nanoTime();
-    long entryCount =
-        replayInParallel(Math.clamp(previousEntryCount / ENTRIES_PER_BUCKET, 1, MAX_BUCKET_COUNT));
-    trend.recordRound(entryCount, Duration.ofNanos(System.nanoTime() - startNanos));
+    long entryCount;
+    try {
+      entryCount = replayExactly();
+    } catch (SQLException failure) {
+      throw addRowKey(failure);
+    }
+    Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
+    trend.recordRound(entryCount, duration);
+    if (previousRoundSlow && entryCount > CONVERGENCE_RATIO * previousEntryCount) {
+      bucketLimit = Math.min(bucketLimit + 2, context.throttle().getMaxWorkerCount());
+    }
+    previousRoundSlow = duration.compareTo(CAUGHT_UP_ROUND_TIME) >= 0;
     previousEntryCount = entryCount;
     entriesSinceRotation += entryCount;
     reclaimLogSpace();
     return entryCount;
+  }
+
+  /**
+   * Replays as much as succeeds at once while another transaction blocks the writers. The caller
+   * replays the rest with {@link #replayAll}, which reports a rejected row.
+   */
+  long replayWhileBlocked() throws SQLException, InterruptedException {
+    AtomicLong entryCount = new AtomicLong();
+    tryReplayInParallel(entryCount);
+    return entryCount.get();
+  }
+
+  long getPreviousEntryCount() {
+    return previousEntryCount;
   }
 
   /** Replays every visible entry in the caller's transaction. */
@@ -143,8 +178,25 @@ final class LogReplayer {
    * Buckets use separate snapshots, so a unique value that moves between two of them can violate an
    * index although the live rows never did. Only a replay of the whole log confirms a violation.
    */
-  private long replayInParallel(int bucketCount) throws SQLException, InterruptedException {
+  private long replayExactly() throws SQLException, InterruptedException {
     AtomicLong entryCount = new AtomicLong();
+    if (getBucketCount() == 1 || !tryReplayInParallel(entryCount)) {
+      entryCount.addAndGet(
+          context
+              .connections()
+              .callInSnapshot(
+                  Durability.ASYNCHRONOUS, connection -> replayBucket(connection, 0, 1)));
+    }
+    return entryCount.get();
+  }
+
+  /**
+   * Returns false after a rejected row or a lock timeout. Adds the replayed entries to {@code
+   * entryCount}.
+   */
+  private boolean tryReplayInParallel(AtomicLong entryCount)
+      throws SQLException, InterruptedException {
+    int bucketCount = getBucketCount();
     try {
       ParallelTasks.runTasks(
           bucketCount,
@@ -154,15 +206,21 @@ final class LogReplayer {
                       .connections()
                       .callInSnapshot(
                           Durability.ASYNCHRONOUS,
-                          connection -> replayBucket(connection, bucket, bucketCount))));
-      return entryCount.get();
+                          connection -> {
+                            Jdbc.execute(connection, WriterLocks.SET_SHORT_LOCK_TIMEOUT);
+                            return replayBucket(connection, bucket, bucketCount);
+                          })));
+      return true;
     } catch (SQLException failure) {
-      if (bucketCount > 1
-          && (SqlFailures.isRowRejection(failure) || SqlFailures.isLockFailure(failure))) {
-        return entryCount.get() + replayInParallel(1);
+      if (SqlFailures.isRowRejection(failure) || SqlFailures.isLockFailure(failure)) {
+        return false;
       }
-      throw addRowKey(failure);
+      throw failure;
     }
+  }
+
+  private int getBucketCount() {
+    return Math.clamp(previousEntryCount / ENTRIES_PER_BUCKET, 1, bucketLimit);
   }
 
   private long replayBucket(Connection connection, int bucket, int bucketCount)

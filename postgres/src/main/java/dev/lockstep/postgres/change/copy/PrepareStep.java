@@ -20,12 +20,14 @@ import org.jspecify.annotations.Nullable;
 final class PrepareStep {
   private static final Duration BLOCKER_GRACE = Duration.ofSeconds(3);
   private static final int MAX_CATCH_UP_ROUNDS = 30;
+  private static final long MIN_PARALLEL_ENTRY_COUNT = 200;
 
   private final BuildScheduler scheduler;
   private final BuildContext context;
   private final ShadowHierarchy hierarchy;
   private final BuildFailures failures;
   private @Nullable PartitionBuild replayingBuild;
+  private long lastEntryCount;
 
   PrepareStep(BuildScheduler scheduler, ShadowHierarchy hierarchy, BuildFailures failures) {
     this.scheduler = scheduler;
@@ -68,25 +70,22 @@ final class PrepareStep {
         .advanceStage(connection, Set.of(Stage.BUILDING, Stage.PREPARED), Stage.PREPARED);
     try {
       hierarchy.checkLiveDefinition(connection);
-      String keyMatch =
-          new NameBinder(connection, context.layout()).bindKeyMatch(context.mapping());
       VerbatimSql.executeAll(
           connection,
-          scheduler.getReadyBuilds().stream()
-              .map(
-                  build ->
-                      CaptureTriggers.buildMirrorFunction(
-                          build.getTables(), context.mapping(), keyMatch))
-              .toList());
-      long previousEntryCount = Long.MAX_VALUE;
+          CaptureTriggers.buildMirrorFunctions(
+              connection,
+              context.layout(),
+              context.mapping(),
+              scheduler.getReadyBuilds().stream().map(PartitionBuild::getTables).toList()));
+      lastEntryCount = Long.MAX_VALUE;
       for (int round = 0; round < MAX_CATCH_UP_ROUNDS; round++) {
-        long entryCount = scheduler.replayFinishedPartitions();
-        if (entryCount <= LogReplayer.CAUGHT_UP_ENTRY_COUNT
-            || (entryCount >= previousEntryCount
-                && entryCount <= 4 * LogReplayer.CAUGHT_UP_ENTRY_COUNT)) {
+        long previousEntryCount = lastEntryCount;
+        lastEntryCount = scheduler.replayFinishedPartitions();
+        if (lastEntryCount <= LogReplayer.CAUGHT_UP_ENTRY_COUNT
+            || (lastEntryCount >= previousEntryCount
+                && lastEntryCount <= 4 * LogReplayer.CAUGHT_UP_ENTRY_COUNT)) {
           return;
         }
-        previousEntryCount = entryCount;
       }
     } catch (SQLException failure) {
       throw failures.recordIfPermanent(failure);
@@ -94,7 +93,12 @@ final class PrepareStep {
   }
 
   /** In READ COMMITTED these statements see every write that committed during the lock wait. */
-  private void replayRemainingEntries(Connection connection) throws SQLException {
+  private void replayRemainingEntries(Connection connection)
+      throws SQLException, InterruptedException {
+    if (lastEntryCount >= MIN_PARALLEL_ENTRY_COUNT) {
+      // These transactions commit earlier, so this one's commit makes them durable.
+      scheduler.replayFinishedPartitions(LogReplayer::replayWhileBlocked);
+    }
     for (PartitionBuild build : scheduler.findBuildsWithBacklog(connection)) {
       replayingBuild = build;
       build.getReplayer().replayAll(connection);

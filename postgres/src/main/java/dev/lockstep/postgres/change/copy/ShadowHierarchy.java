@@ -123,8 +123,8 @@ final class ShadowHierarchy {
     ShadowIndexes.buildLocatorIndex(partition, mapping).ifPresent(statements::add);
     statements.addAll(CaptureTriggers.buildLogStatements(partition, mapping));
     if (stage == Stage.PREPARED) {
-      String keyMatch = new NameBinder(connection, layout).bindKeyMatch(mapping);
-      statements.add(CaptureTriggers.buildMirrorFunction(partition, mapping, keyMatch));
+      statements.addAll(
+          CaptureTriggers.buildMirrorFunctions(connection, layout, mapping, List.of(partition)));
     }
     statements.addAll(CaptureTriggers.buildTriggerStatements(partition));
     statements.add(

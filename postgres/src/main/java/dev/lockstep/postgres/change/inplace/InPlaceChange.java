@@ -110,26 +110,30 @@ public final class InPlaceChange implements ChangeExecution {
     build.stopBuild();
     Action underLock = planSwap();
     AtomicBoolean gateClosed = new AtomicBoolean();
+    CommitObserver observer = new CommitObserver(connections);
     Action beforeLock =
         connection -> {
           vote.dropRecord(connection);
+          observer.observeTransaction(connection);
           gate.closeGate();
           gateClosed.set(true);
           if (planner.excludesReaders()) {
             gate.abortRestartableReads();
           }
         };
+    var transaction =
+        new LockedTransaction(
+            layout.getLiveTable(),
+            planner.excludesReaders() ? "ACCESS EXCLUSIVE" : "SHARE",
+            Durability.LOCAL,
+            hook,
+            beforeLock,
+            underLock);
     try {
-      new WriterLocks(connections)
-          .runTerminatingBlockers(
-              new LockedTransaction(
-                  layout.getLiveTable(),
-                  planner.excludesReaders() ? "ACCESS EXCLUSIVE" : "SHARE",
-                  Durability.LOCAL,
-                  hook,
-                  beforeLock,
-                  underLock),
-              ReaderMonitor.STATEMENT_GRACE);
+      observer.runUntilCommitted(
+          () ->
+              new WriterLocks(connections)
+                  .runTerminatingBlockers(transaction, ReaderMonitor.STATEMENT_GRACE));
     } finally {
       if (gateClosed.get()) {
         gate.reopenGate();
