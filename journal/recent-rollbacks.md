@@ -66,6 +66,9 @@ position to all shard nodes. Sending it always would cost a call and an fsync pe
 - An old disk also forgets its vote. A restarted replica now votes only in later terms than it found.
 - Unreachable witnesses cannot block the answer, because P4 covers a change that has lost its shards.
   The fingerprint closes that case unless the host restarted too.
+- The first version waited 1 s for them, longer than a client's attempt. Each retry appended an entry
+  that waited again, so with two replicas and the shard nodes down no coordinator obtained the lease
+  in 60 s. A chaos run of 55 faults had not found it. The timeout is now 0.5 s, then 0.15 s.
 
 [The manual](../docs/replication.md#old-and-empty-disks) lists what remains impossible, and
 [the same for the metadata](../docs/metadata.md#which-losses-p3-covers).

@@ -37,7 +37,11 @@ final class RedundancyBarrier {
 
   private static final Logger LOG = LoggerFactory.getLogger(RedundancyBarrier.class);
   private static final Duration FOLLOWER_TIMEOUT = Duration.ofMillis(200);
-  private static final Duration WITNESS_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Below a client's first attempt, because a retry appends an entry that must wait again. */
+  private static final Duration WITNESS_TIMEOUT = Duration.ofMillis(500);
+
+  private static final Duration UNREACHABLE_WITNESS_TIMEOUT = Duration.ofMillis(150);
   private static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
   private static final long POLL_NANOS = 250_000;
@@ -50,6 +54,7 @@ final class RedundancyBarrier {
       new AtomicReference<>(WitnessedPosition.NONE);
   private final SharedRead<Long> sharedRound = new SharedRead<>(this::runRound);
   private volatile long redundantIndex;
+  private volatile boolean witnessesReachable = true;
 
   RedundancyBarrier(NodeContext context, RaftServer.Division division, FollowerRegistry followers) {
     this.context = context;
@@ -112,13 +117,15 @@ final class RedundancyBarrier {
   /** Returns whether a majority of the witnesses stored {@code entry}. All are asked. */
   private boolean storeOnWitnesses(WitnessedPosition entry) {
     List<NodeConfig> witnesses = context.cluster().getNodes(NodeRole.SHARD);
+    Duration timeout = witnessesReachable ? WITNESS_TIMEOUT : UNREACHABLE_WITNESS_TIMEOUT;
+    witnessesReachable = false;
     CountDownLatch majority = new CountDownLatch(witnesses.size() / 2 + 1);
     long deadline = System.nanoTime() + WITNESS_TIMEOUT.toNanos();
     for (NodeConfig witness : witnesses) {
       Thread.startVirtualThread(() -> storeOnWitness(witness, entry, majority, deadline));
     }
     try {
-      return majority.await(WITNESS_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+      return majority.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new RequestDeclinedException("this replica is stopping");
@@ -133,7 +140,12 @@ final class RedundancyBarrier {
         context
             .rpcClient()
             .call(witness.name(), MetadataWitness.STORE_POSITION, entry, DELIVERY_TIMEOUT);
-        majority.countDown();
+        synchronized (majority) {
+          if (majority.getCount() == 1 && System.nanoTime() - deadline < 0) {
+            witnessesReachable = true;
+          }
+          majority.countDown();
+        }
         return;
       } catch (RpcException _) {
         LockSupport.parkNanos(RETRY_INTERVAL.toNanos());

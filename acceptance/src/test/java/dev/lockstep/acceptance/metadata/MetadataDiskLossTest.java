@@ -3,11 +3,14 @@ package dev.lockstep.acceptance.metadata;
 import static dev.lockstep.acceptance.metadata.MetadataGroup.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.metadata.Command;
+import dev.lockstep.core.metadata.Query;
 import dev.lockstep.rpc.Parallel;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,6 +56,20 @@ class MetadataDiskLossTest {
       System.out.printf(
           "bare majority answered after %d ms%n", (System.nanoTime() - startNanos) / 1_000_000);
       group.writeKey("after-restart");
+
+      group.stopWitness();
+      ClusterConnection connection = group.getCluster().connection();
+      group.getCluster().startNodes(List.of(connection.getLocalNode("coordinator-0")));
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  connection
+                          .metadata()
+                          .query(new Query.GetSummary(), TIMEOUT)
+                          .lease()
+                          .renewalCount()
+                      > 2);
     }
   }
 

@@ -47,6 +47,10 @@ final class MetadataGroup implements AutoCloseable {
     witness.query(new Query.GetShardView(0, List.of()), TIMEOUT);
   }
 
+  void stopWitness() {
+    witnessContext.close();
+  }
+
   LocalCluster getCluster() {
     return temporary.getCluster();
   }
