@@ -35,6 +35,7 @@ final class PrimaryRole extends ReplicaRole {
   private volatile @Nullable ReplicationMonitor monitor;
   private volatile @Nullable StandbyRegistry standbys;
   private volatile boolean resignationRequested;
+private volatile boolean promotionFailed;
 
   /**
    * Creates the role without starting it.
@@ -95,7 +96,7 @@ final class PrimaryRole extends ReplicaRole {
   private void startServer() throws IOException, SQLException, InterruptedException {
     PrimaryStarter starter = new PrimaryStarter(environment, placement);
     if (elected) {
-      starter.promoteServer(session);
+      try { starter.promoteServer(session); } catch (IOException failure) { promotionFailed = !server.isRunning(); throw failure; }
       logEvent("promoted from " + placement.electedPosition());
       return;
     }
@@ -246,7 +247,10 @@ final class PrimaryRole extends ReplicaRole {
     }
   }
 
-  void requestResignation() {
+  /** Returns whether the server exited before its promotion was complete. */
+boolean hasPromotionFailed() { return promotionFailed; }
+
+void requestResignation() {
     resignationRequested = true;
   }
 

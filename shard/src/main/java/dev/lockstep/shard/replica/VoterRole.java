@@ -1,5 +1,6 @@
 package dev.lockstep.shard.replica;
 
+import dev.lockstep.core.failover.Election;
 import dev.lockstep.core.failover.ReplicaState;
 import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.core.model.ShardPlacement;
@@ -14,18 +15,32 @@ final class VoterRole extends ReplicaRole {
       "this disk may have been rolled back, so the election may require every replica; start the"
           + " missing node, with an empty data directory if its disk is lost";
 
-  private final boolean wasCaughtUp;
+  /** Longer than the other replicas need for an election without this one. */
+private static final long ABSTENTION_MILLIS = 3 * Election.RESTARTED_VOTER_DELAY_MILLIS;
+
+private final boolean wasCaughtUp;
+private boolean abstaining;
   private volatile @Nullable WalPosition position;
   private volatile boolean detached;
 
-  VoterRole(ReplicaEnvironment environment, ShardPlacement placement, boolean wasCaughtUp) {
-    super(environment, placement);
+  /**
+ * Creates the role without starting it.
+ *
+ * @param promotionFailed delays the vote, because this replica would otherwise win and fail again
+ */
+VoterRole(ReplicaEnvironment environment, ShardPlacement placement, boolean wasCaughtUp, boolean promotionFailed) { super(environment, placement);
+this.abstaining = promotionFailed;
     this.wasCaughtUp = wasCaughtUp;
   }
 
   @Override
   void runAttempt() throws IOException, InterruptedException {
-    position = StandbyDetacher.detachServer(environment);
+    if (abstaining) {
+abstaining = false;
+setProblem("its promotion failed, so it abstains for " + ABSTENTION_MILLIS + " ms");
+sleepUnlessStopped(ABSTENTION_MILLIS);
+}
+position = StandbyDetacher.detachServer(environment);
     detached = true;
     logEvent("detached at " + Objects.requireNonNullElse(position, "no position: no data"));
     boolean verified = wasCaughtUp || environment.fingerprint().isVerified();
