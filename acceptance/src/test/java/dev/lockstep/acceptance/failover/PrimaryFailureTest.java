@@ -1,14 +1,14 @@
 package dev.lockstep.acceptance.failover;
 
-import java.util.List;
-import java.net.ServerSocket;
-import dev.lockstep.cluster.LocalNode;
-import java.net.InetAddress;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.postgres.Jdbc;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
 import java.sql.Connection;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -42,19 +42,23 @@ class PrimaryFailureTest extends LoadedClusterTestBase {
   }
 
   @Test
-void electsAnotherReplicaWhenThePortOfThePreferredOneIsInUse() throws Exception {
-  List<LocalNode> nodes = loaded.readPlacement(shardId).replicas().stream().map(cluster::getNode).toList();
-  // The primary stops last, so it is the most advanced replica.
-  for (LocalNode node : nodes.reversed()) { node.kill(); }
-  int port = primary.config().getPostgresPort(shardId);
-  try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-    cluster.getCluster().startNodes(nodes);
-    loaded.awaitFailover(shardId, term);
+  void electsAnotherReplicaWhenThePortOfThePreferredOneIsInUse() throws Exception {
+    List<LocalNode> nodes =
+        loaded.readPlacement(shardId).replicas().stream().map(cluster::getNode).toList();
+    // The primary stops last, so it is the most advanced replica.
+    for (LocalNode node : nodes.reversed()) {
+      node.kill();
+    }
+    int port = primary.config().getPostgresPort(shardId);
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      cluster.getCluster().startNodes(nodes);
+      loaded.awaitFailover(shardId, term);
+    }
+    loaded.assertRecoveredWithoutLoss();
   }
-  loaded.assertRecoveredWithoutLoss();
-}
 
-@ParameterizedTest @ValueSource(strings = {"KILL", "STOP"})
+  @ParameterizedTest
+  @ValueSource(strings = {"KILL", "STOP"})
   void replacesAFailedPostgresUnderALiveAgent(String signalName) throws Exception {
     for (ProcessHandle postmaster : primary.listPostmasters()) {
       // SIGKILL reaches only the postmaster, so that its backends stay behind.

@@ -56,7 +56,7 @@ public final class Coordinator {
       holder = null;
     }
     if (holder != null) {
-      holder.sendDueRequests(view);
+      holder.sendDueRequests(view, timeoutTracker.getOmittedMillis());
     } else if (isAvailable(view.lease()) && acquireSchedule.tryStartCall(nowMillis)) {
       environment.executeCommand(
           new LeaseCommand.AcquireLease(

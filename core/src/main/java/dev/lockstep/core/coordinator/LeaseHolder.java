@@ -58,8 +58,9 @@ final class LeaseHolder {
     return Optional.ofNullable(drivers.get(changeId));
   }
 
-  void sendDueRequests(CoordinatorView view) {
-    renewLease();
+  /** Adds {@code omittedMillis} to the quorum clock, so that restarted candidates count it too. */
+  void sendDueRequests(CoordinatorView view, long omittedMillis) {
+    renewLease(view.lease().renewalCount() == renewalCount ? omittedMillis : 0);
     fenceShards(view);
     Set<String> activeIds = new HashSet<>();
     for (ActiveChange active : view.changes()) {
@@ -81,7 +82,7 @@ final class LeaseHolder {
     drivers.keySet().retainAll(activeIds);
   }
 
-  private void renewLease() {
+  private void renewLease(long omittedMillis) {
     long nowMillis = environment.getMonotonicMillis();
     if (!renewalSchedule.tryStartCall(nowMillis)) {
       return;
@@ -90,7 +91,7 @@ final class LeaseHolder {
         new LeaseCommand.RenewLease(
             epoch,
             ++renewalCount,
-            nowMillis - renewalSentAtMillis,
+            Math.max(nowMillis - renewalSentAtMillis, omittedMillis),
             List.copyOf(unreachableShardIds));
     renewalSentAtMillis = nowMillis;
     environment.executeCommand(

@@ -68,6 +68,20 @@ final class TimeoutTracker {
         view.changes().stream().map(active -> adjustChange(active, adjustStart)).toList());
   }
 
+  /**
+   * Returns how far the quorum clock of the last view can advance without exceeding the age of any
+   * timer. It is 0 while all shards are reachable, because a vote could then open at any moment.
+   */
+  long getOmittedMillis() {
+    if (agesMillis.keySet().stream().noneMatch(timer -> timer.kind() == Kind.UNREACHABLE_SHARD)) {
+      return 0;
+    }
+    return agesMillis.entrySet().stream()
+        .mapToLong(age -> age.getKey().startMillis() + age.getValue() - lastQuorumClockMillis)
+        .min()
+        .orElseThrow();
+  }
+
   private static ActiveChange adjustChange(ActiveChange active, ToLongFunction<Timer> adjustStart) {
     String changeId = active.change().changeId();
     return new ActiveChange(

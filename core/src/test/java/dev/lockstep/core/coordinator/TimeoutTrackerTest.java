@@ -16,6 +16,7 @@ class TimeoutTrackerTest {
     assertThat(observeAgeMillis(0, 1_000, 500)).isEqualTo(500);
     assertThat(observeAgeMillis(2_000, 1_000, 500)).isEqualTo(2_500);
     assertThat(observeAgeMillis(6_000, 1_300, 500)).isEqualTo(6_500);
+    assertThat(tracker.getOmittedMillis()).isEqualTo(5_700);
   }
 
   @Test
@@ -35,6 +36,7 @@ class TimeoutTrackerTest {
   void restartsWhenTheShardWasReachableInBetween() {
     observeAgeMillis(0, 1_000, 1_000);
     assertThat(observeAgeMillis(5_000, 1_600, 1_600)).isZero();
+    assertThat(tracker.getOmittedMillis()).isZero();
   }
 
   private long observeAgeMillis(long nowMillis, long quorumClockMillis, long sinceMillis) {

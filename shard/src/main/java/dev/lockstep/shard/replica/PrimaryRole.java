@@ -35,7 +35,7 @@ final class PrimaryRole extends ReplicaRole {
   private volatile @Nullable ReplicationMonitor monitor;
   private volatile @Nullable StandbyRegistry standbys;
   private volatile boolean resignationRequested;
-private volatile boolean promotionFailed;
+  private volatile boolean promotionFailed;
 
   /**
    * Creates the role without starting it.
@@ -96,7 +96,12 @@ private volatile boolean promotionFailed;
   private void startServer() throws IOException, SQLException, InterruptedException {
     PrimaryStarter starter = new PrimaryStarter(environment, placement);
     if (elected) {
-      try { starter.promoteServer(session); } catch (IOException failure) { promotionFailed = !server.isRunning(); throw failure; }
+      try {
+        starter.promoteServer(session);
+      } catch (IOException failure) {
+        promotionFailed = !server.isRunning();
+        throw failure;
+      }
       logEvent("promoted from " + placement.electedPosition());
       return;
     }
@@ -248,9 +253,11 @@ private volatile boolean promotionFailed;
   }
 
   /** Returns whether the server exited before its promotion was complete. */
-boolean hasPromotionFailed() { return promotionFailed; }
+  boolean hasPromotionFailed() {
+    return promotionFailed;
+  }
 
-void requestResignation() {
+  void requestResignation() {
     resignationRequested = true;
   }
 

@@ -194,7 +194,11 @@ public final class ShardReplica implements AutoCloseable {
     boolean caughtUp = previous != null && previous.isCaughtUp();
     String primary = placement.primary();
     if (primary == null) {
-      return new VoterRole(environment, placement, caughtUp, previous instanceof PrimaryRole former && former.hasPromotionFailed());
+      return new VoterRole(
+          environment,
+          placement,
+          caughtUp,
+          previous instanceof PrimaryRole former && former.hasPromotionFailed());
     }
     if (!primary.equals(environment.nodeName())) {
       return new StandbyRole(environment, placement, primary, caughtUp);

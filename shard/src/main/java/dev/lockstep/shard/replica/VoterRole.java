@@ -16,31 +16,36 @@ final class VoterRole extends ReplicaRole {
           + " missing node, with an empty data directory if its disk is lost";
 
   /** Longer than the other replicas need for an election without this one. */
-private static final long ABSTENTION_MILLIS = 3 * Election.RESTARTED_VOTER_DELAY_MILLIS;
+  private static final long ABSTENTION_MILLIS = 3 * Election.RESTARTED_VOTER_DELAY_MILLIS;
 
-private final boolean wasCaughtUp;
-private boolean abstaining;
+  private final boolean wasCaughtUp;
+  private boolean abstaining;
   private volatile @Nullable WalPosition position;
   private volatile boolean detached;
 
   /**
- * Creates the role without starting it.
- *
- * @param promotionFailed delays the vote, because this replica would otherwise win and fail again
- */
-VoterRole(ReplicaEnvironment environment, ShardPlacement placement, boolean wasCaughtUp, boolean promotionFailed) { super(environment, placement);
-this.abstaining = promotionFailed;
+   * Creates the role without starting it.
+   *
+   * @param promotionFailed delays the vote, because this replica would otherwise win and fail again
+   */
+  VoterRole(
+      ReplicaEnvironment environment,
+      ShardPlacement placement,
+      boolean wasCaughtUp,
+      boolean promotionFailed) {
+    super(environment, placement);
+    this.abstaining = promotionFailed;
     this.wasCaughtUp = wasCaughtUp;
   }
 
   @Override
   void runAttempt() throws IOException, InterruptedException {
     if (abstaining) {
-abstaining = false;
-setProblem("its promotion failed, so it abstains for " + ABSTENTION_MILLIS + " ms");
-sleepUnlessStopped(ABSTENTION_MILLIS);
-}
-position = StandbyDetacher.detachServer(environment);
+      abstaining = false;
+      setProblem("its promotion failed, so it abstains for " + ABSTENTION_MILLIS + " ms");
+      sleepUnlessStopped(ABSTENTION_MILLIS);
+    }
+    position = StandbyDetacher.detachServer(environment);
     detached = true;
     logEvent("detached at " + Objects.requireNonNullElse(position, "no position: no data"));
     boolean verified = wasCaughtUp || environment.fingerprint().isVerified();
