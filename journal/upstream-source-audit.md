@@ -47,6 +47,7 @@ their sync. That test passed on unmodified Ratis: the last write of a request fl
 | A subquery without tables can run on each shard | `subselect.c` `build_subplan` | `(SELECT random())` had one value per shard | Reads evaluate it once; writes are refused |
 | COPY ends at a line `\.` | `copyfromparse.c` `CopyReadLineText`, `NextCopyFrom` | In CSV, 18 has no marker. In text, 15 accepts one after data. Data after a binary trailer is an error. The gateway dropped or kept other rows than PostgreSQL, without an error. | It follows the server's version |
 | COPY options do not affect routing | `CopyFromTextLikeOneRow` | `ON_ERROR ignore` failed on an invalid key, `REJECT_LIMIT` counted per shard, and a `DEFAULT` key was read as a value. Found by reading. | The first works; the others are refused |
+| `pg_stat_activity` names every backend's type | `pgstatfuncs.c` `pg_stat_get_activity` | The type is null without `pg_read_all_stats`, which only adoption checks. After a REVOKE, the swap ignored a stale snapshot, which then read 0 of 300 rows. | A null type counts as a client |
 | `SHOW` prints a value that `SET` accepts | Experiment | After `SET seed`, the next statement failed after 30 s | Refused |
 
 The earlier check for `'now'` ran CREATE TABLE twice and compared the results, which misses `'today'`.
@@ -95,6 +96,7 @@ wrong result.
 | A lock request cancels autovacuum after `deadlock_timeout`, except one that prevents wraparound | `proc.c` `ProcSleep` |
 | A date that starts with a four-digit year is read equally under every `DateStyle` | `datetime.c` `DecodeNumber` |
 | The character classes of whitespace, identifiers, dollar quotes and operators | `scan.l` |
+| A commit becomes visible before it releases its locks, and deletes dropped files after that | `CommitTransaction` |
 | The list of built-in aggregates is complete | `pg_proc.dat` |
 | CSV quoting | `CopyReadLineText`, `copyto.c` `CopyAttributeOutCSV` |
 | Every message between an error and Sync is skipped | `postgres.c` `PostgresMain` |
@@ -121,5 +123,8 @@ and 17.10. That build of 16 has no ICU, so the POSIX collation replaced the test
   or a value for a second `GENERATED ALWAYS` column. If it is split, each part infers the type of a
   repeated untyped parameter by itself.
 - `SET TRANSACTION READ ONLY` after writes on two shards makes the commit fail with 25006.
+- `pg_rewind` copies all of the source's `pg_wal`, including recycled segments (`filemap.c`
+  `decide_file_action`; 259 MB for a directory of 257 MB on 15 and 18). A rejoin therefore takes longer
+  with a larger `min_wal_size` or `wal_keep_size`.
 - Ratis closes its server after an unexpected exception in its log worker. The process then stays up, and
   the replica takes no part until it is restarted.

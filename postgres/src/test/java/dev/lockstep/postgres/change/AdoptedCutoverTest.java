@@ -149,6 +149,23 @@ class AdoptedCutoverTest {
   }
 
   @Test
+  void waitsForAStaleSnapshotAfterTheStatisticsRoleIsRevoked() throws Exception {
+    Connection reader = takeSnapshot(table.openSession(POSTGRES.getAdminLogin()));
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+    Connection admin = table.openSession(POSTGRES.getAdminLogin());
+    Jdbc.execute(admin, "REVOKE pg_monitor FROM lockstep_agent");
+    try {
+      Throwable failure = catchThrowable(() -> change.swap(NO_HOOK, SwapGate.NONE));
+
+      assertThat(countRows(reader)).isEqualTo(ROW_COUNT);
+      assertThat(failure).hasMessageContaining("snapshots that predate the copy");
+    } finally {
+      Jdbc.execute(admin, "GRANT pg_monitor TO lockstep_agent");
+    }
+  }
+
+  @Test
   void snapshotTakenDuringTheSwapSeesAPartitionCreatedAfterTheVote() throws Exception {
     ChangeExecution change = table.buildChange(DDL);
     change.prepare(NO_HOOK);

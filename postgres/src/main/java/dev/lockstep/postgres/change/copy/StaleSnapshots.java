@@ -42,7 +42,7 @@ final class StaleSnapshots {
         AND (current_setting('is_superuser')::boolean OR NOT (SELECT rolsuper FROM pg_roles WHERE oid = usesysid))
       FROM pg_stat_activity
       WHERE datname = current_database() AND age(backend_xmin) >= (TABLE horizon)
-        AND backend_type NOT IN ('autovacuum worker', 'parallel worker')
+        AND (backend_type IN ('autovacuum worker', 'parallel worker')) IS NOT TRUE
         AND pid NOT IN (SELECT pid FROM pg_stat_progress_vacuum)
         AND (usename = session_user AND application_name ~ '^lockstep_t[0-9]+_w[0-9]+$') IS NOT TRUE
       ORDER BY xact_start
