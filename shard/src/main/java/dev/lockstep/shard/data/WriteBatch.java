@@ -54,6 +54,7 @@ final class WriteBatch {
   private final Consumer<WriteRequest> versionMismatchHandler;
   private final Map<String, String> settings;
   private int tableLockTimeoutCount;
+  private boolean rowLockTimedOut;
   private boolean mergesInserts = true;
 
   WriteBatch(
@@ -104,6 +105,10 @@ final class WriteBatch {
                       .formatted(service.getShardId(), failure.getMessage()))
               .toMessage());
     }
+  }
+
+  boolean hasRowLockTimedOut() {
+    return rowLockTimedOut;
   }
 
   /** On an external server, a write that can run a routine is checked in a session. */
@@ -203,6 +208,7 @@ final class WriteBatch {
       case Failure.TableLocked _ when tableLockTimeoutCount < MAX_TABLE_LOCK_TIMEOUTS ->
           tableLockTimeoutCount++;
       case Failure.TableLocked _, Failure.RowLocked _ -> {
+        rowLockTimedOut |= failure instanceof Failure.RowLocked;
         settings.put("lock_timeout", REDUCED_LOCK_TIMEOUT);
         returnToGateway(writeIndex);
       }

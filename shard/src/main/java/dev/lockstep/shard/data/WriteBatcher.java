@@ -4,6 +4,7 @@ import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.SharedWriter;
 import dev.lockstep.wire.link.StatementTemplate;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,18 +14,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Groups concurrent autocommit writes into transactions, which run concurrently as the {@link
- * WriteQueue} allows. On an idle shard a write starts at once. Thread-safe.
+ * WriteQueue} allows. On an idle shard a write starts at once. Inserts share the batches of other
+ * writes, which halves the commits, unless those have recently waited for the row locks of client
+ * transactions. Thread-safe.
  */
 final class WriteBatcher {
-  static final int MAX_CONCURRENT_BATCHES = WriteQueue.MAX_CONCURRENCY;
+  /** One queue cannot occupy all connections. */
+  static final int MAX_CONCURRENT_BATCHES = WriteQueue.MAX_CONCURRENCY + 3;
+
+  /** How long after a row lock timeout inserts have a queue of their own. */
+  private static final Duration SEPARATION_PERIOD = Duration.ofMinutes(1);
+
   private static final int MAX_MERGER_COUNT = 64;
 
   private final DataService service;
   private final ConnectionPool pool;
   private final Map<StatementTemplate, InsertMerger> mergers = new ConcurrentHashMap<>();
 
-  private final WriteQueue queue = new WriteQueue();
+  private final WriteQueue sharedQueue = new WriteQueue();
+  private final WriteQueue insertQueue = new WriteQueue();
   private final AtomicBoolean startScheduled = new AtomicBoolean();
+  private volatile long separationEndNanos = System.nanoTime();
 
   WriteBatcher(DataService service, ConnectionPool pool) {
     this.service = service;
@@ -44,7 +54,9 @@ final class WriteBatcher {
 
   /** Queues a write; it runs after the next call of {@link #startBatches}. */
   void enqueueWrite(WriteRequest request) {
-    if (!queue.offerWrite(request)) {
+    boolean separated =
+        !request.locksExistingRows() && request.arrivalNanos() - separationEndNanos < 0;
+    if (!(separated ? insertQueue : sharedQueue).offerWrite(request)) {
       rejectWrite(
           request,
           new LinkException(
@@ -55,18 +67,26 @@ final class WriteBatcher {
   }
 
   void startBatches() {
+    startDueBatches(sharedQueue);
+    startDueBatches(insertQueue);
+    scheduleStart();
+  }
+
+  private void startDueBatches(WriteQueue queue) {
     while (true) {
       List<WriteRequest> requests = queue.beginBatch(System.nanoTime());
       if (requests.isEmpty()) {
-        scheduleStart();
         return;
       }
-      Thread.startVirtualThread(() -> runBatch(requests));
+      Thread.startVirtualThread(() -> runBatch(queue, requests));
     }
   }
 
   private void scheduleStart() {
-    long delayNanos = queue.getStartDelayNanos(System.nanoTime());
+    long nowNanos = System.nanoTime();
+    long delayNanos =
+        Math.min(
+            sharedQueue.getStartDelayNanos(nowNanos), insertQueue.getStartDelayNanos(nowNanos));
     if (delayNanos != WriteQueue.NO_START && startScheduled.compareAndSet(false, true)) {
       Thread.startVirtualThread(
           () -> {
@@ -77,9 +97,13 @@ final class WriteBatcher {
     }
   }
 
-  private void runBatch(List<WriteRequest> requests) {
+  private void runBatch(WriteQueue queue, List<WriteRequest> requests) {
     try {
-      new WriteBatch(service, pool, requests, this::deferWrite).commitWrites();
+      WriteBatch batch = new WriteBatch(service, pool, requests, this::deferWrite);
+      batch.commitWrites();
+      if (batch.hasRowLockTimedOut()) {
+        separationEndNanos = System.nanoTime() + SEPARATION_PERIOD.toNanos();
+      }
     } finally {
       queue.endBatch(requests);
       startBatches();

@@ -13,13 +13,13 @@ import java.util.Map;
  */
 final class WriteQueue {
   static final int MAX_QUEUED_BYTES = 32 << 20;
-  static final int MAX_CONCURRENCY = 11;
+  static final int MAX_CONCURRENCY = 8;
 
   /** The result of {@link #getStartDelayNanos} while only an offer or an end can start a batch. */
   static final long NO_START = Long.MAX_VALUE;
 
-  /** A commit and its replication cost as much CPU as about 40 inserts. */
-  static final long BATCH_INTERVAL_NANOS = Integer.getInteger("x.interval", 1500) * 1000L;
+  /** Bounds the commit rate: a commit and its replication cost as much CPU as 40 writes. */
+  static final long BATCH_INTERVAL_NANOS = 1_000_000;
 
   /** Covers a commit that takes this many intervals. */
   private static final int BASE_CONCURRENCY = 5;

@@ -86,6 +86,41 @@ class WriteBatchingTest {
   }
 
   @Test
+  void separatesInsertsFromUpdatesAfterARowLockTimeout() throws Exception {
+    try (ShardSession holder = SHARD.openSession("BEGIN")) {
+      SHARD.queryValue(holder, WRITE, "SELECT 1 FROM items WHERE id = 1 FOR UPDATE");
+      assertThat(SHARD.executeWrite(WRITE, INCREMENT, 1)).isEqualTo("REQUIRES_SESSION");
+    }
+
+    SHARD.executeDirectly("INSERT INTO live.items SELECT generate_series(-400, 0)");
+
+    runConcurrently(
+        400,
+        index ->
+            index % 2 == 0
+                ? SHARD.executeWrite(WRITE, INCREMENT, -index)
+                : SHARD.executeWrite(APPEND, INSERT, 100 + index, 0));
+
+    assertThat(SHARD.queryDirectly("SELECT count(*) FROM live.items")).isEqualTo(611);
+    assertThat(
+            SHARD.queryDirectly(
+                "SELECT count(*) FROM live.items a, live.items b WHERE a.id <= 10 AND b.id > 10 AND"
+                    + " a.xmin = b.xmin"))
+        .isZero();
+  }
+
+  @Test
+  void refusesAWriteAtAClosedGateWithoutWaitingForTheSwap() throws Exception {
+    SHARD.getSwapGate().closeGate();
+    try {
+      assertThat(SHARD.executeWrite(APPEND, INSERT, 11, 0)).isEqualTo("STALE");
+    } finally {
+      SHARD.getSwapGate().reopenGate();
+    }
+    assertThat(SHARD.executeWrite(APPEND, INSERT, 11, 0)).isEqualTo(INSERTED);
+  }
+
+  @Test
   void doesNotLetALaterWriteSatisfyADeferredConstraint() throws Exception {
     SHARD.executeDirectly(
         "DELETE FROM live.items; ALTER TABLE live.items ADD FOREIGN KEY (value) REFERENCES"

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class EventLoop {
   /** A shorter run queue is drained in about the time that a few context switches cost. */
-  private static final int QUEUED_TASKS_PER_CARRIER = Integer.getInteger("x.tasks", 24);
+  private static final int QUEUED_TASKS_PER_CARRIER = 12;
 
   private static final long WATCHDOG_INTERVAL_NANOS = 1_000_000;
 

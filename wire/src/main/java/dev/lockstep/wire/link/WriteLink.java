@@ -25,7 +25,7 @@ final class WriteLink {
   private record Definition(StatementTemplate template, Map<String, String> settings) {}
 
   private static final int BUSY_REQUEST_COUNT = 32;
-  private static final long FLUSH_INTERVAL_NANOS = Integer.getInteger("x.flush", 350) * 1000L;
+  private static final long FLUSH_INTERVAL_NANOS = 250_000;
 
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final ShardLink link;
