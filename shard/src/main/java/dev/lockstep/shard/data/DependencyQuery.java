@@ -45,7 +45,10 @@ final class DependencyQuery {
           "jit",
           "off",
           "enable_seqscan",
-          "off");
+          "off",
+          // Bounds the hash tables, which the executor allocates for the overestimated recursion.
+          "work_mem",
+          "64kB");
 
   /**
    * OIDs from 16384 belong to objects that users created. pg_depend omits built-in functions, so

@@ -9,6 +9,7 @@ import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.query.ReferencedNames;
 import dev.lockstep.sql.query.Words;
+import dev.lockstep.wire.link.StatementTemplate;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
@@ -25,6 +26,7 @@ final class IndirectAccessGuard {
   private static final Set<String> ROUTINE_KINDS = Words.parseSet("function procedure routine");
   private static final Duration CACHE_EXPIRY = Duration.ofSeconds(1);
   private static final int MAX_CACHED_NAME_COUNT = 50_000;
+  private static final int MAX_CACHED_SQL_LENGTH = 128 << 10;
 
   private final ConnectionPool pool;
   private final ServingAuthority authority;
@@ -34,6 +36,13 @@ final class IndirectAccessGuard {
    * run DDL unseen, so every other statement is checked against the current catalog.
    */
   private final LoadingCache<ReferencedNames, Boolean> selfContainedNames;
+
+  private final LoadingCache<String, ReferencedNames> namesBySql =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_SQL_LENGTH)
+          .<String, ReferencedNames>weigher((sql, _) -> sql.length())
+          .executor(Runnable::run)
+          .build(IndirectAccessGuard::scanStatement);
 
   IndirectAccessGuard(ConnectionPool pool, ServingAuthority authority) {
     this.pool = pool;
@@ -48,9 +57,9 @@ final class IndirectAccessGuard {
             .build(this::readSelfContained);
   }
 
-  /** Returns whether {@code sql} is accepted without {@link #checkStatement}. */
-  boolean isSelfContained(String sql) throws IOException {
-    return isSelfContained(scanStatement(tokenizeStatement(sql)));
+  /** Returns whether {@code template} is accepted without {@link #checkStatement}. */
+  boolean isSelfContained(StatementTemplate template) throws IOException {
+    return isSelfContained(getNames(template));
   }
 
   private boolean isSelfContained(ReferencedNames names) throws IOException {
@@ -62,18 +71,17 @@ final class IndirectAccessGuard {
   }
 
   /**
-   * Throws 0A000 if {@code sql} can access a sharded table indirectly.
+   * Throws 0A000 if {@code template} can access a sharded table indirectly.
    *
    * @param ddlExecuted whether {@code connection} has uncommitted DDL, so that the check must use
    *     it
    */
-  void checkStatement(String sql, BackendConnection connection, boolean ddlExecuted)
+  void checkStatement(StatementTemplate template, BackendConnection connection, boolean ddlExecuted)
       throws IOException, InterruptedException {
-    TokenRange tokens = tokenizeStatement(sql);
-    if (executesNoRoutine(tokens)) {
+    ReferencedNames names = getNames(template);
+    if (names.names().isEmpty()) {
       return;
     }
-    ReferencedNames names = scanStatement(tokens);
     if (ddlExecuted) {
       checkNames(names, connection);
     } else if (!isSelfContained(names)) {
@@ -96,8 +104,15 @@ final class IndirectAccessGuard {
             && tokens.get(tokens.get(1).isWord("or") ? 3 : 1).isAnyWord(ROUTINE_KINDS));
   }
 
-  private static ReferencedNames scanStatement(TokenRange tokens) {
-    if (ParsedQuery.startsQuery(tokens.get(0))) {
+  private ReferencedNames getNames(StatementTemplate template) {
+    return template.reusable() ? namesBySql.get(template.sql()) : scanStatement(template.sql());
+  }
+
+  private static ReferencedNames scanStatement(String sql) {
+    TokenRange tokens = tokenizeStatement(sql);
+    if (executesNoRoutine(tokens)) {
+      return new ReferencedNames(Set.of(), false);
+    } else if (ParsedQuery.startsQuery(tokens.get(0))) {
       return ReferencedNames.scanQuery(ParsedQuery.parseQuery(tokens));
     }
     ReferencedNames names = ReferencedNames.scanUtilityStatement(tokens);

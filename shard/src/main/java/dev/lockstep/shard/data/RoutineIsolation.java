@@ -60,7 +60,7 @@ final class RoutineIsolation {
       boolean isQuery = ParsedQuery.startsQuery(command);
       IndirectAccessGuard guard = service.getAccessGuard();
       if (guard != null) {
-        guard.checkStatement(template.sql(), connection, ddlExecuted);
+        guard.checkStatement(template, connection, ddlExecuted);
       } else if (!isQuery && !command.isWord("copy") && template.versions().tables().isEmpty()) {
         Map<String, String> routineSettings = new HashMap<>(settings);
         routineSettings.put(ROLE, RoutineRole.NAME);

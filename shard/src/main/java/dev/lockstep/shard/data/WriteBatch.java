@@ -4,6 +4,7 @@ import dev.lockstep.shard.data.WritePipeline.Failure;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
 import java.io.IOException;
 import java.util.Collections;
@@ -119,9 +120,9 @@ final class WriteBatch {
     }
     Set<String> acceptedSql = new HashSet<>();
     for (int index = unanswered.size() - 1; index >= 0; index--) {
-      String sql = unanswered.get(index).statement().template().sql();
-      if (acceptedSql.contains(sql) || guard.isSelfContained(sql)) {
-        acceptedSql.add(sql);
+      StatementTemplate template = unanswered.get(index).statement().template();
+      if (acceptedSql.contains(template.sql()) || guard.isSelfContained(template)) {
+        acceptedSql.add(template.sql());
       } else {
         returnToGateway(index);
       }
