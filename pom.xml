@@ -149,6 +149,8 @@
             <environmentVariables>
               <!-- Test clusters are too short-lived to benefit from the optimizing compiler. -->
               <LOCKSTEP_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</LOCKSTEP_JAVA_OPTIONS>
+              <!-- Tests pass non-ASCII arguments to the command line. -->
+              <LC_ALL>C.UTF-8</LC_ALL>
             </environmentVariables>
           </configuration>
         </plugin>

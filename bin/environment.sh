@@ -9,6 +9,11 @@ else
   tools_directory=${LOCKSTEP_TOOLS:-${XDG_CACHE_HOME:-$HOME/.cache}/lockstep}
 fi
 
+# In the POSIX locale, Java replaces each non-ASCII character of an argument, such as one in SQL.
+if [ "$(locale charmap 2>/dev/null)" = ANSI_X3.4-1968 ]; then
+  export LC_ALL=C.UTF-8
+fi
+
 exit_with_error() {
   echo "lockstep: $1" >&2
   exit 2
