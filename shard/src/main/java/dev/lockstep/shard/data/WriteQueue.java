@@ -29,8 +29,10 @@ final class WriteQueue {
   /** Below the socket buffer size, because a batch is sent before its results are read. */
   private static final int MAX_BATCH_BYTES = 96 << 10;
 
-  /** A backlog that amortizes the commit of an additional batch. */
-  private static final int BACKLOG_BYTES = 48 << 10;
+  /** A backlog of this count or size amortizes the commit of an additional batch. */
+  private static final int BACKLOG_WRITES = 64;
+
+  private static final int BACKLOG_BYTES = 32 << 10;
 
   private final Deque<WriteRequest> readyWrites = new ArrayDeque<>();
 
@@ -60,7 +62,7 @@ final class WriteQueue {
 
   /** Returns the time after which {@link #beginBatch} returns writes, or {@link #NO_START}. */
   synchronized long getStartDelayNanos(long nowNanos) {
-    boolean hasBacklog = readyBytes >= BACKLOG_BYTES || readyWrites.size() >= MAX_BATCH_WRITES;
+    boolean hasBacklog = readyBytes >= BACKLOG_BYTES || readyWrites.size() >= BACKLOG_WRITES;
     if (readyWrites.isEmpty()
         || runningBatchCount >= (hasBacklog ? MAX_CONCURRENCY : BASE_CONCURRENCY)) {
       return NO_START;
@@ -97,10 +99,14 @@ final class WriteQueue {
   private List<WriteRequest> removeWrites(WriteRequest first) {
     List<WriteRequest> batch = new ArrayList<>();
     List<WriteRequest> skipped = new ArrayList<>();
+    // After a pause, several backends execute the backlog in parallel.
+    int writeLimit =
+        Math.clamp(
+            Math.ceilDiv(readyWrites.size(), MAX_CONCURRENCY - runningBatchCount),
+            BACKLOG_WRITES,
+            MAX_BATCH_WRITES);
     int byteCount = 0;
-    while (!readyWrites.isEmpty()
-        && batch.size() < MAX_BATCH_WRITES
-        && byteCount < MAX_BATCH_BYTES) {
+    while (!readyWrites.isEmpty() && batch.size() < writeLimit && byteCount < MAX_BATCH_BYTES) {
       WriteRequest request = readyWrites.remove();
       if (request.settings().equals(first.settings())) {
         batch.add(request);

@@ -45,14 +45,24 @@ class WriteQueueTest {
 
   @Test
   void blocksTheWritesToOneRowThatExceedABatch() {
-    for (int index = 0; index < 300; index++) {
+    for (int index = 0; index < 108; index++) {
       offerWrite(WRITE, 1, Map.of());
     }
     List<WriteRequest> running = queue.beginBatch(0);
-    assertThat(running).hasSize(256);
+    assertThat(running).hasSize(64);
     assertThat(queue.beginBatch(BATCH_INTERVAL_NANOS)).isEmpty();
     queue.endBatch(running);
     assertThat(queue.beginBatch(BATCH_INTERVAL_NANOS)).hasSize(44);
+  }
+
+  @Test
+  void dividesABacklogAmongConcurrentBatches() {
+    for (int index = 0; index < 100 * WriteQueue.MAX_CONCURRENCY; index++) {
+      offerWrite(APPEND, 0, Map.of());
+    }
+    for (int index = 0; index < WriteQueue.MAX_CONCURRENCY; index++) {
+      assertThat(queue.beginBatch(0)).hasSize(100);
+    }
   }
 
   @Test

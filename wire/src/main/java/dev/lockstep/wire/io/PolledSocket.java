@@ -16,6 +16,8 @@ public final class PolledSocket extends Socket {
 
   private PolledSocket(SocketChannel channel) throws IOException {
     super(new PolledSocketImpl(channel));
+    // Socket.close ignores an implementation that has never been used.
+    setSoTimeout(0);
   }
 
   /** Returns a socket that owns the connected {@code channel}. */

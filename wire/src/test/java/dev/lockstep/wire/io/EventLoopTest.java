@@ -2,8 +2,11 @@ package dev.lockstep.wire.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -153,6 +156,16 @@ class EventLoopTest {
       assertThatThrownBy(() -> client.connect(bound.getLocalSocketAddress()))
           .isInstanceOf(ConnectException.class);
     }
+  }
+
+  @Test
+  void releasesTheDescriptorOfAnUnusedSocket() throws Exception {
+    var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    long initialCount = system.getOpenFileDescriptorCount();
+    for (int index = 0; index < 200; index++) {
+      new PolledSocket().close();
+    }
+    await().until(() -> system.getOpenFileDescriptorCount() < initialCount + 100);
   }
 
   private static int countEchoes(SocketPair pair, int requestCount) throws IOException {
