@@ -53,6 +53,15 @@ Direct clients run DDL unseen, so the query runs for each statement that names a
 unpartitioned table. For other statements, a result per set of names is refreshed in the background
 twice a second.
 
+| Cost, with 601 partitions, 501 routines and 11 extensions, on a shared machine | Measured |
+|---|---|
+| Prepared single-row INSERT | About 1 µs of the agent's CPU (47 profiler samples of 2 ms in 81,000 writes). It was 9 µs before names were cached by statement text. |
+| The same, unprepared | About 8 µs |
+| Fastest of 600 reads: sharded table / unpartitioned table / routine | 0.46 / 1.35 / 2.19 ms |
+
+A third of the query's CPU time was `memset`, presumably of hash tables sized for the overestimated
+recursion, so it runs with the minimum `work_mem`. The machine was too noisy to time that gain.
+
 **Wrong guess.** Treating all operators that syntax can imply as present in every statement let one
 overload of `~~` refuse everything. Pattern operators now need their keyword.
 
