@@ -49,4 +49,5 @@ still has that OID.
   now first looks for a long reader (0 such writes), and a creation does not wait for drops.
 
 2,023 partitions with 700,000 rows took 5.6 s to back up and 23 s to restore into 2 shards, one run each.
-Throughput on large partitions has not been measured.
+2.55 million rows, about 420 MB of text, took 14 s and 25 s at a load average of 75, on tmpfs. Nothing
+larger has been measured.

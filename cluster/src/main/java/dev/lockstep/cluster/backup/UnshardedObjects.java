@@ -19,8 +19,8 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
 
   private static final String FILE_NAME = "unsharded.dump";
 
-  /** Only a superuser can create an event trigger, so each one belongs to Lockstep. */
-  private static final Pattern INTERNAL_ENTRY = Pattern.compile("\\d+; \\d+ \\d+ EVENT TRIGGER .*");
+  /** Lockstep's own event triggers, and the comment that CREATE EXTENSION has already set. */
+private static final Pattern INTERNAL_ENTRY = Pattern.compile("\\d+; \\d+ \\d+ (EVENT TRIGGER|COMMENT - EXTENSION) .*");
 
   BackupFile dumpObjects(SqlEndpoint shard, String snapshotId)
       throws IOException, InterruptedException {
