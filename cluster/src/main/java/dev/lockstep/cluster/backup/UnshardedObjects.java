@@ -20,7 +20,8 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
   private static final String FILE_NAME = "unsharded.dump";
 
   /** Lockstep's own event triggers, and the comment that CREATE EXTENSION has already set. */
-private static final Pattern INTERNAL_ENTRY = Pattern.compile("\\d+; \\d+ \\d+ (EVENT TRIGGER|COMMENT - EXTENSION) .*");
+  private static final Pattern INTERNAL_ENTRY =
+      Pattern.compile("\\d+; \\d+ \\d+ (EVENT TRIGGER|COMMENT - EXTENSION) .*");
 
   BackupFile dumpObjects(SqlEndpoint shard, String snapshotId)
       throws IOException, InterruptedException {
