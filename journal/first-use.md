@@ -15,6 +15,7 @@ address, and each node ran the unit's `ExecStart` as its user. systemd itself on
 | No `LANG` | `é` in an argument arrived as replacement characters, SQL included | Java decodes arguments as ASCII in the POSIX locale. The scripts select `C.UTF-8` then |
 | A PostgreSQL port taken at a restart | Term 37 after 45 s, and the shard never served | See below |
 | No JDK, behind a TLS proxy | `PKIX path building failed` | The JDK from conda-forge has its own trust store. It now links to the system's |
+| `adopt` on 2 cores beside temporary clusters | `Address already in use` | A temporary cluster took the ports before the nodes had bound them. Persistent clusters now use another range, from 16000 |
 | Ctrl-C eight times | The cluster's directory remained | The signal also reached `rm`, which now has its own session |
 
 **Shared memory.** PostgreSQL frees the segments of a killed server only when it restarts in the same

@@ -13,6 +13,7 @@ import java.util.List;
  * that is temporarily down.
  */
 public final class PortReservation implements AutoCloseable {
+  private static final int FIRST_PERSISTENT_PORT = 16_000;
   private static final int FIRST_LOCK_PORT = 23_800;
   private static final int FIRST_PORT = 24_000;
   private static final int BLOCK_SIZE = 50;
@@ -43,6 +44,27 @@ public final class PortReservation implements AutoCloseable {
 
   public int getBasePort() {
     return basePort;
+  }
+
+  /**
+   * Returns the first of {@code portCount} free ports for a cluster that outlives this process. No
+   * lock can protect them, so they are outside the range of the reservations.
+   */
+  public static int findPersistentBasePort(int portCount) throws IOException {
+    int firstPort = FIRST_PERSISTENT_PORT;
+    for (int port = firstPort; port < FIRST_LOCK_PORT; port++) {
+      try {
+        bindPort(port).close();
+      } catch (BindException _) {
+        // The gap covers the unbound ports of a neighboring cluster's last node.
+        firstPort = port + BLOCK_SIZE;
+      }
+      if (port - firstPort + 1 == portCount) {
+        return firstPort;
+      }
+    }
+    throw new IOException(
+        "no " + portCount + " consecutive ports are free from " + FIRST_PERSISTENT_PORT);
   }
 
   /** Throws a {@link BindException} that names the first port of the range that is in use. */

@@ -109,10 +109,9 @@ public final class AdoptCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     if (!clusterExists) {
       ClusterLayout layout = ClusterLayout.ofLocalNodes(fleet.servers().size(), 1, 5, 3, 2);
-      try (PortReservation ports = new PortReservation(layout.getPortCount())) {
-        ClusterInitializer.initializeCluster(
-            cluster.getDirectory(), layout.withBasePort(ports.getBasePort()), fleet);
-      }
+      int basePort = PortReservation.findPersistentBasePort(layout.getPortCount());
+      ClusterInitializer.initializeCluster(
+          cluster.getDirectory(), layout.withBasePort(basePort), fleet);
     }
     try (ClusterConnection connection = cluster.openConnection()) {
       fleet.writeStored(connection.credentials().getDirectory());

@@ -65,8 +65,6 @@ final class UpCommand implements Callable<Integer> {
       PortReservation.checkPortsFree(basePort, layout.getPortCount());
       return requested;
     }
-    try (PortReservation ports = new PortReservation(layout.getPortCount())) {
-      return layout.withBasePort(ports.getBasePort());
-    }
+    return layout.withBasePort(PortReservation.findPersistentBasePort(layout.getPortCount()));
   }
 }
