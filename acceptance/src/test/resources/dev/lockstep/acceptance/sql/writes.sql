@@ -60,3 +60,4 @@ INSERT INTO events (id, day) SELECT 7002000, NULL::date -- error
 INSERT INTO counters SELECT CASE WHEN number % 2 = 0 THEN 100 ELSE 6100 END + number, value FROM unnest('{NaN,Infinity,-Infinity,0,0.00,1,1.0,1.00001,-1,-1.00001,-0.00001,0.00002,9999,10000,10000.5,-10000,-9999,1e300,-1e300,1e-300,NULL,NaN,Infinity,NULL,2,-Infinity}'::numeric[]) WITH ORDINALITY AS source (value, number) ON CONFLICT (id) DO UPDATE SET value = excluded.value
 SELECT id, value FROM counters WHERE id % 6000 BETWEEN 100 AND 130 ORDER BY value, id % 100, id
 SELECT id, value FROM counters WHERE id % 6000 BETWEEN 100 AND 130 ORDER BY value DESC, id % 100, id
+INSERT INTO counters SELECT 70000 + g % 100, g FROM generate_series(0, 100) g ON CONFLICT (id) DO UPDATE SET value = excluded.value -- error

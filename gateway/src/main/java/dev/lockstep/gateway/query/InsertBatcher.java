@@ -68,13 +68,26 @@ final class InsertBatcher {
             .openCursor()) {
       List<Message> rows = new ArrayList<>();
       int rowCount = Math.min(FIRST_BATCH_ROW_COUNT, maxRowCount);
-      while (cursor.readRows(rowCount, rows::add) > 0) {
-        batchWriter.accept(routeBatch(rows));
-        long batchBytes = rows.stream().mapToLong(row -> row.body().length).sum();
-        rowCount = Math.clamp(TARGET_BATCH_BYTES * rows.size() / batchBytes, 1, maxRowCount);
-        rows.clear();
-      }
+      boolean exhausted = cursor.readRows(rowCount, rows::add) < rowCount;
+      // The first rows only give the row size. A whole batch lets DO UPDATE detect a repeated key.
+      rowCount = exhausted ? rowCount : computeBatchSize(rows, maxRowCount);
+      do {
+        int missingCount = rowCount - rows.size();
+        if (!exhausted && missingCount > 0) {
+          exhausted = cursor.readRows(missingCount, rows::add) < missingCount;
+        }
+        if (!rows.isEmpty()) {
+          batchWriter.accept(routeBatch(rows));
+          rowCount = computeBatchSize(rows, maxRowCount);
+          rows.clear();
+        }
+      } while (!exhausted);
     }
+  }
+
+  private static int computeBatchSize(List<Message> sampleRows, int maxRowCount) {
+    long sampleBytes = sampleRows.stream().mapToLong(row -> row.body().length).sum();
+    return Math.clamp(TARGET_BATCH_BYTES * sampleRows.size() / sampleBytes, 1, maxRowCount);
   }
 
   private Route routeBatch(List<Message> rows) {
