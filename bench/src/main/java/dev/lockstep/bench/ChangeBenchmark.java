@@ -5,6 +5,7 @@ import dev.lockstep.bench.load.LatencyChart;
 import dev.lockstep.bench.load.LatencyChart.Marker;
 import dev.lockstep.bench.load.LatencyLog;
 import dev.lockstep.bench.load.LoadGenerator;
+import dev.lockstep.bench.load.LongQueries;
 import dev.lockstep.client.CatalogCache;
 import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.ChangeRequest;
@@ -20,6 +21,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 
@@ -34,9 +37,19 @@ public record ChangeBenchmark(
     Duration warmup,
     StandardChange change,
     ChangeOptions options,
-    int coordinatorKillCount) {
+    Disturbances disturbances) {
   /** Traffic continues for this long after the change, which covers the start of the cleanup. */
   private static final Duration COOLDOWN = Duration.ofSeconds(2);
+
+  /**
+   * What happens beside the traffic.
+   *
+   * @param coordinatorKillCount kills during the copy
+   * @param killDuringVote whether one more kill falls between the vote and the decision
+   * @param longQueryCount clients that run long queries, none of which may fail
+   */
+  public record Disturbances(
+      int coordinatorKillCount, boolean killDuringVote, int longQueryCount) {}
 
   /** The writes that were scheduled in one period. */
   public record WriteLatency(
@@ -84,16 +97,23 @@ public record ChangeBenchmark(
     table.createAndLoad(cluster.getOperatorEndpoints());
     CatalogCache cache = new CatalogCache(cluster.metadata());
     ChangeClient client = new ChangeClient(cluster.metadata(), cluster.rpcClient(), cache);
-    CoordinatorKiller killer = new CoordinatorKiller(cluster, coordinatorKillCount, log);
+    CoordinatorKiller killer =
+        new CoordinatorKiller(cluster, disturbances.coordinatorKillCount(), log);
     log.accept("starting %d writes/s".formatted(load.writesPerSecond()));
-    try (LoadGenerator traffic =
-        new LoadGenerator(table, load, cluster.getApplicationEndpoints())) {
+    try (LoadGenerator traffic = new LoadGenerator(table, load, cluster.getApplicationEndpoints());
+        LongQueries longQueries =
+            new LongQueries(
+                table, disturbances.longQueryCount(), cluster.getApplicationEndpoints())) {
       Thread.sleep(warmup);
       List<String> statements = change.buildStatements(table.name());
       statements.forEach(log);
       var request = new ChangeRequest(ChangeRequest.generateId(), statements, Map.of(), options);
       long startNanos = System.nanoTime();
       client.submitChange(request, () -> log.accept("submitting change " + request.changeId()));
+      FutureTask<Boolean> voteKill =
+          new FutureTask<>(
+              () -> !disturbances.killDuringVote() || killer.killDuringVote(request.changeId()));
+      Thread voteKiller = Thread.startVirtualThread(voteKill);
       ChangeStatus status =
           client.awaitOutcome(
               request.changeId(), Duration.ofMinutes(5), observer.andThen(killer::observeStatus));
@@ -101,6 +121,11 @@ public record ChangeBenchmark(
       log.accept(status.state() + "; checking the clients' record against every shard");
       Thread.sleep(COOLDOWN);
       List<String> violations = new ArrayList<>(traffic.findViolations(cluster));
+      violations.addAll(longQueries.findFailures());
+      voteKiller.join();
+      if (voteKill.state() != Future.State.SUCCESS || !voteKill.resultNow()) {
+        violations.add("the coordinator was not killed before its decision");
+      }
       Table changedTable = cache.refreshCatalog().findTable(table.name()).orElseThrow();
       var verification = new TableVerifier(cluster, changedTable).verifyTable();
       violations.addAll(verification.problems());

@@ -5,19 +5,26 @@ import dev.lockstep.client.ChangeStatus;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.CoordinatorLease;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Kills and restarts the local lease holder at evenly spaced points of a change's progress. */
+/**
+ * Kills and restarts the local lease holder at evenly spaced points of a change's progress, or
+ * while its vote is open. Thread-safe.
+ */
 final class CoordinatorKiller {
+  private static final long VOTE_POLL_MILLIS = 10;
+
   private final ClusterConnection cluster;
   private final int targetCount;
   private final Consumer<String> log;
   private final List<Marker> kills = new ArrayList<>();
-  private long lastKilledEpoch;
+  private volatile long lastKilledEpoch;
 
   CoordinatorKiller(ClusterConnection cluster, int targetCount, Consumer<String> log) {
     this.cluster = cluster;
@@ -25,15 +32,37 @@ final class CoordinatorKiller {
     this.log = log;
   }
 
-  List<Marker> getKills() {
-    return kills;
+  synchronized List<Marker> getKills() {
+    return List.copyOf(kills);
   }
 
-  void observeStatus(ChangeStatus status) {
+  synchronized void observeStatus(ChangeStatus status) {
     double thresholdPercent = 100.0 * (kills.size() + 1) / (targetCount + 2);
-    if (kills.size() == targetCount || status.percent() < thresholdPercent) {
-      return;
+    if (kills.size() < targetCount && status.percent() >= thresholdPercent) {
+      killHolder("at %.0f%%".formatted(status.percent()));
     }
+  }
+
+  /** Waits for the vote, kills the holder, and returns whether it died before the decision. */
+  boolean killDuringVote(String changeId) throws InterruptedException {
+    Change change = readChange(changeId);
+    while (change.phase() != ChangePhase.VOTING && change.decision() == null) {
+      Thread.sleep(VOTE_POLL_MILLIS);
+      change = readChange(changeId);
+    }
+    killHolder("during the vote");
+    while (change.decision() == null) {
+      Thread.sleep(VOTE_POLL_MILLIS);
+      change = readChange(changeId);
+    }
+    return change.decision().epoch() > lastKilledEpoch;
+  }
+
+  private Change readChange(String changeId) {
+    return cluster.metadata().query(new Query.GetChange(changeId)).findFirst().orElseThrow();
+  }
+
+  private synchronized void killHolder(String occasion) {
     CoordinatorLease lease = cluster.metadata().query(new Query.GetSummary()).lease();
     String holder = lease.holder();
     if (holder == null || lease.epoch() == lastKilledEpoch) {
@@ -47,8 +76,7 @@ final class CoordinatorKiller {
       node.kill();
       kills.add(new Marker(System.nanoTime(), "kill " + holder));
       lastKilledEpoch = lease.epoch();
-      log.accept(
-          "killed %s (epoch %d) at %.0f%%".formatted(holder, lease.epoch(), status.percent()));
+      log.accept("killed %s (epoch %d) %s".formatted(holder, lease.epoch(), occasion));
       node.start();
     } catch (IOException | InterruptedException failure) {
       throw new IllegalStateException("cannot restart " + holder, failure);

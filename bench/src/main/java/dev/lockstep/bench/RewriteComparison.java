@@ -11,6 +11,7 @@ import dev.lockstep.client.ChangeStatus;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.core.Namespaces;
+import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.Strategy;
@@ -22,6 +23,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -98,13 +100,7 @@ public record RewriteComparison(
             + "."
             + table.name();
     SqlEndpoint agent = cluster.getPrimaryEndpoint(0);
-    SqlEndpoint admin =
-        new SqlEndpoint(
-            agent.host(),
-            agent.port(),
-            PostgresRole.ADMIN.getRoleName(),
-            cluster.credentials().getPasswords().postgresSuperuser(),
-            agent.caCertificateFile());
+    SqlEndpoint admin = getAdminEndpoint(cluster, agent);
     CopyRoofline roofline = new CopyRoofline(agent, liveTable, ROOFLINE_WORKER_COUNT);
     IndexScript indexScript = new IndexScript(agent, liveTable);
     ChangeClient client = new ChangeClient(cluster.metadata(), cluster.rpcClient(), cache);
@@ -124,6 +120,8 @@ public record RewriteComparison(
               case SCRIPT_8 -> () -> indexScript.createIndexes(8);
               case PG_REPACK -> () -> runPgRepack(admin, connection, liveTable);
             };
+        Jdbc.execute(connection, "VACUUM (FREEZE, ANALYZE) " + liveTable);
+        runCheckpoints(cluster, agent);
         measurements.add(
             measureRewrite(method, rewrite, connection, liveTable, traffic.getWriteLatencies()));
         if (method == Method.ROOFLINE) {
@@ -136,11 +134,36 @@ public record RewriteComparison(
     }
   }
 
+  private static SqlEndpoint getAdminEndpoint(ClusterConnection cluster, SqlEndpoint replica) {
+    return new SqlEndpoint(
+        replica.host(),
+        replica.port(),
+        PostgresRole.ADMIN.getRoleName(),
+        cluster.credentials().getPasswords().postgresSuperuser(),
+        replica.caCertificateFile());
+  }
+
+  /**
+   * Gives every method clean buffers and recycled WAL segments, on the primary and on the standbys
+   * that share its host.
+   */
+  private static void runCheckpoints(ClusterConnection cluster, SqlEndpoint primary)
+      throws SQLException {
+    Set<SqlEndpoint> replicas = new LinkedHashSet<>(List.of(primary));
+    cluster.metadata().query(new Query.GetTopology()).getShard(0).replicas().stream()
+        .map(nodeName -> cluster.getReplicaEndpoint(nodeName, 0))
+        .filter(replica -> replica.host().equals(primary.host()))
+        .forEach(replicas::add);
+    for (SqlEndpoint replica : replicas) {
+      try (Connection connection = getAdminEndpoint(cluster, replica).openConnection()) {
+        Jdbc.execute(connection, "CHECKPOINT");
+      }
+    }
+  }
+
   private Measurement measureRewrite(
       Method method, Rewrite rewrite, Connection connection, String liveTable, LatencyLog latencies)
       throws SQLException, IOException, InterruptedException {
-    Jdbc.execute(connection, "VACUUM (FREEZE, ANALYZE) " + liveTable);
-    Jdbc.execute(connection, "CHECKPOINT");
     long rowCount =
         Jdbc.queryOne(connection, "SELECT count(*) FROM " + liveTable, row -> row.getLong(1));
     Thread.sleep(warmup);

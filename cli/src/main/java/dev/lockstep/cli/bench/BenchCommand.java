@@ -63,6 +63,15 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--kills", paramLabel = "N", description = "Kills of the local coordinator.")
   int coordinatorKillCount;
 
+  @Option(names = "--kill-during-vote", description = "Also kills it between vote and decision.")
+  boolean killDuringVote;
+
+  @Option(
+      names = "--long-queries",
+      paramLabel = "N",
+      description = "Clients that repeat a 5 s query.")
+  int longQueryCount;
+
   @Option(names = "--chart", paramLabel = "FILE", description = "Writes latency over time as SVG.")
   @Nullable Path chartFile;
 
@@ -76,7 +85,8 @@ public final class BenchCommand implements Callable<Integer> {
                 Duration.ofSeconds(warmupSeconds),
                 change,
                 ChangeOptions.ofStrategy(strategy, maxRowsPerSecond),
-                coordinatorKillCount));
+                new ChangeBenchmark.Disturbances(
+                    coordinatorKillCount, killDuringVote, longQueryCount)));
     output.printReport(result.report(), BenchmarkConsole::printReport);
     if (chartFile != null) {
       Files.writeString(chartFile, result.chart().renderSvg());

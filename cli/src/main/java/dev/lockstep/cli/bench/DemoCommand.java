@@ -55,7 +55,7 @@ public final class DemoCommand implements Callable<Integer> {
             Duration.ofSeconds(9),
             StandardChange.A,
             ChangeOptions.ofStrategy(Strategy.COPY, rowsPerShard / COPY_SECONDS),
-            COORDINATOR_KILL_COUNT);
+            new ChangeBenchmark.Disturbances(COORDINATOR_KILL_COUNT, false, 0));
     ChangeBenchmark.Report report = console.runOnTemporaryCluster(benchmark, layout).report();
     output.printReport(report, BenchmarkConsole::printReport);
     return report.isSuccess() ? 0 : 1;

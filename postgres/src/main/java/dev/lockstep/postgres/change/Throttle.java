@@ -26,6 +26,7 @@ public final class Throttle {
   /** The free space that a change leaves to client writes and WAL. */
   public static final long DISK_RESERVE_BYTES = 512L << 20;
 
+  private static final double MIN_RATE_TO_GROWTH_RATIO = 6;
   private static final Duration MAX_BURST_TIME = Duration.ofMillis(250);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(2);
@@ -71,6 +72,19 @@ public final class Throttle {
 
   public int getMaxWorkerCount() {
     return maxWorkerCount;
+  }
+
+  /**
+   * Reports how fast the partitions that are being built grow. Their capture costs clients until
+   * the build ends, so latency never slows a build to near that rate.
+   */
+  public void recordGrowth(double bytesPerSecond) {
+    stateLock.lock();
+    try {
+      allowance.setMinimumRate(MIN_RATE_TO_GROWTH_RATIO * bytesPerSecond);
+    } finally {
+      stateLock.unlock();
+    }
   }
 
   /** Returns the number of copy chunks that may run at once. */

@@ -34,6 +34,7 @@ final class WorkerAllowance {
 
   private final int maxWorkerCount;
   private final double maxLevel;
+  private double minLevel = MIN_LEVEL;
   private double level;
   private boolean hasDecreased;
 
@@ -56,6 +57,14 @@ final class WorkerAllowance {
   /** Raises the level after a sampling interval on a shard that has no client writes. */
   void recordIdleInterval() {
     scaleLevel(4);
+  }
+
+  /**
+   * Keeps the level at or above the one that copies {@code bytesPerSecond}, up to half the maximum.
+   */
+  void setMinimumRate(double bytesPerSecond) {
+    minLevel =
+        Math.clamp(bytesPerSecond / COPY_BYTES_PER_SECOND_PER_LEVEL, MIN_LEVEL, maxLevel / 2);
   }
 
   boolean isMinimal() {
@@ -85,6 +94,6 @@ final class WorkerAllowance {
   }
 
   private void scaleLevel(double factor) {
-    level = Math.clamp(level * factor, MIN_LEVEL, maxLevel);
+    level = Math.clamp(level * factor, minLevel, maxLevel);
   }
 }

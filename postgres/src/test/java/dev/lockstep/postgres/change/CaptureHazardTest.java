@@ -74,6 +74,18 @@ class CaptureHazardTest {
   }
 
   @Test
+  void keyWithoutAHashFunctionIsReplayedInParallel() throws Exception {
+    table.executeOnBoth("ALTER TABLE t ALTER id TYPE money");
+    table.buildChange("ALTER TABLE t ALTER n TYPE bigint").close();
+    table.executeOnBoth("UPDATE t SET n = 1");
+    ChangeExecution resumed = table.reopenChange();
+    resumed.startBuild();
+    waitUntilReady(resumed);
+    table.executeOnBoth("UPDATE t SET n = 2");
+    table.commitAndCompare(resumed);
+  }
+
+  @Test
   void uniqueValuesThatMoveBetweenRowsDoNotAbortAParallelReplay() throws Exception {
     table.executeOnBoth("INSERT INTO t SELECT 0, -i, -i FROM generate_series(1, 25000) i");
     table.buildChange(UNIQUE_DDL).close();

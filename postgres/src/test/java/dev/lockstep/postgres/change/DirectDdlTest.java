@@ -138,6 +138,18 @@ class DirectDdlTest {
   }
 
   @Test
+  void mirrorsWritesAfterADeferrableConstraintIsRenamed() throws Exception {
+    table.executeOnBoth("ALTER TABLE p0 ADD CONSTRAINT first_name UNIQUE (v) DEFERRABLE");
+    ChangeExecution change = table.buildChange("ALTER TABLE t ALTER n TYPE bigint");
+    change.prepare(NO_HOOK);
+    table.executeOnBoth("ALTER TABLE p0 RENAME CONSTRAINT first_name TO second_name");
+    change.drainSnapshots(NO_HOOK);
+    table.executeOnBoth("UPDATE t SET v = 9 - id WHERE id IN (3, 6)");
+
+    table.swapAndCompare(change);
+  }
+
+  @Test
   void carriesViewsTriggersAndStatisticsToTheNewTable() throws Exception {
     ChangeExecution change = table.buildChange(DDL);
     change.prepare(NO_HOOK);

@@ -41,6 +41,14 @@ class ThrottleTest {
   }
 
   @Test
+  void allowanceStaysAboveTheMinimumRate() {
+    WorkerAllowance allowance = new WorkerAllowance(8, 0.5);
+    allowance.setMinimumRate(50 << 20);
+    IntStream.range(0, 200).forEach(_ -> allowance.recordInterval(new Counts(1000, 1000)));
+    assertThat(allowance.getCopyNanos(1 << 20)).isEqualTo(20_000_000);
+  }
+
+  @Test
   void baselineIsMeasuredAgainWhenTheTrafficAloneIsSlow() {
     WriteLatencyMonitor monitor = new WriteLatencyMonitor();
     recordWrites(monitor, Duration.ofMillis(3));

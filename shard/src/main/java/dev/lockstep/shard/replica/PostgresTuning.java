@@ -53,10 +53,11 @@ public record PostgresTuning(Map<String, String> settings, int walSegmentMegabyt
     // Zero-filling a new segment blocks every commit for 30 ms or more (journal/copy-throttle.md).
     settings.put("wal_init_zero", "off");
     // Both need two segments of the largest size, which another machine may have chosen.
-    // A flush to a recycled segment allocates no blocks, and is two to seven times as fast.
+    // A flush to a recycled segment allocates no blocks, and is two to seven times as fast. The
+    // number retained is limited, because pg_rewind copies all of them.
     settings.put(
         "min_wal_size",
-        formatSize(machine.freeDiskBytes() / MEBIBYTE / machine.serverCount() / 6, 32, 16_384));
+        formatSize(machine.freeDiskBytes() / MEBIBYTE / machine.serverCount() / 6, 32, 4096));
     settings.put("max_wal_size", formatSize(diskMegabytes / 6, 32, 16_384));
     settings.put("max_slot_wal_keep_size", formatSize(diskMegabytes / 4, 16, 262_144));
     // A promoted standby had no slots, and its peer may be behind its last restartpoint.

@@ -250,6 +250,9 @@ final class BuildScheduler {
   }
 
   private void sampleSizes() throws SQLException, InterruptedException {
+    double elapsedSeconds =
+        Math.max(WRITE_RATE_WINDOW.toNanos(), System.nanoTime() - lastSizeSampleNanos) / 1e9;
+    long previousBytes = sumRunningBytes();
     lastSizeSampleNanos = System.nanoTime();
     for (PartitionSize size :
         context
@@ -260,11 +263,17 @@ final class BuildScheduler {
       long writeCount = previous == null ? 0 : size.writeCount() - previous.writeCount();
       recentWriteCounts.merge(size.oid(), writeCount, (older, newer) -> older / 2 + newer);
     }
+    context.throttle().recordGrowth((sumRunningBytes() - previousBytes) / elapsedSeconds);
+  }
+
+  private long sumRunningBytes() {
+    return threads.keySet().stream()
+        .mapToLong(build -> getSize(build.getTables()).totalBytes())
+        .sum();
   }
 
   private void startBuilds() throws SQLException, InterruptedException {
-    if (System.nanoTime() - lastSizeSampleNanos > WRITE_RATE_WINDOW.toNanos()
-        && !listWaitingBuilds().isEmpty()) {
+    if (System.nanoTime() - lastSizeSampleNanos > WRITE_RATE_WINDOW.toNanos() && !isReady()) {
       sampleSizes();
     }
     listWaitingBuilds().forEach(this::tryStartBuild);

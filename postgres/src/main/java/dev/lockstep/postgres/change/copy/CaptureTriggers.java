@@ -12,9 +12,7 @@ import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.plan.RowMapping;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Builds the triggers that follow client writes to a live partition.
@@ -78,12 +76,16 @@ final class CaptureTriggers {
    * Each row is mirrored by its own statement. An immediate check of a deferrable constraint would
    * therefore see only a part of the client's statement.
    */
-  private static final String QUERY_DEFERRALS =
+  private static final String DEFER_CONSTRAINTS =
       """
-      SELECT relname, format('SET CONSTRAINTS %s.%I DEFERRED;', connamespace::regnamespace, conname)
-      FROM pg_constraint JOIN pg_class c ON c.oid = conrelid
-      WHERE connamespace = ?::regnamespace AND condeferrable AND conparentid = 0
+      EXECUTE (SELECT coalesce(string_agg(
+          format('SET CONSTRAINTS %%s.%%I DEFERRED', connamespace::regnamespace, conname), ';'), '')
+        FROM pg_catalog.pg_constraint WHERE conrelid = %s::regclass AND condeferrable);
       """;
+
+  private static final String QUERY_HAS_DEFERRABLE_CONSTRAINT =
+      "SELECT EXISTS (SELECT FROM pg_constraint WHERE connamespace = ?::regnamespace AND"
+          + " condeferrable)";
 
   private static final String REFUSE_TRUNCATE =
       "RAISE EXCEPTION 'cannot truncate \"%\" during a schema change', TG_TABLE_NAME USING ERRCODE"
@@ -143,27 +145,21 @@ final class CaptureTriggers {
       List<PartitionTables> partitions)
       throws SQLException {
     String keyMatch = new NameBinder(connection, layout).bindKeyMatch(mapping);
-    List<Map.Entry<String, String>> deferrals =
-        Jdbc.queryList(
-            connection,
-            QUERY_DEFERRALS,
-            row -> Map.entry(row.getString(1), row.getString(2)),
-            quoteIdentifier(layout.shadowNamespace()));
-    List<String> statements = new ArrayList<>();
-    for (PartitionTables partition : partitions) {
-      String deferral =
-          deferrals.stream()
-              .filter(
-                  entry -> List.of(layout.tableName(), partition.name()).contains(entry.getKey()))
-              .map(Map.Entry::getValue)
-              .collect(joining());
-      statements.add(buildMirrorFunction(partition, mapping, keyMatch, deferral));
-    }
-    return statements;
+    // Direct DDL can give an adopted table such a constraint later.
+    boolean defersConstraints =
+        layout.sharesNamespace()
+            || Jdbc.queryOne(
+                connection,
+                QUERY_HAS_DEFERRABLE_CONSTRAINT,
+                row -> row.getBoolean(1),
+                quoteIdentifier(layout.shadowNamespace()));
+    return partitions.stream()
+        .map(partition -> buildMirrorFunction(partition, mapping, keyMatch, defersConstraints))
+        .toList();
   }
 
   private static String buildMirrorFunction(
-      PartitionTables partition, RowMapping mapping, String keyMatch, String deferral) {
+      PartitionTables partition, RowMapping mapping, String keyMatch, boolean defersConstraints) {
     String delete =
         "DELETE FROM %s shadow USING (%s) locator WHERE %s"
             .formatted(
@@ -180,7 +176,9 @@ final class CaptureTriggers {
             mapping.buildInsert(partition.getShadowTable(), "SELECT NEW.*"),
             REFUSE_TRUNCATE,
             RAISE_SERIALIZATION_FAILURE,
-            deferral));
+            defersConstraints
+                ? DEFER_CONSTRAINTS.formatted(quoteLiteral(partition.getShadowTable()))
+                : ""));
   }
 
   /** Makes every trigger of the change do nothing. */

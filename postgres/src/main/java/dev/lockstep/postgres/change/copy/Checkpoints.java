@@ -60,7 +60,11 @@ final class Checkpoints {
   record ChangeDefinition(RowMapping mapping, String fingerprint, List<String> swapStatements) {}
 
   /** The heap blocks from {@code start} to {@code end}, exclusive. */
-  record BlockRange(long start, long end) {}
+  record BlockRange(long start, long end) {
+    String buildCondition() {
+      return "ctid >= '(%s,0)' AND ctid < '(%s,0)'".formatted(start, end);
+    }
+  }
 
   /** The change is not in a stage that permits the operation. */
   static final class UnexpectedStageException extends SQLException {

@@ -31,6 +31,7 @@ final class ChunkCopier {
   private final PartitionCheckpoint checkpoint;
   private final double rowsPerBlock;
   private final AtomicLong copiedRowCount;
+  private final HintBitWriter hintBits;
   private final Deque<BlockRange> uncopiedRanges = new ArrayDeque<>();
   private final CountDownLatch exhausted = new CountDownLatch(1);
 
@@ -41,6 +42,7 @@ final class ChunkCopier {
     this.rowsPerBlock =
         Math.max(1.0, (double) checkpoint.rowCount()) / Math.max(1, checkpoint.blockCount());
     this.copiedRowCount = copiedRowCount;
+    this.hintBits = new HintBitWriter(context, checkpoint.tables());
   }
 
   void copyChunks() throws SQLException, InterruptedException {
@@ -82,6 +84,9 @@ final class ChunkCopier {
           return;
         }
         copyChunk(chunk, bytesPerBlock);
+        if (streamIndex == 0) {
+          hintBits.recordChunk();
+        }
       }
     }
   }
@@ -120,9 +125,7 @@ final class ChunkCopier {
   private void copyChunk(BlockRange chunk, long bytesPerBlock)
       throws SQLException, InterruptedException {
     PartitionTables partition = checkpoint.tables();
-    String rows =
-        "SELECT * FROM %s WHERE ctid >= '(%s,0)' AND ctid < '(%s,0)'"
-            .formatted(partition.getLiveTable(), chunk.start(), chunk.end());
+    String rows = "SELECT * FROM " + partition.getLiveTable() + " WHERE " + chunk.buildCondition();
     long estimatedRowCount = Math.round((chunk.end() - chunk.start()) * rowsPerBlock);
     context.throttle().awaitRowBudget(estimatedRowCount);
 

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one partition's log to its shadow, and keeps the log small. One thread at a time uses it.
@@ -45,6 +46,7 @@ final class LogReplayer {
   private long previousEntryCount;
   private int bucketLimit = INITIAL_BUCKET_LIMIT;
   private boolean previousRoundSlow;
+  private @Nullable String keyHash;
   private final BacklogTrend trend = new BacklogTrend();
   private long entriesSinceRotation;
   private boolean alternateSegmentActive;
@@ -158,7 +160,7 @@ final class LogReplayer {
 
   /** Replays every visible entry in the caller's transaction. */
   void replayAll(Connection connection) throws SQLException {
-    replayBucket(connection, 0, 1);
+    replayEntries(connection, "true");
   }
 
   /** Returns a failure of {@link #replayAll} with the key of the row that caused it. */
@@ -185,7 +187,7 @@ final class LogReplayer {
           context
               .connections()
               .callInSnapshot(
-                  Durability.ASYNCHRONOUS, connection -> replayBucket(connection, 0, 1)));
+                  Durability.ASYNCHRONOUS, connection -> replayEntries(connection, "true")));
     }
     return entryCount.get();
   }
@@ -197,6 +199,7 @@ final class LogReplayer {
   private boolean tryReplayInParallel(AtomicLong entryCount)
       throws SQLException, InterruptedException {
     int bucketCount = getBucketCount();
+    String hash = bucketCount == 1 ? "0" : resolveKeyHash();
     try {
       ParallelTasks.runTasks(
           bucketCount,
@@ -208,7 +211,10 @@ final class LogReplayer {
                           Durability.ASYNCHRONOUS,
                           connection -> {
                             Jdbc.execute(connection, WriterLocks.SET_SHORT_LOCK_TIMEOUT);
-                            return replayBucket(connection, bucket, bucketCount);
+                            return replayEntries(
+                                connection,
+                                "(%s & 2147483647) %% %d = %d"
+                                    .formatted(hash, bucketCount, bucket));
                           })));
       return true;
     } catch (SQLException failure) {
@@ -223,11 +229,30 @@ final class LogReplayer {
     return Math.clamp(previousEntryCount / ENTRIES_PER_BUCKET, 1, bucketLimit);
   }
 
-  private long replayBucket(Connection connection, int bucket, int bucketCount)
-      throws SQLException {
+  private String resolveKeyHash() throws SQLException, InterruptedException {
+    if (keyHash == null) {
+      keyHash =
+          statements.buildKeyHash(context.connections().callWithConnection(this::isKeyHashable));
+    }
+    return keyHash;
+  }
+
+  private boolean isKeyHashable(Connection connection) throws SQLException {
+    try {
+      Jdbc.execute(connection, statements.buildHashProbe());
+      return true;
+    } catch (SQLException failure) {
+      if (!SqlState.UNDEFINED_FUNCTION.equals(failure.getSQLState())) {
+        throw failure;
+      }
+      return false;
+    }
+  }
+
+  private long replayEntries(Connection connection, String filter) throws SQLException {
     return VerbatimSql.queryOne(
         connection,
-        statements.buildIndexedReplay(bucket, bucketCount),
+        statements.buildIndexedReplay(filter),
         row -> {
           // A mismatch means that a delete matched the copy of another live row.
           if (row.getLong("actual_growth") != row.getLong("expected_growth")) {

@@ -137,7 +137,8 @@ final class PartitionBuild {
                 connection -> {
                   VerbatimSql.executeAll(
                       connection, CaptureTriggers.buildTriggerStatements(partition));
-                  long blockCount = readBlockCount(connection);
+                  long blockCount =
+                      PartitionTables.readBlockCount(connection, partition.getLiveTable());
                   context
                       .checkpoints()
                       .recordSize(
@@ -246,7 +247,7 @@ final class PartitionBuild {
   }
 
   private double sampleRowsPerBlock(Connection connection) throws SQLException {
-    long blockCount = readBlockCount(connection);
+    long blockCount = PartitionTables.readBlockCount(connection, partition.getLiveTable());
     if (blockCount == 0) {
       return 0;
     }
@@ -256,13 +257,5 @@ final class PartitionBuild {
         "SELECT count(*) FROM %s TABLESAMPLE SYSTEM (%s)"
             .formatted(partition.getLiveTable(), 100 * sampleBlockCount / blockCount),
         row -> row.getLong(1) / sampleBlockCount);
-  }
-
-  private long readBlockCount(Connection connection) throws SQLException {
-    return Jdbc.queryOne(
-        connection,
-        "SELECT pg_relation_size(?::regclass) / current_setting('block_size')::integer",
-        row -> row.getLong(1),
-        partition.getLiveTable());
   }
 }

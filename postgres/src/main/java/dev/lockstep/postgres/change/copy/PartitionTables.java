@@ -1,12 +1,23 @@
 package dev.lockstep.postgres.change.copy;
 
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.TableLayout;
+import java.sql.Connection;
+import java.sql.SQLException;
 
 /**
  * The quoted, qualified names of one partition's objects. {@code oid} is that of the live
  * partition.
  */
 record PartitionTables(TableLayout layout, long oid, String name) {
+  static long readBlockCount(Connection connection, String table) throws SQLException {
+    return Jdbc.queryOne(
+        connection,
+        "SELECT pg_relation_size(?::regclass) / current_setting('block_size')::integer",
+        row -> row.getLong(1),
+        table);
+  }
+
   String getLiveTable() {
     return layout.qualifyLive(name);
   }
