@@ -107,6 +107,21 @@ Lockstep uses no Ratis reconfiguration and never repeats a call id, so the retry
 
 The DDL, capture hazard, replica and differential tests, about 200 in all, also pass on PostgreSQL 16.14
 and 17.10. That build of 16 has no ICU, so the POSIX collation replaced the tests' ICU collation.
+The tests of the fixes also pass on 18, except those for the heartbeat and the hidden backend type,
+which were not run there.
+
+## Code written during the audit
+
+The commits from 620a5df to 1f30139 were read in the same way, except the event loop and the modules
+`bench`, `cli`, `cluster`, `dashboard`, `simulator` and `testkit`. Besides the hidden backend type:
+
+| Finding | Source | Result |
+|---|---|---|
+| The mirror function named constraints in `SET CONSTRAINTS`, which direct DDL can rename after the vote. Found by reading. | `trigger.c` `AfterTriggerSetState` | It reads the names at each write |
+| With a `min_wal_size` of up to 16 GB, each rewind would copy that much | `filemap.c` `decide_file_action` | At most 4 GB |
+
+A probe with null fields does detect a key without a hash function (`rowtypes.c` `hash_record`). Of 75
+unusual schema changes through a gateway, 74 had PostgreSQL's result; `USING tableoid` was refused.
 
 ## Open
 
