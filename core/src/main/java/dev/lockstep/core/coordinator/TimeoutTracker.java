@@ -3,6 +3,7 @@ package dev.lockstep.core.coordinator;
 import dev.lockstep.core.metadata.ActiveChange;
 import dev.lockstep.core.metadata.CoordinatorView;
 import dev.lockstep.core.model.ChangePhase;
+import dev.lockstep.core.model.ProtocolTimeouts;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -24,7 +25,14 @@ final class TimeoutTracker {
   }
 
   /** {@code subject} is a change id or shard id, and {@code startMillis} is on the quorum clock. */
-  private record Timer(Kind kind, String subject, long startMillis) {}
+  private record Timer(Kind kind, String subject, long startMillis) {
+    /** A timer that starts between two renewals is younger than the next step of the clock. */
+    long getMinimumAgeMillis(long clockMillis) {
+      long errorMillis =
+          kind == Kind.UNREACHABLE_SHARD ? 0 : ProtocolTimeouts.MAX_CLOCK_STEP_MILLIS;
+      return clockMillis - startMillis - errorMillis;
+    }
+  }
 
   private Map<Timer, Long> agesMillis = Map.of();
   private long lastViewMillis;
@@ -48,7 +56,7 @@ final class TimeoutTracker {
           Long previousAgeMillis = previousAgesMillis.get(timer);
           long ageMillis =
               Math.max(
-                  clockMillis - timer.startMillis(),
+                  timer.getMinimumAgeMillis(clockMillis),
                   previousAgeMillis == null ? 0 : previousAgeMillis + elapsedMillis);
           agesMillis.put(timer, ageMillis);
           return clockMillis - ageMillis;

@@ -3,6 +3,7 @@ package dev.lockstep.core.metadata;
 import dev.lockstep.core.metadata.CommandResult.LeaseGranted;
 import dev.lockstep.core.metadata.CommandResult.Rejected;
 import dev.lockstep.core.model.CoordinatorLease;
+import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.TimelineEvent;
 import java.util.Collections;
 import java.util.Map;
@@ -10,8 +11,6 @@ import java.util.TreeMap;
 
 /** Grants and renews the coordinator lease. Runs on the state machine's thread. */
 final class LeaseHandler {
-  /** Bounds how much of an outage one delayed renewal can add to the quorum clock. */
-  private static final long MAX_CLOCK_STEP_MILLIS = 1_000;
 
   private final MetadataState state;
 
@@ -54,7 +53,8 @@ final class LeaseHandler {
       state.lease =
           new CoordinatorLease(
               lease.epoch(), lease.holder(), lease.requestId(), command.renewalCount());
-      state.quorumClockMillis += Math.clamp(command.elapsedMillis(), 0, MAX_CLOCK_STEP_MILLIS);
+      state.quorumClockMillis +=
+          Math.clamp(command.elapsedMillis(), 0, ProtocolTimeouts.MAX_CLOCK_STEP_MILLIS);
       Map<Integer, Long> unreachable = new TreeMap<>();
       for (int shardId : command.unreachableShardIds()) {
         unreachable.put(

@@ -11,5 +11,8 @@ public final class ProtocolTimeouts {
   /** The time with a metadata quorum after which an open vote aborts. */
   public static final long VOTE_TIMEOUT_MILLIS = 30_000;
 
+  /** Bounds how much of an outage one delayed renewal can add to the quorum clock. */
+  public static final long MAX_CLOCK_STEP_MILLIS = 1_000;
+
   private ProtocolTimeouts() {}
 }
