@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class AdminSession implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AdminSession.class);
+  private static final int MAX_QUERY_ATTEMPTS = 100;
 
   private final PostgresLogin login;
   private final Duration timeout;
@@ -32,8 +33,18 @@ final class AdminSession implements AutoCloseable {
     this.timeout = timeout;
   }
 
+  /** Repeats a query that recovery cancels, which a lagging standby does without any delay. */
   <T> T queryOne(String sql, Jdbc.RowMapper<T> mapper, Object... parameters) throws SQLException {
-    return callWithConnection(open -> Jdbc.queryOne(open, sql, mapper, parameters));
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return callWithConnection(open -> Jdbc.queryOne(open, sql, mapper, parameters));
+      } catch (SQLException failure) {
+        if (!SqlState.SERIALIZATION_FAILURE.equals(failure.getSQLState())
+            || attemptCount == MAX_QUERY_ATTEMPTS) {
+          throw failure;
+        }
+      }
+    }
   }
 
   void execute(String sql) throws SQLException {

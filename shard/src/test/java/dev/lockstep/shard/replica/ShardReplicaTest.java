@@ -16,6 +16,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -195,6 +196,26 @@ class ShardReplicaTest {
       await()
           .atMost(ReplicaSetFixture.TIMEOUT)
           .until(() -> Jdbc.queryOne(admin, sql, row -> row.getBoolean(1)));
+    }
+  }
+
+  @Test
+  void repeatsAStandbyQueryThatConflictsWithRecovery() throws Exception {
+    assertAllReplicasContain();
+    try (AdminSession session = new AdminSession(shard.getServer(SECOND), Duration.ZERO);
+        AdminSession observer = new AdminSession(shard.getServer(SECOND), Duration.ZERO)) {
+      String sql = "SELECT count(*), pg_sleep(60 * (1 - count(*))) FROM public.events";
+      FutureTask<Long> rowCount =
+          new FutureTask<>(() -> session.queryOne(sql, row -> row.getLong(1)));
+      Thread.startVirtualThread(rowCount);
+      String isSleeping = "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+      await()
+          .atMost(ReplicaSetFixture.TIMEOUT)
+          .until(() -> observer.queryOne(isSleeping, row -> row.getBoolean(1)));
+
+      executeOnPrimary("BEGIN; LOCK events; INSERT INTO events VALUES (1); COMMIT");
+
+      assertThat(rowCount.get()).isOne();
     }
   }
 
