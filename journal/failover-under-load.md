@@ -43,11 +43,11 @@ One standby's recovery process was stopped 80% of the time, at 35,000 rows/s, on
 | Before | 1,577 MiB | 52.4 s |
 | After, with a limit of 1.5 s | 79 MiB | 5.3 s |
 | After, with a limit of 1 s, at a load average of 217 | 82 MiB | 60.8 s; 15.9 s before the change |
+| At `94e4f32`, half the initial rows, at a load average of 104 | 40 MiB | 10.9 s; serving after 6.7 s |
 
-The second run misses the target. Its copy was already held; the clients' own WAL used nearly all of
+All miss the target. In the second the copy was already held; the clients' own WAL used nearly all of
 that standby's replay rate. Removing this case needs a WAL receiver that acknowledges without replay,
-which was not built. The third run was overloaded, but it exposed the second bug below, and was not
-repeated after the fix.
+which was not built. The third run was overloaded, but it exposed the second bug below.
 
 ## Two bugs that appear only under load
 
