@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one partition's log to its shadow, and keeps the log small. One thread at a time uses it.
@@ -46,7 +45,6 @@ final class LogReplayer {
   private long previousEntryCount;
   private int bucketLimit = INITIAL_BUCKET_LIMIT;
   private boolean previousRoundSlow;
-  private @Nullable String keyHash;
   private final BacklogTrend trend = new BacklogTrend();
   private long entriesSinceRotation;
   private boolean alternateSegmentActive;
@@ -160,7 +158,7 @@ final class LogReplayer {
 
   /** Replays every visible entry in the caller's transaction. */
   void replayAll(Connection connection) throws SQLException {
-    replayEntries(connection, "true");
+    replayBucket(connection, 0, 1);
   }
 
   /** Returns a failure of {@link #replayAll} with the key of the row that caused it. */
@@ -187,7 +185,7 @@ final class LogReplayer {
           context
               .connections()
               .callInSnapshot(
-                  Durability.ASYNCHRONOUS, connection -> replayEntries(connection, "true")));
+                  Durability.ASYNCHRONOUS, connection -> replayBucket(connection, 0, 1)));
     }
     return entryCount.get();
   }
@@ -199,7 +197,6 @@ final class LogReplayer {
   private boolean tryReplayInParallel(AtomicLong entryCount)
       throws SQLException, InterruptedException {
     int bucketCount = getBucketCount();
-    String hash = bucketCount == 1 ? "0" : resolveKeyHash();
     try {
       ParallelTasks.runTasks(
           bucketCount,
@@ -211,10 +208,7 @@ final class LogReplayer {
                           Durability.ASYNCHRONOUS,
                           connection -> {
                             Jdbc.execute(connection, WriterLocks.SET_SHORT_LOCK_TIMEOUT);
-                            return replayEntries(
-                                connection,
-                                "(%s & 2147483647) %% %d = %d"
-                                    .formatted(hash, bucketCount, bucket));
+                            return replayBucket(connection, bucket, bucketCount);
                           })));
       return true;
     } catch (SQLException failure) {
@@ -229,30 +223,11 @@ final class LogReplayer {
     return Math.clamp(previousEntryCount / ENTRIES_PER_BUCKET, 1, bucketLimit);
   }
 
-  private String resolveKeyHash() throws SQLException, InterruptedException {
-    if (keyHash == null) {
-      keyHash =
-          statements.buildKeyHash(context.connections().callWithConnection(this::isKeyHashable));
-    }
-    return keyHash;
-  }
-
-  private boolean isKeyHashable(Connection connection) throws SQLException {
-    try {
-      Jdbc.execute(connection, statements.buildHashProbe());
-      return true;
-    } catch (SQLException failure) {
-      if (!SqlState.UNDEFINED_FUNCTION.equals(failure.getSQLState())) {
-        throw failure;
-      }
-      return false;
-    }
-  }
-
-  private long replayEntries(Connection connection, String filter) throws SQLException {
+  private long replayBucket(Connection connection, int bucket, int bucketCount)
+      throws SQLException {
     return VerbatimSql.queryOne(
         connection,
-        statements.buildIndexedReplay(filter),
+        statements.buildIndexedReplay(bucket, bucketCount),
         row -> {
           // A mismatch means that a delete matched the copy of another live row.
           if (row.getLong("actual_growth") != row.getLong("expected_growth")) {

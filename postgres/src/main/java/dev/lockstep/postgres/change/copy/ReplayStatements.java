@@ -26,25 +26,13 @@ record ReplayStatements(PartitionTables partition, RowMapping mapping) {
       FROM entries
       """;
 
-  /**
-   * Returns an expression that hashes a logged key. Its text is the fallback for a type without a
-   * hash function, and costs several times as much.
-   */
-  String buildKeyHash(boolean hashable) {
-    String key = "ROW(" + Sql.joinIdentifiers(mapping.sourceKey()) + ")";
-    return hashable ? "hash_record(" + key + ")" : "hashtext(" + key + "::text)";
-  }
-
-  /** Returns a query that fails with 42883 unless every key column has a hash function. */
-  String buildHashProbe() {
-    return "SELECT %s FROM (SELECT (NULL::%s).*) entry"
-        .formatted(buildKeyHash(true), partition.getLogTable());
-  }
-
-  /**
-   * Replays the entries that satisfy {@code filter}, by index lookups. It must select whole keys.
-   */
-  String buildIndexedReplay(String filter) {
+  /** Replays the keys that hash to {@code bucket}, by index lookups. */
+  String buildIndexedReplay(int bucket, int bucketCount) {
+    String filter =
+        bucketCount == 1
+            ? "true"
+            : "(hashtext(ROW(%s)::text) & 2147483647) %% %d = %d"
+                .formatted(Sql.joinIdentifiers(mapping.sourceKey()), bucketCount, bucket);
     // The statistics of a new or fast-growing partition would select a sequential scan per key.
     return "SET LOCAL enable_seqscan = off; "
         + buildReplay(filter, buildIndexedDelete("entries"))
