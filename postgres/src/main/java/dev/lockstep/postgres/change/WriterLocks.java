@@ -84,8 +84,18 @@ public final class WriterLocks {
 
   private record Writer(String transactionId, int pid) {}
 
+  /** On a saturated server, each partition would otherwise repeat the same failing attempts. */
+  private record TimeoutIncrease(Duration timeout, long timeNanos) {
+    private static final Duration LIFETIME = Duration.ofSeconds(30);
+
+    Duration getInitialTimeout() {
+      return System.nanoTime() - timeNanos < LIFETIME.toNanos() ? timeout : SHORT_TIMEOUT;
+    }
+  }
+
   private final ChangeConnections connections;
   private final Map<String, String> waitsByTable = new ConcurrentHashMap<>();
+  private volatile TimeoutIncrease lastIncrease = new TimeoutIncrease(SHORT_TIMEOUT, 0);
 
   public WriterLocks(ChangeConnections connections) {
     this.connections = connections;
@@ -107,13 +117,14 @@ public final class WriterLocks {
   public void runWhenUnblocked(LockedTransaction transaction)
       throws SQLException, InterruptedException {
     try {
-      Duration timeout = SHORT_TIMEOUT;
+      Duration timeout = lastIncrease.getInitialTimeout();
       for (int attempt = 1; !tryTransaction(transaction, timeout); attempt++) {
         awaitWriters(transaction.table(), () -> false);
         // Writers run unblocked for at least 80% of the time.
         Thread.sleep(timeout.multipliedBy(4));
         if (attempt % ATTEMPTS_PER_TIMEOUT == 0 && timeout.compareTo(MAX_TIMEOUT) < 0) {
           timeout = timeout.multipliedBy(2);
+          lastIncrease = new TimeoutIncrease(timeout, System.nanoTime());
         }
       }
     } finally {

@@ -3,8 +3,10 @@ package dev.lockstep.postgres.change;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.change.WriteLatencyMonitor.Counts;
 import dev.lockstep.postgres.server.TemporaryPostgres;
+import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +109,24 @@ class ThrottleTest {
       TableFixture.waitUntil(
           () ->
               throttle.runTask(100, workerCount -> workerCount) == environment.getMaxWorkerCount());
+    }
+  }
+
+  @Test
+  void largeNewestPartitionIsNotCapturedBeforeSmallOlderOnes() throws Exception {
+    try (TableFixture table = TableFixture.createStandardTable(POSTGRES, 30)) {
+      table.executeOnBoth("INSERT INTO t SELECT 2, -i, i FROM generate_series(1, 30000) i");
+      Connection writer = table.openTransaction("LOCK TABLE p0 IN ROW EXCLUSIVE MODE");
+      ChangeExecution change = table.beginChange("ALTER TABLE t ADD x int");
+      change.startBuild();
+      TableFixture.waitUntil(
+          () ->
+              String.valueOf(change.getProgress().waitingFor())
+                  .contains("open write transactions"));
+      assertThat(change.getProgress().partitions().get("p2").phase())
+          .isEqualTo(PartitionPhase.PENDING);
+      writer.commit();
+      table.commitAndCompare(change);
     }
   }
 

@@ -200,11 +200,12 @@ final class BuildScheduler {
     context.throttle().checkFreeDisk(0);
     if (!initialized) {
       EmptyPartitions.capturePartitions(context);
+      boolean predecessorsStarted = true;
       for (PartitionBuild build : listWaitingBuilds()) {
         if (!isSmall(build)) {
           build.detachEarly();
-          tryStartBuild(build);
         }
+        predecessorsStarted = predecessorsStarted && !isSmall(build) && tryStartBuild(build);
       }
       initialized = true;
     }
@@ -276,7 +277,11 @@ final class BuildScheduler {
     if (System.nanoTime() - lastSizeSampleNanos > WRITE_RATE_WINDOW.toNanos() && !isReady()) {
       sampleSizes();
     }
-    listWaitingBuilds().forEach(this::tryStartBuild);
+    for (PartitionBuild build : listWaitingBuilds()) {
+      if (!tryStartBuild(build)) {
+        return;
+      }
+    }
   }
 
   /** Returns the builds that are not running, in the order in which they should start. */
@@ -294,14 +299,14 @@ final class BuildScheduler {
         .toList();
   }
 
-  private void tryStartBuild(PartitionBuild build) {
-    if (canStart(build)) {
-      threads.put(
-          build,
-          Thread.ofVirtual()
-              .name("build-" + build.getTables().name())
-              .start(() -> runBuild(build)));
+  private boolean tryStartBuild(PartitionBuild build) {
+    if (!canStart(build)) {
+      return false;
     }
+    threads.put(
+        build,
+        Thread.ofVirtual().name("build-" + build.getTables().name()).start(() -> runBuild(build)));
+    return true;
   }
 
   /**
