@@ -41,6 +41,8 @@ overflow the snapshot cache of every other backend. After an error the batch rol
 writes before the failed one. That write then runs first, so its error is true of committed data: a
 duplicate of a row that later rolled back is never reported.
 
+The three serial queues were later replaced by one that tracks rows: see [event-loop.md](event-loop.md).
+
 ## Faults found by reading
 
 - A deferred constraint was checked at the shared commit, so one client's write could satisfy it for
