@@ -76,6 +76,20 @@ committed change, so it now refuses batched writes at once, and all clients of a
 `GetCatalog` that overlaps the swap. Giving gateways the catalog even earlier would lengthen the stall:
 a write of the new version waits until its shard has swapped.
 
+## Result
+
+620a5df against 1f30139, which also has unrelated changes; alternately, 26 s at 60,000/s, new clusters:
+
+| | p50, ms | p99, ms | Cores | Of which clients | Context switches/ms |
+|---|---|---|---|---|---|
+| Before | 901, 10.8, 508 | 1,475, 41, 1,147 | 20.6-22.3 | 6.2-7.1 | 209-281 |
+| After | 7.1, 8.1, 7.3 | 18, 74, 76 | 15.2-16.2 | 2.8-3.1 | 162-172 |
+
+Gateways went from 4.8 to 3.4 cores, but the busiest primary with its agent only from 3.8 to 3.4. The
+cause of the two p99 values near 75 ms is unknown; the six variants above had none over 27 ms. p99 after
+a swap at 30,000/s went from 139 to 27 ms, in one run each. The targets of 10 ms at p99 and 100 ms for
+the longest write are still missed. 100-row inserts (255,000 rows/s before) were not measured again.
+
 ## Not built
 
 - COMMIT in the batch's round trip: the agent must first see each merged row count and result size, and
