@@ -68,9 +68,9 @@ those in neither the first nor the last schema get columns, so ordinary changes 
 **Names.** Each table has its own namespace, so PostgreSQL saw no collision with another table's
 relations. Comparing the final index names would refuse `CREATE INDEX IF NOT EXISTS` and generated names,
 where PostgreSQL skips or appends a number. Planning instead adds a placeholder for each colliding name
-and runs the DDL again. The check for `CREATE TABLE` is on shard 0 and not in the metadata state machine,
-where a new rejection would change the replay of existing logs; two concurrent `CREATE TABLE` statements
-can therefore still take one index name.
+and runs the DDL again. The check for `CREATE TABLE` is on shard 0, so two concurrent statements could
+take one index name. The metadata state machine now rejects the second, and the gateway validates it again.
+The command carries a flag for that check, because a new rejection would change the replay of existing logs.
 
 **Differential runs.** After these fixes, 450 new seeds showed no difference: 225 each on PostgreSQL 15.20
 and 18.6, of which 240 ran at commit 7955b7c and the others at 78ae33a. Each seed makes 8 changes in each

@@ -122,23 +122,27 @@ The commits from 620a5df to 1f30139 were read in the same way, except the event 
 A probe with null fields does detect a key without a hash function (`rowtypes.c` `hash_record`). Of 75
 unusual schema changes through a gateway, 74 had PostgreSQL's result; `USING tableoid` was refused.
 
+## Findings fixed afterwards
+
+Each has a test that fails without its fix.
+
+| Finding | Fix | Rejected options |
+|---|---|---|
+| On an adopted server, another schema's table was routed as the sharded one under a client's search path | `SearchPathResolver` asks shard 0 for the schema and qualifies the name, in queries, COPY and DDL | A refusal on the shard misses DDL, which reaches no session. A cache misses direct DDL. |
+| `nextval` in a view or a final query waited for no standby | A session that can have called it commits explicitly, before the writers, and its failure fails the transaction. A merge session rolls back, so the client's session on that shard writes a WAL record. | A probe after every autocommit read would slow reads by key. Treating the session as a writer reports 40003 for a read. |
+| `ON CONFLICT DO UPDATE` reported a repeated key only within one batch | Several batches run in one subtransaction per shard, and the update's condition fails on a row with that `xmin`. One batch runs as before. | Keys in the gateway need unbounded memory and each index's equality. Temporary tables cannot be prepared. `cmin` can be a combo id. |
+| `lock_timeout` applied to each partition | `statement_timeout` limits the `LOCK TABLE` | A total limit on the final 640 ms attempts too: direct writers of many partitions could prevent the lock indefinitely |
+| Ratis closed its server after a failure of its log worker | The process starts a new one, which distrusts its disk as after any start | Exiting relies on a supervisor, which a local cluster lacks |
+| An untyped constant that is compared with a `USING` column was read in the sharded table's type | If the types can differ, it is not pushed down, and prunes only if every type reads it equally | |
+| A rewritten INSERT accepted a key of type text or a second `GENERATED ALWAYS` value, and its parts inferred parameter types separately | PostgreSQL analyzes the original once per statement text | |
+| `idle_in_transaction_session_timeout` expired on an unused shard | The gateway applies it. The agent stops PostgreSQL's timer with a Flush message. | Not setting it on the shards changes `current_setting` |
+
+The cost of the added round trips was not measured: a lookup per unqualified name under such a search path,
+and a commit for an autocommit read that names an unpartitioned relation or an unknown function on shard 0.
+
 ## Open
 
-- `INSERT … SELECT … ON CONFLICT DO UPDATE` reports a repeated key only within one batch.
-- A `nextval` in a view that an autocommit statement reads, or in the final query of a cross-shard
-  read, still waits for no standby.
-- `lock_timeout` applies to each partition of a `LOCK TABLE`, so writers that name partitions directly
-  can extend one attempt beyond 40 ms.
-- An unqualified name is routed as the sharded table even if the client's search path on an adopted
-  server resolves it to another schema's table.
-- An untyped constant that is compared with a `USING` column is read in the sharded table's type,
-  although the merged type differs if a `date` is joined to a `timestamp`.
-- A rewritten INSERT can succeed where PostgreSQL rejects the original: a key expression of type text,
-  or a value for a second `GENERATED ALWAYS` column. If it is split, each part infers the type of a
-  repeated untyped parameter by itself.
 - `SET TRANSACTION READ ONLY` after writes on two shards makes the commit fail with 25006.
 - `pg_rewind` copies all of the source's `pg_wal`, including recycled segments (`filemap.c`
   `decide_file_action`; 259 MB for a directory of 257 MB on 15 and 18). A rejoin therefore takes longer
   with a larger `min_wal_size` or `wal_keep_size`.
-- Ratis closes its server after an unexpected exception in its log worker. The process then stays up, and
-  the replica takes no part until it is restarted.

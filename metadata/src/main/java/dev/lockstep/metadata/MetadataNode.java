@@ -8,19 +8,25 @@ import dev.lockstep.rpc.Metrics;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.NodeRelocation;
 import dev.lockstep.rpc.NodeRole;
+import dev.lockstep.rpc.PeriodicTask;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A metadata process: serves {@link MetadataMethods} from its {@link RaftReplica}. Thread-safe. */
 public final class MetadataNode implements LeaderCandidate, NodeRelocation.Listener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataNode.class);
+  private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(2);
 
   private final NodeContext context;
   private final ServingLeaseTracker servingLeases = new ServingLeaseTracker();
+  private final PeriodicTask supervisor =
+      new PeriodicTask("raft-supervisor", SUPERVISION_INTERVAL, this::restartClosedReplica);
   private volatile RaftReplica replica;
+  private boolean closed;
 
   private MetadataNode(NodeContext context) throws IOException {
     this.context = context;
@@ -43,6 +49,7 @@ public final class MetadataNode implements LeaderCandidate, NodeRelocation.Liste
         .register(MetadataMethods.GET_LEASE_AGE, node.servingLeases::getLeaseAgeMillis);
     context.rpcServer().register(RestoreRequest.METHOD, node::restoreReplica);
     node.registerGauges();
+    node.supervisor.start();
     return node;
   }
 
@@ -85,7 +92,18 @@ public final class MetadataNode implements LeaderCandidate, NodeRelocation.Liste
 
   @Override
   public synchronized void close() throws IOException {
+    closed = true;
+    supervisor.close();
     replica.close();
+  }
+
+  /** Ratis closes its server after a failure of its log worker or its state machine updater. */
+  private synchronized void restartClosedReplica() throws IOException {
+    if (!closed && !replica.getInfo().isAlive()) {
+      LOG.warn("the Raft server has closed; restarting it");
+      replica.close();
+      replica = new RaftReplica(context, null);
+    }
   }
 
   private synchronized String restoreReplica(RestoreRequest request) throws IOException {

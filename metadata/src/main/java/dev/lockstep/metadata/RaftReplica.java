@@ -60,8 +60,14 @@ final class RaftReplica implements AutoCloseable {
             .build();
     // Ratis keeps the first address of a peer, so those of the cluster file override the log's.
     server.getServerRpc().addRaftPeers(group.getPeers());
-    server.start();
-    division = server.getDivision(group.getGroupId());
+    try {
+      server.start();
+      division = server.getDivision(group.getGroupId());
+    } catch (IOException | RuntimeException failure) {
+      // The next attempt needs the port and the storage lock.
+      server.close();
+      throw failure;
+    }
     readBarrier = new ReadBarrier(context, division, gate, followers);
     redundancyBarrier = new RedundancyBarrier(context, division, followers);
     diskVerifier = new DiskVerifier(context, division, disk, gate, readBarrier);

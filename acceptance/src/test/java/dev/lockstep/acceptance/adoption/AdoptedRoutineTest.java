@@ -2,18 +2,25 @@ package dev.lockstep.acceptance.adoption;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.external.Fleet;
 import dev.lockstep.testkit.TestCluster;
 import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -22,6 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** Through a gateway, a routine of an adopted server must not read that server's partitions. */
 @Timeout(180)
@@ -153,6 +162,110 @@ class AdoptedRoutineTest {
     SERVERS.getFirst().executeAsAdmin(definition + "count_events()");
     assertSqlState("0A000", update);
     executeSql("DROP FUNCTION compute_rank");
+  }
+
+  @Test
+  void resolvesTableNamesByTheSearchPath() throws Exception {
+    for (PlainServer server : SERVERS) {
+      server.executeAsAdmin(
+          """
+          CREATE SCHEMA archive AUTHORIZATION lockstep_app CREATE TABLE events (bucket int, id int);
+          CREATE SCHEMA staging AUTHORIZATION lockstep_app;
+          INSERT INTO archive.events VALUES (2, 1);
+          """);
+    }
+    String countRows = "SELECT count(*) FROM events";
+    try (Connection connection = cluster.connectToGateway()) {
+      Jdbc.execute(connection, "SET search_path = archive, public");
+      assertThat(queryLong(connection, countRows)).isOne();
+      Jdbc.execute(connection, "INSERT INTO events VALUES (2, 2), (99, 3)");
+      CopyManager copy = connection.unwrap(PGConnection.class).getCopyAPI();
+      copy.copyIn("COPY events FROM STDIN", new StringReader("3\t4\n"));
+      assertThat(copy.copyOut("COPY events TO STDOUT", new StringWriter())).isEqualTo(4);
+      assertThat(copy.copyOut("COPY (TABLE events) TO STDOUT", new StringWriter())).isEqualTo(4);
+      Jdbc.execute(connection, "ALTER TABLE events ADD weight int DEFAULT 2");
+      assertThat(queryLong(connection, "SELECT sum(weight) FROM archive.events")).isEqualTo(8);
+      Jdbc.execute(connection, "TRUNCATE events");
+      assertThat(queryLong(connection, countRows)).isZero();
+      Jdbc.execute(connection, "BEGIN; DROP TABLE events");
+      assertThat(queryLong(connection, countRows)).isEqualTo(8000);
+      Jdbc.execute(connection, "ROLLBACK");
+      for (String searchPath : List.of("public, archive", "staging, public, archive")) {
+        Jdbc.execute(connection, "SET search_path = " + searchPath);
+        assertThat(queryLong(connection, countRows)).isEqualTo(8000);
+        assertThat(queryLong(connection, "SELECT count(events_3.id) FROM events_3"))
+            .isEqualTo(2000);
+      }
+    }
+    assertSqlState("42P01", "SET search_path = staging; DROP TABLE events_3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE next_number",
+        "SELECT nextval('numbers'), count(*) FROM events",
+        "SELECT nextval('numbers'), rank() OVER (ORDER BY id) FROM events LIMIT 1"
+      })
+  void answersNextvalOnlyOnceItHasReplicated(String sql) throws Exception {
+    for (PlainServer server : SERVERS) {
+      // One WAL record covers 32 values, so the query's nextval writes none.
+      server.executeAsAdmin(
+          """
+          SET ROLE lockstep_app;
+          CREATE SEQUENCE IF NOT EXISTS numbers;
+          CREATE OR REPLACE VIEW next_number AS SELECT nextval('numbers');
+          TABLE next_number;
+          """);
+    }
+    try (Connection admin = SERVERS.getFirst().connectAsAdmin();
+        Connection gateway = cluster.connectToGateway();
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      long previousValue = queryLong(gateway, sql);
+      Future<Long> value;
+      try {
+        setStandbyNames(admin, "absent");
+        value = executor.submit(() -> queryLong(gateway, sql));
+        String countWaits =
+            "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename ="
+                + " 'lockstep_app'";
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> value.isDone() || queryLong(admin, countWaits) > 0);
+        assertThat(value).isNotDone();
+      } finally {
+        setStandbyNames(admin, "");
+      }
+      assertThat(value.get()).isGreaterThan(previousValue);
+    }
+  }
+
+  @Test
+  void createsATrustedExtensionIfTheApplicationRoleIsPermitted() throws SQLException {
+    assertSqlState("42501", "CREATE EXTENSION citext");
+    SERVERS.getFirst().executeAsAdmin("GRANT CREATE ON DATABASE lockstep TO lockstep_app");
+    executeSql("CREATE EXTENSION citext");
+    try (Connection connection = cluster.connectToGateway()) {
+      assertThat(queryLong(connection, "SELECT ('a'::citext = 'A')::int")).isOne();
+    }
+    executeSql("DROP EXTENSION citext");
+  }
+
+  /** The checkpointer publishes the setting to committing backends before its next checkpoint. */
+  private static void setStandbyNames(Connection admin, String names) throws SQLException {
+    Jdbc.execute(admin, "ALTER SYSTEM SET synchronous_standby_names = '" + names + "'");
+    Jdbc.execute(admin, "SELECT pg_reload_conf()");
+    await()
+        .until(
+            () -> Jdbc.queryOne(admin, "SHOW synchronous_standby_names", row -> row.getString(1)),
+            names::equals);
+    Jdbc.execute(admin, "CHECKPOINT");
+    // The first nextval after a checkpoint writes WAL.
+    Jdbc.execute(admin, "SET synchronous_commit = local; TABLE public.next_number");
+  }
+
+  private static long queryLong(Connection connection, String sql) throws SQLException {
+    return Jdbc.queryOne(connection, sql, row -> row.getLong(1));
   }
 
   @Test

@@ -238,6 +238,9 @@ class AdoptionTest {
     } finally {
       cluster.runCli("cluster", "down", newCluster);
     }
+    // The capacity is added to a running cluster whose table has already been changed.
+    runCli(0, "adopt", shardFile, "events");
+    runCli(0, "alter", "-c", IN_PLACE.formatted("events"));
     Files.write(
         Path.of(shardFile),
         servers.stream().map(server -> server.formatUrl() + "&disk_capacity=20MB").toList());

@@ -14,6 +14,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -53,6 +54,59 @@ class JdbcSessionTest {
       insert.setInt(1, index * 1001 % 3000);
       insert.setString(2, "note " + index);
       insert.addBatch();
+    }
+  }
+
+  @Test
+  void idleTimeoutEndsOnlyATransactionThatIsIdleOnAllShards() throws Exception {
+    try (Connection connection = GATEWAY.createTable("idling");
+        Connection other = GATEWAY.openConnection(0)) {
+      Jdbc.execute(
+          connection,
+          """
+          SET idle_in_transaction_session_timeout = '1s';
+          BEGIN;
+          INSERT INTO idling VALUES (1), (1001), (2001);
+          SELECT pg_sleep(2);
+          COMMIT
+          """);
+      Jdbc.execute(connection, "BEGIN; UPDATE idling SET amount = 100");
+      // Waits for the row locks of the idle transaction.
+      Jdbc.execute(other, "UPDATE idling SET amount = amount + 1");
+      assertThat(queryText(other, "SELECT sum(amount) FROM idling")).isEqualTo("3");
+      assertSqlState("25P03", () -> Jdbc.execute(connection, "COMMIT"));
+    }
+  }
+
+  @Test
+  void concurrentTablesGetDistinctIndexNames() throws Exception {
+    // The generated index names are equal after their truncation to 63 bytes.
+    String prefix = "c".repeat(60);
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection connection = GATEWAY.openConnection(0)) {
+      List<Future<Boolean>> creations = new ArrayList<>();
+      for (int index = 0; index < 4; index++) {
+        String sql =
+            "CREATE TABLE " + prefix + index + " (id int PRIMARY KEY) PARTITION BY RANGE (id)";
+        creations.add(
+            executor.submit(
+                () -> {
+                  try (Connection creator = GATEWAY.openConnection(0)) {
+                    Jdbc.execute(creator, sql);
+                    return true;
+                  }
+                }));
+      }
+      for (Future<Boolean> creation : creations) {
+        creation.get();
+      }
+      assertThat(
+              queryText(
+                  connection,
+                  "SELECT count(DISTINCT indexname) FROM pg_indexes WHERE tablename ^@ '"
+                      + prefix
+                      + "'"))
+          .isEqualTo("4");
     }
   }
 

@@ -9,11 +9,14 @@ import dev.lockstep.client.MetadataMethods;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.CoordinatorLease;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MetadataGroupTest {
@@ -35,6 +38,30 @@ class MetadataGroupTest {
           group.assertReplicaContainsKey(index, key);
         }
       }
+    }
+  }
+
+  @Test
+  void replicaRestartsARaftServerThatClosedItself() throws Exception {
+    try (MetadataGroup group = new MetadataGroup()) {
+      group.writeKey("before");
+      int leader = group.waitForLeader();
+      int follower = (leader + 1) % 5;
+      IntStream.range(0, 5).forEach(index -> group.assertReplicaContainsKey(index, "before"));
+      // A new term closes the open segment, and the log worker fails if that file is missing.
+      try (Stream<Path> files = Files.walk(group.getReplica(follower).getDataDirectory())) {
+        Files.delete(
+            files
+                .filter(file -> file.getFileName().toString().startsWith("log_inprogress_"))
+                .findAny()
+                .orElseThrow());
+      }
+      group.killReplicas(leader);
+      group.writeKey("after");
+      group.startReplicas(leader);
+      group.writeKey("last");
+      group.assertReplicaContainsKey(follower, "last");
+      group.assertReplicaContainsKey(follower, "before");
     }
   }
 

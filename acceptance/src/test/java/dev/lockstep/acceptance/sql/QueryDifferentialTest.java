@@ -58,6 +58,22 @@ class QueryDifferentialTest {
   }
 
   @Test
+  void splitInsertInfersOneTypeForARepeatedParameter() throws Exception {
+    try (DifferentialSession session = FIXTURE.openSession(Map.of("stringtype", "unspecified"))) {
+      session.compareSql("BEGIN");
+      assertThat(
+              session.compareSql(
+                  """
+                  INSERT INTO events (id, day, label) VALUES (-7001, '2024-03-01', ?::int), \
+                  (-7002, '2024-03-02', $1), (-7003, '2024-03-03', $1) RETURNING label\
+                  """,
+                  "007"))
+          .isTrue();
+      session.compareSql("ROLLBACK");
+    }
+  }
+
+  @Test
   void fetchesInBatchesInsideTransaction() throws Exception {
     StatementGenerator generator = new StatementGenerator(DifferentialFixture.SEED);
     try (DifferentialSession session = FIXTURE.openSession(Map.of("defaultRowFetchSize", "17"))) {

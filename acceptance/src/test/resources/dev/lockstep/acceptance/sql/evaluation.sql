@@ -42,4 +42,33 @@ WITH a AS (SELECT 1 k) INSERT INTO counters (id) WITH b AS (SELECT 2) SELECT k F
 CREATE TABLE tickets (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, code int GENERATED ALWAYS AS IDENTITY) PARTITION BY RANGE (id)
 CREATE TABLE tickets_0 PARTITION OF tickets FOR VALUES FROM (0) TO (100)
 INSERT INTO tickets (code) OVERRIDING USER VALUE VALUES (500) -- unsupported
+INSERT INTO tickets (code) VALUES (500) -- error
+INSERT INTO tickets (id, code) VALUES (DEFAULT, 500) -- error
+INSERT INTO tickets DEFAULT VALUES
 DROP TABLE tickets
+
+-- A computed key needs an assignment cast.
+INSERT INTO counters (id) VALUES (btrim('4321')) -- error
+
+-- An untyped constant takes the common type of a USING column.
+SELECT count(*) FROM events JOIN (SELECT timestamp '2024-03-02' AS day) days USING (day) WHERE day < '2024-03-02 12:00'
+SELECT count(*) FROM events NATURAL JOIN (SELECT timestamptz '2024-03-03 00:00Z' AS day) days WHERE day = '2024-03-02 19:00-05'
+
+-- DO UPDATE detects a key of an earlier batch, but not one of an earlier statement.
+CREATE TABLE upserts (id int PRIMARY KEY, n int, tags int[]) PARTITION BY RANGE (id)
+CREATE TABLE upserts_0 PARTITION OF upserts FOR VALUES FROM (0) TO (100)
+CREATE TABLE upserts_1 PARTITION OF upserts FOR VALUES FROM (100) TO (MAXVALUE)
+INSERT INTO upserts SELECT i % 17000, i FROM generate_series(1, 17001) i ON CONFLICT (id) DO UPDATE SET n = excluded.n -- error
+INSERT INTO upserts AS u SELECT i % 6000, i, ARRAY[i] FROM generate_series(1, 6001) i ON CONFLICT (id) WHERE n > 0 DO UPDATE SET n = 0 WHERE u.n < 0 RETURNING id -- error
+BEGIN
+INSERT INTO upserts VALUES (1, 0), (16999, 0)
+SELECT id FROM upserts FOR UPDATE
+INSERT INTO public.upserts SELECT i, i FROM generate_series(1, 17000) i ON CONFLICT (id) DO UPDATE SET n = excluded.n
+SAVEPOINT loaded
+INSERT INTO upserts SELECT i % 17000, 0 FROM generate_series(1, 17200) i ON CONFLICT (id) DO UPDATE SET n = 0 -- error
+ROLLBACK TO loaded
+INSERT INTO upserts SELECT i % 17000 + 1, 0 FROM generate_series(1, 17200) i ON CONFLICT (id) DO UPDATE SET n = 0 WHERE false
+INSERT INTO upserts AS u SELECT * FROM upserts ON CONFLICT (id) DO UPDATE SET n = u.n + 1 WHERE u.id % 1000 = 1 RETURNING id, n
+COMMIT
+SELECT count(*), sum(n) FROM upserts
+DROP TABLE upserts

@@ -10,9 +10,19 @@ public sealed interface CatalogCommand extends Command {
   /** Returns the client's unique id of this request; a retry returns the first accepted result. */
   String requestId();
 
-  /** Creates a table with no partitions. */
-  record CreateTable(String requestId, TableDefinition definition, TableSchema schema)
-      implements CatalogCommand {}
+  /**
+   * Creates a table with no partitions.
+   *
+   * @param checksIndexNames false in the log entries of release 0.1.0, whose replay must accept the
+   *     duplicate index names that it accepted
+   */
+  record CreateTable(
+      String requestId, TableDefinition definition, TableSchema schema, boolean checksIndexNames)
+      implements CatalogCommand {
+    public CreateTable(String requestId, TableDefinition definition, TableSchema schema) {
+      this(requestId, definition, schema, true);
+    }
+  }
 
   /**
    * Records a table that exists on external servers, with all of {@code partitions} or not at all.

@@ -7,6 +7,7 @@ import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.TableSchema;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -83,8 +84,14 @@ final class CatalogHandler {
   }
 
   private CommandResult createTable(CatalogCommand.CreateTable command) {
-    if (collectRelationNames().contains(command.definition().name())) {
+    Set<String> names = collectRelationNames();
+    if (names.contains(command.definition().name())) {
       return rejectDuplicateName(command.definition().name());
+    }
+    for (TableSchema.Index index : command.schema().indexes()) {
+      if (command.checksIndexNames() && names.contains(index.name())) {
+        return rejectDuplicateName(index.name());
+      }
     }
     state.putTable(
         new Table(

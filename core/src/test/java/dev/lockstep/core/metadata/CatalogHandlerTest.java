@@ -36,6 +36,22 @@ class CatalogHandlerTest {
   }
 
   @Test
+  void rejectsADuplicateIndexNameExceptInALogEntryOfTheFirstRelease() {
+    metadata.apply(createIndexedTable("orders", true));
+    metadata.assertRejected(createIndexedTable("invoices", true), RejectionCode.DUPLICATE_RELATION);
+    assertThat(metadata.apply(createIndexedTable("invoices", false)))
+        .isInstanceOf(CommandResult.Accepted.class);
+  }
+
+  private static Command createIndexedTable(String name, boolean checksIndexNames) {
+    return new CatalogCommand.CreateTable(
+        "create-" + name,
+        new TableDefinition(name, "CREATE TABLE " + name, Map.of(), "day", KeyType.DATE),
+        new TableSchema(List.of(), List.of(new TableSchema.Index("shared_key", "DDL"))),
+        checksIndexNames);
+  }
+
+  @Test
   void changeReservesItsIndexNamesUntilItAborts() {
     metadata.apply(
         new CatalogCommand.CreateTable(

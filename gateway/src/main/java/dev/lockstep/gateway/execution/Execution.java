@@ -34,6 +34,17 @@ public record Execution(
     return new Execution(statement, List.of(), resultFormats, 0, false, NOT_DESCRIBED, false);
   }
 
+  Execution withStatement(AnalyzedStatement newStatement) {
+    return new Execution(
+        newStatement,
+        parameters,
+        resultFormats,
+        rowLimit,
+        named,
+        describedCatalogVersion,
+        pipelined);
+  }
+
   StatementTraits getTraits() {
     return statement.getTraits();
   }

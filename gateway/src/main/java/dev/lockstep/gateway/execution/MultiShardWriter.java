@@ -80,13 +80,9 @@ final class MultiShardWriter {
   }
 
   private void executeBatch(Route route) {
-    List<ShardStatement> statements =
-        route instanceof Route.SingleShard single
-            ? List.of(single.statement())
-            : ((Route.MultiShardWrite) route).statements();
     int firstRowIndex = rows.size();
     Map<Integer, Integer> pendingBytes = new HashMap<>();
-    for (ShardStatement target : statements) {
+    for (ShardStatement target : Route.getWriteStatements(route)) {
       BoundStatement statement = execution.bindStatement(query, target);
       int size = target.sql().length() + statement.bindings().length;
       // Writes that lock existing rows run one by one, so that equal statements do not deadlock.

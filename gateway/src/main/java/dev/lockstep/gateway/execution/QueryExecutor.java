@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.execution;
 
+import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.query.RowCursor;
 import dev.lockstep.gateway.routing.AnalyzedStatement;
 import dev.lockstep.gateway.routing.PlannedQuery;
@@ -9,6 +10,7 @@ import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.route.QueryPlan;
 import dev.lockstep.sql.route.Route;
 import dev.lockstep.sql.route.Router;
 import dev.lockstep.sql.route.ShardStatement;
@@ -101,6 +103,13 @@ final class QueryExecutor {
     if (!(route instanceof Route.SingleShard)) {
       transaction.getParticipants().completeDeferredWrites();
     }
+    if (query.access() == Access.READ
+        || route instanceof Route.CrossShard
+        || route instanceof Route.InsertSelect) {
+      transaction
+          .getParticipants()
+          .markSequenceUse(shardId -> mayUseSequence(execution.getTraits(), query.plan(), shardId));
+    }
     Result result;
     try {
       result =
@@ -125,6 +134,15 @@ final class QueryExecutor {
       transaction.getParticipants().commitShards();
     }
     return result;
+  }
+
+  /** Views and routines, which can call nextval, exist on shard 0 and on adopted servers. */
+  private static boolean mayUseSequence(StatementTraits traits, QueryPlan plan, int shardId) {
+    boolean mayCallRoutine = traits.callsUnknownFunction() || traits.castsToUnknownType();
+    return traits.callsNextval()
+        || (shardId == Session.HOME_SHARD_ID
+            ? mayCallRoutine || plan.hasUserRelation()
+            : mayCallRoutine && plan.getTables().stream().anyMatch(Table::isAdopted));
   }
 
   private void checkSessionFunctions(StatementTraits traits, PlannedQuery query) {

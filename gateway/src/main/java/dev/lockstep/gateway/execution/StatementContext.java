@@ -70,6 +70,22 @@ record StatementContext(Session session, Versions versions) implements QueryCont
   }
 
   @Override
+  public List<Parameter> analyzeInsert(String sql, List<Parameter> parameters) {
+    return session
+        .getServices()
+        .crossShard()
+        .analyzeInsert(
+            sql,
+            parameters,
+            versions,
+            true,
+            template -> {
+              session.completeDeferredWrites();
+              return new QueryExecutor(session).describeOnShard(Session.HOME_SHARD_ID, template);
+            });
+  }
+
+  @Override
   public int getAnyShardId() {
     return session.getRetryCount() % getShardCount();
   }

@@ -40,8 +40,14 @@ public final class StatementExecutor {
 
   /** Starts a statement; returns null if its completion was deferred on the client's channel. */
   public @Nullable Result executeStatement(Execution execution) {
+    checkTransactionState(execution.statement().getStatement());
+    return dispatchStatement(
+        execution.withStatement(
+            new SearchPathResolver(session).qualifyNames(execution.statement())));
+  }
+
+  private @Nullable Result dispatchStatement(Execution execution) {
     Statement statement = execution.statement().getStatement();
-    checkTransactionState(statement);
     if (statement instanceof Statement.Query) {
       new SchemaExecutor(session).prepareForDataAccess(statement);
       return queries.executeQuery(execution);
@@ -113,7 +119,9 @@ public final class StatementExecutor {
     transaction.getParticipants().completeDeferredWrites();
     if (statement instanceof Statement.Query) {
       new SchemaExecutor(session).prepareForDataAccess(statement);
-      return Description.decodeResponse(queries.describeQuery(analyzed, parameterTypes));
+      return Description.decodeResponse(
+          queries.describeQuery(
+              new SearchPathResolver(session).qualifyNames(analyzed), parameterTypes));
     }
     StatementTemplate template =
         new StatementTemplate(statement.sql(), parameterTypes, Versions.NONE, Access.READ, false);

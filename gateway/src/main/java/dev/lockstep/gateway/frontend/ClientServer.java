@@ -160,7 +160,7 @@ public final class ClientServer implements SocketListener.Handler {
       }
       authenticator.authenticateLogin(request.login(), reader, writer);
       loginListener.run();
-      serveSession(request, new ClientChannel(reader, writer, memory));
+      serveSession(request, new ClientChannel(socket, reader, writer, memory));
     } finally {
       connectionPermits.release();
     }

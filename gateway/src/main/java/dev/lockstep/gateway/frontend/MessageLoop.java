@@ -20,6 +20,7 @@ import dev.lockstep.wire.PayloadReader;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.LinkException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 
 /** Dispatches a client's messages, runs the simple query protocol and recovers from errors. */
@@ -191,12 +192,29 @@ final class MessageLoop {
     channel.flush();
   }
 
+  /**
+   * Only the gateway can apply this timeout: a shard is also idle while the client uses another.
+   */
+  private void checkIdleTransaction() {
+    if (session.getTransactionStatus() == 'I') {
+      return;
+    }
+    Duration timeout = session.getSessionSettings().getIdleTransactionTimeout();
+    if (timeout.isPositive() && !channel.awaitMessage(timeout)) {
+      throw new PostgresException(
+              SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+              "terminating connection due to idle-in-transaction timeout")
+          .withSeverity("FATAL");
+    }
+  }
+
   private void sendReadyForQuery() {
     reporter.reportChanges();
     channel.sendMessage(
         new Message(
             BackendType.READY_FOR_QUERY, new byte[] {(byte) session.getTransactionStatus()}));
     channel.flush();
+    checkIdleTransaction();
     channel.peekType();
     session.getRequestTimer().startRequest();
     session.getCancellation().clearRequest();

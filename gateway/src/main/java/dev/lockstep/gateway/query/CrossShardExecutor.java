@@ -2,6 +2,7 @@ package dev.lockstep.gateway.query;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.merge.PlanningSession.Column;
 import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.route.Route;
@@ -10,9 +11,11 @@ import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.StatementTemplate;
+import dev.lockstep.wire.link.Versions;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
 /**
@@ -63,25 +66,43 @@ public final class CrossShardExecutor {
   public void executeInsert(
       Route.InsertSelect route, QueryContext context, Consumer<Route> batchWriter) {
     Route.CrossShard source = route.source();
-    StatementBinder untyped = new StatementBinder(context.getVersions(), source.parameters());
-    StatementTemplate insert =
-        untyped.createTemplate(route.statement().renderWithParents(), Access.READ, false);
+    List<Parameter> parameters =
+        analyzeInsert(
+            route.statement().renderWithParents(),
+            source.parameters(),
+            context.getVersions(),
+            isCacheable(source.query()),
+            template ->
+                context
+                    .getSessions(List.of(source.getMergeShardId()), true)
+                    .getFirst()
+                    .describeStatement(template));
+    StatementBinder binder = new StatementBinder(context.getVersions(), parameters);
+    new InsertBatcher(route, context, binder.parameters(), prepareRead(source, context, binder))
+        .writeBatches(batchWriter);
+  }
+
+  /**
+   * Returns {@code parameters} with the types that PostgreSQL infers for the INSERT {@code sql}.
+   */
+  public List<Parameter> analyzeInsert(
+      String sql,
+      List<Parameter> parameters,
+      Versions versions,
+      boolean cacheable,
+      Function<StatementTemplate, Response> describer) {
+    StatementBinder untyped = new StatementBinder(versions, parameters);
+    StatementTemplate insert = untyped.createTemplate(sql, Access.READ, false);
     List<Integer> parameterTypes = insertParameterTypes.getIfPresent(insert);
     if (parameterTypes == null) {
-      Response description =
-          context
-              .getSessions(List.of(source.getMergeShardId()), true)
-              .getFirst()
-              .describeStatement(insert);
+      Response description = describer.apply(insert);
       description.awaitCompletion();
       parameterTypes = description.getParameterTypes();
-      if (isCacheable(source.query())) {
+      if (cacheable) {
         insertParameterTypes.put(insert, parameterTypes);
       }
     }
-    StatementBinder binder = untyped.withParameterTypes(parameterTypes);
-    new InsertBatcher(route, context, binder.parameters(), prepareRead(source, context, binder))
-        .writeBatches(batchWriter);
+    return untyped.withParameterTypes(parameterTypes).parameters();
   }
 
   private PreparedRead prepareRead(

@@ -131,9 +131,18 @@ final class CrossShardRead {
         finalBinder.bindTemplate(
             finalBinder.createTemplate(sql, Access.READ, reusable), getFormats(0));
     if (tables != null) {
-      tables.preventWrites(
+      boolean callsNextval =
           route.query().syntax().tokens().asList().stream()
-              .anyMatch(token -> token.isWord("nextval")));
+              .anyMatch(token -> token.isWord("nextval"));
+      tables.preventWrites(callsNextval);
+      if (callsNextval) {
+        // The merge session rolls back. The client's later commit record replicates its WAL too.
+        context
+            .getSessions(List.of(route.getMergeShardId()), true)
+            .getFirst()
+            .executeSql(WriteLocks.ASSIGN_TRANSACTION_ID)
+            .awaitCompletion();
+      }
     }
     List<ShardPortal> portals = List.of(new ShardPortal(session, statement, fetchSize));
     return new RowCursor(fields, portals, List.of(), new Window(0, Long.MAX_VALUE), tables);

@@ -26,12 +26,12 @@ final class InsertBatcher {
   private static final int MAX_BATCH_ROW_COUNT = 16_384;
   private static final long TARGET_BATCH_BYTES = 2 << 20;
 
-  private final Route.InsertSelect route;
   private final QueryContext context;
   private final List<Parameter> clientParameters;
   private final PreparedRead source;
   private final Formats formats;
-  private final @Nullable ArrayInsert arrayInsert;
+  private Route.InsertSelect route;
+  private @Nullable ArrayInsert arrayInsert;
   private @Nullable QueryPlan batchPlan;
   private int plannedRowCount;
 
@@ -44,12 +44,13 @@ final class InsertBatcher {
     this.context = context;
     this.clientParameters = clientParameters;
     this.source = source;
-    this.arrayInsert =
-        ArrayInsert.planInsert(
-            route.target(),
-            source.fields().stream().map(Field::typeOid).toList(),
-            clientParameters);
+    this.arrayInsert = planArrayInsert();
     this.formats = new Formats(source.fields().stream().map(InsertBatcher::keepsType).toList());
+  }
+
+  private @Nullable ArrayInsert planArrayInsert() {
+    return ArrayInsert.planInsert(
+        route.target(), source.fields().stream().map(Field::typeOid).toList(), clientParameters);
   }
 
   /** A text column can be a string constant, which an INSERT converts to the target's type. */
@@ -69,20 +70,38 @@ final class InsertBatcher {
       List<Message> rows = new ArrayList<>();
       int rowCount = Math.min(FIRST_BATCH_ROW_COUNT, maxRowCount);
       boolean exhausted = cursor.readRows(rowCount, rows::add) < rowCount;
-      // The first rows only give the row size. A whole batch lets DO UPDATE detect a repeated key.
+      // The first rows only give the row size.
       rowCount = exhausted ? rowCount : computeBatchSize(rows, maxRowCount);
+      RepeatedKeyCheck keyCheck = null;
       do {
         int missingCount = rowCount - rows.size();
         if (!exhausted && missingCount > 0) {
           exhausted = cursor.readRows(missingCount, rows::add) < missingCount;
         }
+        if (!exhausted && keyCheck == null && RepeatedKeyCheck.hasConflictUpdate(route)) {
+          keyCheck = enableKeyCheck();
+        }
         if (!rows.isEmpty()) {
-          batchWriter.accept(routeBatch(rows));
+          if (keyCheck == null) {
+            batchWriter.accept(routeBatch(rows));
+          } else {
+            keyCheck.writeBatch(routeBatch(rows), batchWriter);
+          }
           rowCount = computeBatchSize(rows, maxRowCount);
           rows.clear();
         }
       } while (!exhausted);
+      if (keyCheck != null) {
+        keyCheck.releaseSavepoints();
+      }
     }
+  }
+
+  /** Must precede the first batch. Within one batch, PostgreSQL detects a repeated key. */
+  private RepeatedKeyCheck enableKeyCheck() {
+    route = RepeatedKeyCheck.addCondition(route);
+    arrayInsert = planArrayInsert();
+    return new RepeatedKeyCheck(context);
   }
 
   private static int computeBatchSize(List<Message> sampleRows, int maxRowCount) {

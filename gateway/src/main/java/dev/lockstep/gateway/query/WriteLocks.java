@@ -4,6 +4,10 @@ import dev.lockstep.wire.link.ShardSession;
 
 /** Detects the writes of a routine in a transaction that is not the client's. */
 public final class WriteLocks {
+  /** Gives the current subtransaction an id and a WAL record, without locking a relation. */
+  static final String ASSIGN_TRANSACTION_ID =
+      "SELECT pg_catalog.pg_logical_emit_message(true, 'lockstep', '')";
+
   private static final String QUERY =
       """
       SELECT FROM pg_catalog.pg_locks

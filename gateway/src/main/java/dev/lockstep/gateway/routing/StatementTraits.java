@@ -16,6 +16,7 @@ import java.util.regex.Pattern;
  * @param locksExistingRows whether it has FOR UPDATE, FOR SHARE, ON CONFLICT, UPDATE or DELETE
  * @param takesSessionLock whether it takes an advisory lock that outlives the transaction
  * @param readsSequenceState whether it calls lastval or currval
+ * @param callsNextval whether it calls nextval
  * @param setConfigCalls the argument lists of its calls to set_config
  */
 public record StatementTraits(
@@ -25,9 +26,10 @@ public record StatementTraits(
     boolean returnsRows,
     boolean takesSessionLock,
     boolean readsSequenceState,
+    boolean callsNextval,
     List<TokenRange> setConfigCalls) {
   static final StatementTraits NONE =
-      new StatementTraits(false, false, false, false, false, false, List.of());
+      new StatementTraits(false, false, false, false, false, false, false, List.of());
 
   /** Keywords, type names and side-effect-free functions that can precede a parenthesis. */
   private static final Set<String> INERT_WORDS =
@@ -69,6 +71,7 @@ public record StatementTraits(
     boolean callsUnknownFunction = false;
     boolean takesSessionLock = false;
     boolean readsSequenceState = false;
+    boolean callsNextval = false;
     List<TokenRange> setConfigCalls = new ArrayList<>();
     for (int index = 0; index < tokens.size(); index++) {
       if (isUnknownCall(tokens, index)) {
@@ -76,6 +79,7 @@ public record StatementTraits(
         callsUnknownFunction = true;
         takesSessionLock |= SESSION_LOCK_FUNCTION.matcher(name).matches();
         readsSequenceState |= name.equals("lastval") || name.equals("currval");
+        callsNextval |= name.equals("nextval");
         if (name.equals("set_config")) {
           setConfigCalls.add(tokens.getGroupContent(index + 1));
         }
@@ -88,6 +92,7 @@ public record StatementTraits(
         !tokens.get(0).isAnyWord(WRITE_COMMANDS) || tokens.containsKeywords("returning"),
         takesSessionLock,
         readsSequenceState,
+        callsNextval,
         List.copyOf(setConfigCalls));
   }
 

@@ -55,6 +55,13 @@ record CatalogEditor(Session session) {
   }
 
   void createTable(Statement.CreatePartitionedTable create) {
+    createTable(create, -1);
+  }
+
+  /**
+   * Creates the table; shard 0, which names its indexes, has applied {@code syncedCatalogVersion}.
+   */
+  private void createTable(Statement.CreatePartitionedTable create, long syncedCatalogVersion) {
     String name = create.table().name();
     if (getRouter().findRelation(create.table()) != null
         || !findUnshardedNames(List.of(name)).isEmpty()) {
@@ -71,9 +78,24 @@ record CatalogEditor(Session session) {
       case ShardMethods.Refusal refusal ->
           throw new SqlException(refusal.sqlState(), refusal.message(), null);
       case ShardMethods.Validated table -> {
-        if (!executeCreation(
-            new CatalogCommand.CreateTable(
-                generateRequestId(), table.definition(), table.schema()))) {
+        boolean created;
+        try {
+          created =
+              executeCreation(
+                  new CatalogCommand.CreateTable(
+                      generateRequestId(), table.definition(), table.schema()));
+        } catch (SqlException refusal) {
+          long catalogVersion = getRouter().getCatalog().version();
+          if (!refusal.getSqlState().equals(SqlState.DUPLICATE_TABLE)
+              || catalogVersion == syncedCatalogVersion) {
+            throw refusal;
+          }
+          // A concurrent command has taken an index name; PostgreSQL may generate another.
+          syncShard(Session.HOME_SHARD_ID, catalogVersion, /* ignoresDrops= */ true, SYNC_TIMEOUT);
+          createTable(create, catalogVersion);
+          return;
+        }
+        if (!created) {
           reportDuplicate(name, create.ifNotExists());
         }
       }

@@ -10,6 +10,9 @@ import dev.lockstep.wire.MessageWriter;
 import dev.lockstep.wire.link.Response;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -30,13 +33,16 @@ public final class ClientChannel {
 
   private static final int MAX_IDLE_BUFFER_BYTES = 2 << 10;
 
+  private final Socket socket;
   private final MessageReader reader;
   private final MessageWriter writer;
   private final MemoryBudget.Account memory;
   private final Deque<Supplier<Message>> deferredOutput = new ArrayDeque<>();
   private long messageReservation;
 
-  public ClientChannel(MessageReader reader, MessageWriter writer, MemoryBudget.Account memory) {
+  public ClientChannel(
+      Socket socket, MessageReader reader, MessageWriter writer, MemoryBudget.Account memory) {
+    this.socket = socket;
     this.reader = reader;
     this.writer = writer;
     this.memory = memory;
@@ -50,6 +56,23 @@ public final class ClientChannel {
   public byte peekType() {
     try {
       return reader.peekType();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Returns whether the next message starts within {@code timeout}, which must be positive. */
+  public boolean awaitMessage(Duration timeout) {
+    try {
+      socket.setSoTimeout(Math.toIntExact(timeout.toMillis()));
+      try {
+        reader.peekType();
+        return true;
+      } catch (SocketTimeoutException _) {
+        return false;
+      } finally {
+        socket.setSoTimeout(0);
+      }
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

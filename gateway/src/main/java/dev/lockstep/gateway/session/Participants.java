@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shard sessions of one client transaction. A shard joins at its first statement and replays
@@ -27,6 +29,7 @@ public final class Participants {
     int lastAttempt;
     boolean inTransaction;
     boolean written;
+    boolean mayHaveUsedSequence;
 
     Participant(ShardSession session, int joinAttempt) {
       this.session = session;
@@ -37,6 +40,7 @@ public final class Participants {
   private final Session session;
   private final Map<Integer, Participant> participants = new TreeMap<>();
   private final List<String> controlStatements = new ArrayList<>();
+  private @Nullable IntPredicate attemptSequenceShards;
   private int attempt;
   private int attemptWriteCount;
   private boolean attemptUndoable = true;
@@ -53,7 +57,9 @@ public final class Participants {
     }
     session.getCancellation().checkNotRequested();
     participant.lastAttempt = attempt;
-    if (needsTransaction && !participant.inTransaction) {
+    participant.mayHaveUsedSequence |=
+        attemptSequenceShards != null && attemptSequenceShards.test(shardId);
+    if ((needsTransaction || participant.mayHaveUsedSequence) && !participant.inTransaction) {
       participant.inTransaction = true;
       participant.session.executeSql("BEGIN");
       session.getTransaction().findInitialModes().ifPresent(participant.session::executeSql);
@@ -90,6 +96,14 @@ public final class Participants {
   /** Includes a shard in the atomic commit. */
   public void markWritten(int shardId) {
     requireNonNull(participants.get(shardId)).written = true;
+  }
+
+  /**
+   * Declares the shards on which the rest of the current attempt can call nextval. Their sessions
+   * end with an explicit commit, which waits until the sequence has replicated.
+   */
+  public void markSequenceUse(IntPredicate shardFilter) {
+    attemptSequenceShards = shardFilter;
   }
 
   boolean hasJoined(int shardId) {
@@ -156,6 +170,7 @@ public final class Participants {
 
   void beginAttempt() {
     attempt++;
+    attemptSequenceShards = null;
     attemptWriteCount = 0;
     attemptUndoable = true;
   }
@@ -195,10 +210,30 @@ public final class Participants {
         participants.values().stream()
             .filter(participant -> participant.written || participant.session.hasTransactionId())
             .toList();
+    commitSequenceUse(
+        participants.values().stream()
+            .filter(
+                participant -> participant.mayHaveUsedSequence && !writers.contains(participant))
+            .toList());
     new AtomicCommit(session)
         .commitSessions(writers.stream().map(participant -> participant.session).toList());
     writers.forEach(participant -> participant.inTransaction = false);
     releaseParticipants(List.copyOf(participants.values()), TransactionAction.COMMIT);
+  }
+
+  /** Must precede the commit of the writers, which may store the sequence values. */
+  private static void commitSequenceUse(List<Participant> readers) {
+    try {
+      List<Response> responses =
+          readers.stream()
+              .map(reader -> reader.session.endTransaction(TransactionAction.COMMIT, ""))
+              .toList();
+      responses.forEach(Response::awaitCompletion);
+    } catch (LinkException failure) {
+      // No row has been committed, so the outcome is known.
+      throw new LinkException(LinkException.Kind.ABORTED, String.valueOf(failure.getMessage()));
+    }
+    readers.forEach(reader -> reader.inTransaction = false);
   }
 
   void rollBackShards() {

@@ -200,6 +200,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
       }
     }
     participants.completeDeferredWrites();
+    participants.markSequenceUse(shardId -> shardId == HOME_SHARD_ID);
     ShardSession shardSession = participants.getWriteSession(HOME_SHARD_ID);
     List<@Nullable String> values =
         new EvaluationQuery(shardSession, bindQuery(sql, parameters, true)).readValues();

@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.session;
 
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -63,6 +65,24 @@ public final class SessionSettings {
 
   String getDefaultIsolationLevel() {
     return values.getOrDefault("default_transaction_isolation", "read committed");
+  }
+
+  /** Returns idle_in_transaction_session_timeout; zero if it is disabled. */
+  public Duration getIdleTransactionTimeout() {
+    String value = values.get("idle_in_transaction_session_timeout");
+    if (value == null) {
+      return Duration.ZERO;
+    }
+    int digitCount = (int) value.chars().takeWhile(Character::isDigit).count();
+    ChronoUnit unit =
+        switch (value.substring(digitCount)) {
+          case "s" -> ChronoUnit.SECONDS;
+          case "min" -> ChronoUnit.MINUTES;
+          case "h" -> ChronoUnit.HOURS;
+          case "d" -> ChronoUnit.DAYS;
+          default -> ChronoUnit.MILLIS;
+        };
+    return Duration.of(Long.parseLong(value.substring(0, digitCount)), unit);
   }
 
   boolean isReadOnlyByDefault() {

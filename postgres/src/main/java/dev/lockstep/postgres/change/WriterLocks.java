@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.ChangeConnections.Action;
@@ -60,6 +61,11 @@ public final class WriterLocks {
   private static final Duration MAX_TIMEOUT = Duration.ofMillis(640);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
   private static final int ATTEMPTS_PER_TIMEOUT = 4;
+
+  /**
+   * CPU time for an uncontended lock, so that thousands of partitions do not exceed the timeout.
+   */
+  private static final Duration PARTITION_LOCK_ALLOWANCE = Duration.ofNanos(100_000);
 
   /** A younger transaction may be an ordinary write on a saturated server. Below MAX_TIMEOUT. */
   private static final Duration MIN_BLOCKER_AGE = Duration.ofMillis(500);
@@ -205,16 +211,50 @@ public final class WriterLocks {
       Connection connection, LockedTransaction transaction, Duration timeout)
       throws SQLException, InterruptedException {
     long startNanos = System.nanoTime();
-    Jdbc.execute(
-        connection,
-        "SET LOCAL lock_timeout = %d; LOCK TABLE %s IN %s MODE"
-            .formatted(timeout.toMillis(), transaction.table(), transaction.mode()));
+    lockTable(connection, transaction, timeout);
     transaction.underLock().run(connection);
     LOG.info(
         "blocked the writers of {} for {} ms in {} mode",
         transaction.table(),
         (System.nanoTime() - startNanos) / 1_000_000,
         transaction.mode());
+  }
+
+  /**
+   * lock_timeout applies to each partition, so statement_timeout limits the total wait. At
+   * MAX_TIMEOUT the total is unlimited, because writers that name many partitions directly could
+   * otherwise prevent the lock indefinitely.
+   */
+  private static void lockTable(
+      Connection connection, LockedTransaction transaction, Duration timeout) throws SQLException {
+    long partitionCount =
+        Jdbc.queryOne(
+            connection,
+            "SELECT count(*) FROM pg_inherits WHERE inhparent = (SELECT ?::regclass)",
+            row -> row.getLong(1),
+            transaction.table());
+    long totalTimeoutMillis =
+        timeout.compareTo(MAX_TIMEOUT) < 0
+            ? timeout.plus(PARTITION_LOCK_ALLOWANCE.multipliedBy(partitionCount)).toMillis()
+            : 0;
+    try {
+      Jdbc.execute(
+          connection,
+          """
+          SET LOCAL lock_timeout = %d; SET LOCAL statement_timeout = %d;
+          LOCK TABLE %s IN %s MODE; SET LOCAL statement_timeout = 0
+          """
+              .formatted(
+                  timeout.toMillis(), totalTimeoutMillis, transaction.table(), transaction.mode()));
+    } catch (SQLException failure) {
+      if (!SqlState.QUERY_CANCELED.equals(failure.getSQLState())) {
+        throw failure;
+      }
+      throw new SQLException(
+          "could not lock %s within %d ms".formatted(transaction.table(), timeout.toMillis()),
+          SqlState.LOCK_NOT_AVAILABLE,
+          failure);
+    }
   }
 
   /** Stays in the lock queue while it terminates blockers, so that no new blocker is admitted. */

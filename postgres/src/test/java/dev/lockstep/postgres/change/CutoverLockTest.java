@@ -309,6 +309,33 @@ class CutoverLockTest extends CutoverTestBase {
     assertThat(table.queryNumber("SELECT sum(n) FROM t")).isEqualTo(600);
   }
 
+  /** Each writer delays the lock by 20 ms, which is below the timeout; their sum is above it. */
+  @Test
+  void lockTimeoutCoversAllPartitionsOfAnAttempt() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    List<Future<Boolean>> commits = new ArrayList<>();
+    for (String partition : List.of("p0", "p1", "p2")) {
+      Connection writer = table.openTransaction("LOCK " + partition + " IN ROW EXCLUSIVE MODE");
+      commits.add(
+          startTask(
+              () -> {
+                Jdbc.execute(
+                    writer,
+                    """
+                    DO 'BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND relation = ''%s''::regclass)
+                      LOOP PERFORM pg_sleep(0.001); END LOOP; PERFORM pg_sleep(0.02); END'; COMMIT
+                    """
+                        .formatted(partition));
+                return true;
+              }));
+    }
+    AtomicInteger attemptCount = new AtomicInteger();
+    change.prepare(_ -> attemptCount.incrementAndGet());
+    assertThat(attemptCount).hasValueGreaterThan(1);
+    waitUntil(() -> commits.stream().allMatch(Future::isDone));
+    table.swapAndCompare(change);
+  }
+
   @Test
   void eachLockAttemptIsANewTransaction() throws Exception {
     ChangeExecution change = table.buildChange(DDL);

@@ -404,7 +404,10 @@ final class BackendConnection implements AutoCloseable {
     Message message =
         reader.peekBodyLength() > MAX_MESSAGE_BYTES ? readTruncatedMessage() : reader.readMessage();
     switch (message.type()) {
-      case BackendType.READY_FOR_QUERY -> transactionStatus = message.body()[0];
+      case BackendType.READY_FOR_QUERY -> {
+        transactionStatus = message.body()[0];
+        stopIdleTimer();
+      }
       case BackendType.PARAMETER_STATUS ->
           lexicalSettingChanged |= LEXICAL_SETTINGS.contains(message.openPayload().readString());
       case BackendType.PARSE_COMPLETE -> unconfirmedStatements.poll();
@@ -417,6 +420,17 @@ final class BackendConnection implements AutoCloseable {
       default -> {}
     }
     return message;
+  }
+
+  /**
+   * The gateway applies the client's timeout. Any message stops PostgreSQL's timer until the next
+   * ReadyForQuery, and the setting keeps its visible value.
+   */
+  private void stopIdleTimer() throws IOException {
+    if (isInTransaction() && hasSetting("idle_in_transaction_session_timeout")) {
+      sendFlush();
+      writer.flush();
+    }
   }
 
   void recordRollback() {

@@ -258,6 +258,11 @@ final class GatedSession implements AutoCloseable {
     return routines.hasTransactionId() ? LinkProtocol.STATUS_TRANSACTION_ID_ASSIGNED : (byte) 'T';
   }
 
+  /** Returns whether a statement may have left state, such as a sequence's, in the connection. */
+  boolean mayHaveSessionState() {
+    return requiresReset;
+  }
+
   boolean hasWrittenTables() {
     return !writtenTableIds.isEmpty();
   }

@@ -59,7 +59,7 @@ final class TransactionFinisher implements AutoCloseable {
         lease.getConnection().recordRollback();
       }
       case COMMIT -> {
-        boolean mayLackWal = service.hostsUserObjects() && !session.hasWrittenTables();
+        boolean mayLackWal = session.mayHaveSessionState() && !session.hasWrittenTables();
         commitTransaction(
             lease,
             () -> runSynchronously(lease, (mayLackWal ? REPLICATE_SEQUENCES : "") + "COMMIT"));

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyEvaluator {
   private static final KeyExpression FIRST_PARAMETER = new KeyExpression(TokenRange.tokenize("$1"));
+  private static final Pattern LOCAL_TIMESTAMP =
+      Pattern.compile("\\d{4}-\\d\\d-\\d\\d([ T][\\d:.]+)?");
   private static final Pattern INTEGER_OR_DATE =
       Pattern.compile("-?\\d{1,15}|\\d{4}-\\d\\d-\\d\\d");
 
@@ -163,6 +165,24 @@ public final class KeyEvaluator {
       }
     }
     return !hasUntypedItem || !hasOtherType;
+  }
+
+  /** Returns whether an untyped constant can have a time or a zone that {@code type} discards. */
+  boolean dependsOnColumnType(KeyExpression expression, KeyType type) {
+    if (type != KeyType.DATE && type != KeyType.TIMESTAMP) {
+      return false;
+    }
+    Pattern exactText = type == KeyType.DATE ? INTEGER_OR_DATE : LOCAL_TIMESTAMP;
+    return switch (folder.foldConstant(expression.getConstant())) {
+      case Constant.Untyped(String text) -> !exactText.matcher(text).matches();
+      case Constant.Placeholder(int number) -> {
+        Parameter parameter = parameters.get(number - 1);
+        byte[] value = parameter.value();
+        yield value != null
+            && (parameter.binary() || !exactText.matcher(new String(value, UTF_8)).matches());
+      }
+      default -> false;
+    };
   }
 
   private static boolean isTypeIndependent(KeyExpression expression, Parameter value, String text) {

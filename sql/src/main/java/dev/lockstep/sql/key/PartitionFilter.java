@@ -41,6 +41,7 @@ public final class PartitionFilter {
   private final Table table;
   private final String relationName;
   private final Set<Integer> repeatedParameters;
+  private final boolean keyMayWiden;
   private final Condition root;
 
   /**
@@ -48,9 +49,15 @@ public final class PartitionFilter {
    *
    * @param relationName the name or alias that qualifies the table's columns
    * @param repeatedParameters numbers of the placeholders that the statement has more than once
+   * @param keyMayWiden whether a join can give the key column another type
    */
   public PartitionFilter(
-      Table table, String relationName, TokenRange condition, Set<Integer> repeatedParameters) {
+      Table table,
+      String relationName,
+      TokenRange condition,
+      Set<Integer> repeatedParameters,
+      boolean keyMayWiden) {
+    this.keyMayWiden = keyMayWiden;
     this.table = table;
     this.relationName = relationName;
     this.repeatedParameters = repeatedParameters;
@@ -84,7 +91,9 @@ public final class PartitionFilter {
     switch (condition) {
       case Comparison(String operator, KeyExpression comparand) -> {
         KeyRange value =
-            evaluator.evaluateComparand(comparand, table.keyType(), repeatedParameters);
+            keyMayWiden && evaluator.dependsOnColumnType(comparand, table.keyType())
+                ? KeyRange.ALL
+                : evaluator.evaluateComparand(comparand, table.keyType(), repeatedParameters);
         if (value != null) {
           return value.applyComparison(operator).findSegments(table.partitions());
         }

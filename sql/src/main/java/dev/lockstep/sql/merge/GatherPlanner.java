@@ -3,6 +3,7 @@ package dev.lockstep.sql.merge;
 import dev.lockstep.core.Sql;
 import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.merge.ReadPlan.Fragment;
 import dev.lockstep.sql.merge.ReadPlan.ShardQuery;
@@ -12,7 +13,6 @@ import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.query.ResolvedQuery.Source;
 import dev.lockstep.sql.query.Words;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -96,23 +96,19 @@ record GatherPlanner(ResolvedQuery query, PlanningSession session) {
 
   /**
    * A column of USING or NATURAL has the common type of both sides. That preserves a direct
-   * comparison, but not an expression such as {@code id / 2}.
+   * comparison, but neither an expression such as {@code id / 2} nor the value of a string
+   * constant.
    */
-  private static boolean computesWithJoinColumn(TokenRange conjunct, Source source) {
-    TokenRange from = source.reference().block().getClause("from");
-    Set<String> joinColumns = new HashSet<>();
-    for (int index = 0; index < from.size(); index++) {
-      if (from.isKeyword(index, "natural")) {
-        joinColumns.addAll(source.relation().getColumnNames());
-      } else if (from.isKeyword(index, "using")) {
-        from.getGroupContent(index + 1)
-            .splitAtCommas()
-            .forEach(name -> joinColumns.add(name.get(0).value()));
-      }
-    }
+  private boolean computesWithJoinColumn(TokenRange conjunct, Source source) {
+    List<String> joinColumns =
+        source.relation().getColumnNames().stream()
+            .filter(name -> query.mayWidenColumn(source, name))
+            .toList();
     TokenRange condition = conjunct.stripParentheses();
-    TokenRange operands =
-        condition.sliceFrom(COMPARISONS.contains(condition.get(1).value()) ? 2 : 0);
+    boolean isTypedComparison =
+        COMPARISONS.contains(condition.get(1).value())
+            && !condition.containsIndex(index -> condition.get(index).kind() == Token.Kind.STRING);
+    TokenRange operands = condition.sliceFrom(isTypedComparison ? 2 : 0);
     return operands.containsIndex(
         index ->
             operands.get(index).isIdentifier()

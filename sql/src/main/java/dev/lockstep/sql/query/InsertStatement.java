@@ -83,6 +83,10 @@ public record InsertStatement(
     return rows;
   }
 
+  public InsertStatement withSuffix(TokenRange newSuffix) {
+    return new InsertStatement(tokens, target, columns, overriding, source, rows, newSuffix);
+  }
+
   public boolean hasReturning() {
     return suffix.containsKeywords("returning");
   }

@@ -62,6 +62,20 @@ public record QueryBlock(TokenRange tokens, Map<String, TokenRange> clauses) {
     return Command.fromToken(tokens.get(0));
   }
 
+  /**
+   * Returns whether USING or NATURAL can merge the column {@code name} with one of another
+   * relation.
+   */
+  public boolean isJoinColumn(String name) {
+    return tokens.containsIndex(
+        index ->
+            tokens.isKeyword(index, "natural")
+                || (tokens.isKeyword(index, "using")
+                    && tokens.get(index + 1).isSymbol("(")
+                    && tokens.getGroupContent(index + 1).asList().stream()
+                        .anyMatch(token -> token.value().equals(name))));
+  }
+
   public boolean hasClause(String keyword) {
     return clauses.containsKey(keyword);
   }

@@ -1,6 +1,7 @@
 package dev.lockstep.sql.query;
 
 import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.TokenRange;
 import java.util.LinkedHashMap;
@@ -15,6 +16,29 @@ public record ResolvedQuery(ParsedQuery syntax, List<Source> sources) {
   /** Returns whether the query references a relation that only shard 0 can serve. */
   public boolean hasUnmanagedRelations() {
     return syntax.relations().size() > sources.size();
+  }
+
+  /** Returns whether a join can give {@code columnName} of {@code source} another type. */
+  public boolean mayWidenColumn(Source source, String columnName) {
+    QueryBlock block = source.reference().block();
+    if (!block.isJoinColumn(columnName)) {
+      return false;
+    }
+    TokenRange from = block.getClause("from");
+    boolean joinsOnlyManagedRelations =
+        !hasUnmanagedRelations()
+            && !block.hasClause("using")
+            && !syntax.tokens().containsIndex(index -> syntax.tokens().isKeyword(index, "with"))
+            && !from.containsIndex(
+                index -> from.get(index).isSymbol("(") && !from.get(index - 1).isWord("using"));
+    return !joinsOnlyManagedRelations
+        || getTables().stream()
+                .flatMap(table -> table.schema().columns().stream())
+                .filter(column -> column.name().equals(columnName))
+                .map(TableSchema.Column::type)
+                .distinct()
+                .count()
+            > 1;
   }
 
   /** Returns the distinct managed tables. */

@@ -3,6 +3,7 @@ package dev.lockstep.sql.route;
 import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.key.KeyExpression;
 import dev.lockstep.sql.query.ClockFunctions;
 import dev.lockstep.sql.query.ParsedQuery;
 import java.util.ArrayList;
@@ -38,6 +39,20 @@ final class InsertDefaults {
     } else if (row.size() < columns.size()) {
       throw SqlException.createSyntaxError("INSERT has more target columns than expressions");
     }
+  }
+
+  /** Returns whether routing can replace the key of a row by a value that it has computed. */
+  boolean hasComputedKey() {
+    return (usesDefault(keyColumn) && target.findDeclaredDefault(keyColumn) == null)
+        || (keyIndex >= 0
+            && rows.stream()
+                .map(row -> row.get(keyIndex))
+                .anyMatch(
+                    key ->
+                        !key.isEmpty()
+                            && !isDefault(key)
+                            && !ClockFunctions.containsCall(key)
+                            && !new KeyExpression(key).isConstant()));
   }
 
   boolean isKeyClockDependent() {

@@ -1,13 +1,16 @@
 package dev.lockstep.sql.route;
 
+import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.ParameterMapper;
+import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.query.Command;
 import dev.lockstep.sql.query.ResolvedQuery;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -15,8 +18,12 @@ import java.util.function.Function;
  * can be cached by statement text until the catalog version changes.
  */
 public final class QueryPlan {
+  private static final Set<String> SYSTEM_SCHEMAS =
+      Set.of("pg_catalog", "information_schema", Namespaces.STATE);
+
   private final Command command;
   private final boolean write;
+  private final boolean userRelationReferenced;
   private final int parameterCount;
   private final List<Table> tables;
   private final RouteResolver resolver;
@@ -30,9 +37,25 @@ public final class QueryPlan {
     this.command = query.syntax().isExplain() ? Command.SELECT : query.syntax().getCommand();
     this.write = query.syntax().isWrite();
     this.parameterCount = ParameterMapper.countParameters(query.syntax().tokens());
+    this.userRelationReferenced =
+        query.syntax().relations().stream()
+            .filter(relation -> !isSystemRelation(relation.name()))
+            .anyMatch(
+                relation ->
+                    query.sources().stream()
+                        .noneMatch(source -> source.reference().name().equals(relation.name())));
     this.tables = tables;
     this.resolver = resolver;
     this.describeStatement = describeStatement;
+  }
+
+  private static boolean isSystemRelation(QualifiedName name) {
+    return name.schema() != null && SYSTEM_SCHEMAS.contains(name.schema());
+  }
+
+  /** Returns whether the query references a relation of shard 0 that may be a client's view. */
+  public boolean hasUserRelation() {
+    return userRelationReferenced;
   }
 
   /** Returns the main command; SELECT for EXPLAIN. */

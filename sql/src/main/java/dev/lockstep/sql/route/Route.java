@@ -9,6 +9,13 @@ import java.util.List;
 
 /** Where and how one execution of a query runs. */
 public sealed interface Route {
+  /** Returns the statements of a {@link SingleShard} or a {@link MultiShardWrite}. */
+  static List<ShardStatement> getWriteStatements(Route route) {
+    return route instanceof SingleShard single
+        ? List.of(single.statement())
+        : ((MultiShardWrite) route).statements();
+  }
+
   /** One shard produces the complete result. */
   record SingleShard(ShardStatement statement) implements Route {}
 

@@ -25,6 +25,7 @@ import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.query.ResolvedQuery.Source;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,8 +97,38 @@ public final class Router {
     return new QueryPlan(
         query,
         query.getTables(),
-        createResolver(query),
+        addInsertAnalysis(query, createResolver(query)),
         _ -> new ShardStatement(0, query.renderWithParents(), List.of()));
+  }
+
+  /**
+   * Has PostgreSQL analyze the client's INSERT ... VALUES where a rewritten one would differ: a
+   * computed key bypasses the checks of its type and of identity columns, and each part of a split
+   * statement would infer the type of a repeated parameter by itself.
+   */
+  private static RouteResolver addInsertAnalysis(ResolvedQuery query, RouteResolver resolver) {
+    Source source = query.sources().stream().filter(Router::isRoutedInsert).findAny().orElse(null);
+    if (source == null) {
+      return resolver;
+    }
+    InsertStatement insert = InsertStatement.parseInsert(source.reference().block().tokens());
+    boolean hasComputedKey =
+        !insert.rows().isEmpty()
+            && new InsertDefaults(new InsertTarget(insert, source.relation())).hasComputedKey();
+    Set<Integer> repeatedNumbers =
+        insert.rows().size() > 1 ? SourceFilters.findRepeatedParameters(query) : Set.of();
+    if (!hasComputedKey && repeatedNumbers.isEmpty()) {
+      return resolver;
+    }
+    String sql = query.renderWithParents();
+    return (parameters, context) -> {
+      if (repeatedNumbers.stream().anyMatch(number -> parameters.get(number - 1).typeOid() == 0)) {
+        return resolver.resolveRoute(context.analyzeInsert(sql, parameters), context);
+      } else if (hasComputedKey) {
+        context.analyzeInsert(sql, parameters);
+      }
+      return resolver.resolveRoute(parameters, context);
+    };
   }
 
   private Route resolveCatalogQuery(

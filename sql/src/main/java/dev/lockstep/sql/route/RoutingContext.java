@@ -1,7 +1,9 @@
 package dev.lockstep.sql.route;
 
+import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.catalog.CatalogContext;
 import java.time.Instant;
+import java.util.List;
 
 /** The client session, as far as routing depends on it. */
 public interface RoutingContext extends CatalogContext {
@@ -21,6 +23,13 @@ public interface RoutingContext extends CatalogContext {
   boolean confirmCatalog();
 
   int getShardCount();
+
+  /**
+   * Has PostgreSQL analyze the INSERT {@code sql} without executing it, and throws its error.
+   *
+   * @return {@code parameters} with the inferred types
+   */
+  List<Parameter> analyzeInsert(String sql, List<Parameter> parameters);
 
   /** Returns a shard for a query that reads no table. A retry gets another one. */
   default int getAnyShardId() {

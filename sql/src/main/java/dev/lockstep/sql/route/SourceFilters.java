@@ -38,7 +38,7 @@ final class SourceFilters {
             .toList());
   }
 
-  private static Set<Integer> findRepeatedParameters(ResolvedQuery query) {
+  static Set<Integer> findRepeatedParameters(ResolvedQuery query) {
     Set<Integer> numbers = new HashSet<>();
     Set<Integer> repeated = new HashSet<>();
     for (Token token : query.syntax().tokens().asList()) {
@@ -50,7 +50,7 @@ final class SourceFilters {
     return repeated;
   }
 
-  private static Function<KeyEvaluator, Selection> createFilter(
+  private Function<KeyEvaluator, Selection> createFilter(
       Source source, Set<Integer> repeatedParameters) {
     Partition partition = source.relation().partition();
     if (partition != null) {
@@ -63,7 +63,8 @@ final class SourceFilters {
             source.relation().table(),
             source.reference().getExposedName(),
             source.reference().getFilter(),
-            repeatedParameters);
+            repeatedParameters,
+            query.mayWidenColumn(source, source.relation().table().keyColumn()));
     KeyAssignment assignment = KeyAssignment.findAssignment(source);
     return evaluator -> {
       Selection selection = filter.selectShards(evaluator);

@@ -56,6 +56,11 @@ final class RoutingFixture implements RoutingContext {
   }
 
   @Override
+  public List<Parameter> analyzeInsert(String sql, List<Parameter> parameters) {
+    return parameters;
+  }
+
+  @Override
   public String getChangesQuery() {
     return "SELECT 'c' AS id";
   }

@@ -1,0 +1,139 @@
+package dev.lockstep.gateway.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.gateway.routing.AnalyzedStatement;
+import dev.lockstep.gateway.routing.StatementCache;
+import dev.lockstep.gateway.session.Session;
+import dev.lockstep.gateway.session.SessionSettings;
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.QualifiedName;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.query.ManagedRelation;
+import dev.lockstep.sql.query.ParsedQuery;
+import dev.lockstep.sql.query.RelationReference;
+import dev.lockstep.sql.route.Router;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Qualifies the names of adopted relations with the schema that the session's search path selects.
+ * Routing ignores the search path, and an adopted server can have the same name in other schemas.
+ */
+record SearchPathResolver(Session session) {
+  /**
+   * Shard 0 lacks the partitions of other shards, so the adopted schema, $2, always matches. A name
+   * that is not on the path gets a schema in which PostgreSQL reports it as missing.
+   */
+  private static final String FIND_SCHEMA =
+      """
+      SELECT coalesce((
+        SELECT nspname FROM pg_catalog.unnest(pg_catalog.current_schemas(true)) WITH ORDINALITY path (nspname, rank)
+          JOIN pg_catalog.pg_namespace n USING (nspname)
+        WHERE nspname = $2 OR EXISTS (SELECT FROM pg_catalog.pg_class WHERE relname = $1 AND relnamespace = n.oid)
+        ORDER BY rank LIMIT 1), pg_catalog.current_schema(), 'pg_catalog')
+      """;
+
+  /** Returns {@code analyzed} itself if the search path cannot affect its routing. */
+  AnalyzedStatement qualifyNames(AnalyzedStatement analyzed) {
+    String searchPath = session.getSettings().get("search_path");
+    if (searchPath == null || searchPath.equals(SessionSettings.DEFAULT_SEARCH_PATH)) {
+      return analyzed;
+    }
+    Statement statement = analyzed.getStatement();
+    StatementCache statements = session.getServices().statements();
+    List<QualifiedName> ddlTargets = findDdlTargets(statement);
+    if (!ddlTargets.isEmpty()) {
+      session.refreshCatalog();
+    }
+    Router router = statements.getRouter();
+    if (router.getCatalog().tables().stream().noneMatch(Table::isAdopted)) {
+      return analyzed;
+    }
+    String firstSchema = TokenRange.tokenize(searchPath).get(0).value();
+    String sql = statement.sql();
+    for (QualifiedName name :
+        Stream.concat(ddlTargets.stream(), findAccessedRelations(statement).stream())
+            .filter(candidate -> candidate.schema() == null)
+            .sorted(Comparator.comparingInt(QualifiedName::start).reversed())
+            .toList()) {
+      Table table = findTable(router, name);
+      if (table != null && table.isAdopted() && !table.getNamespace().equals(firstSchema)) {
+        sql =
+            name.replaceIn(
+                sql,
+                " "
+                    + Sql.quoteIdentifier(findSchema(name.name(), table))
+                    + "."
+                    + sql.substring(name.start(), name.end()));
+      }
+    }
+    return sql.equals(statement.sql()) ? analyzed : statements.analyzeStatement(sql);
+  }
+
+  private static @Nullable Table findTable(Router router, QualifiedName name) {
+    ManagedRelation relation = router.findRelation(name);
+    return relation != null
+        ? relation.table()
+        : router.getCatalog().findTableByIndex(name.name()).orElse(null);
+  }
+
+  private String findSchema(String relationName, Table table) {
+    List<Parameter> parameters =
+        List.of(Parameter.ofText(relationName), Parameter.ofText(table.getNamespace()));
+    // Only the transaction's own session sees the tables that it has created or dropped.
+    List<@Nullable String> values =
+        session.getTransaction().getParticipants().hasWritten(Session.HOME_SHARD_ID)
+            ? session.runWithRetry(_ -> session.evaluateVolatileQuery(FIND_SCHEMA, parameters))
+            : session.evaluateQuery(FIND_SCHEMA, parameters, true);
+    String schema = requireNonNull(values.getFirst());
+    if (schema.equals("public") && !table.getNamespace().equals("public")) {
+      throw SqlException.createUnsupported(
+          "relation \"%s\" exists in both public and the adopted schema \"%s\""
+              .formatted(relationName, table.getNamespace()),
+          "Qualify the adopted relation with its schema, or rename the one in public.");
+    }
+    return schema;
+  }
+
+  private static List<QualifiedName> findDdlTargets(Statement statement) {
+    return switch (statement) {
+      case Statement.CreatePartition create -> List.of(create.parent());
+      case Statement.AlterTable alter -> List.of(alter.table());
+      case Statement.CreateIndex create -> List.of(create.table());
+      case Statement.AlterIndex alter -> List.of(alter.index());
+      case Statement.DropIndex drop -> drop.indexes();
+      case Statement.DropTable drop -> drop.tables();
+      case Statement.Truncate truncate -> truncate.tables();
+      default -> List.of();
+    };
+  }
+
+  private static List<QualifiedName> findAccessedRelations(Statement statement) {
+    return switch (statement) {
+      case Statement.Query query -> findQueryRelations(query.tokens());
+      case Statement.CopyFrom copy -> List.of(copy.table());
+      case Statement.CopyTo copy ->
+          copy.table() != null
+              ? List.of(copy.table())
+              : findQueryRelations(findCopyQuery(TokenRange.tokenize(copy.sql())));
+      default -> List.of();
+    };
+  }
+
+  private static TokenRange findCopyQuery(TokenRange tokens) {
+    return tokens.getGroupContent(tokens.findKeywords("copy") + 1);
+  }
+
+  private static List<QualifiedName> findQueryRelations(TokenRange tokens) {
+    return ParsedQuery.parseQuery(tokens).relations().stream()
+        .map(RelationReference::name)
+        .toList();
+  }
+}
