@@ -5,6 +5,7 @@ final class CallSchedule {
   private boolean inFlight;
   private boolean expedited = true;
   private long nextCallMillis;
+  private long startMillis;
 
   /** Returns whether a call is due; if so, the caller must make it and then complete it. */
   boolean tryStartCall(long nowMillis) {
@@ -12,8 +13,14 @@ final class CallSchedule {
       return false;
     }
     inFlight = true;
+    startMillis = nowMillis;
     expedited = false;
     return true;
+  }
+
+  /** Returns the age of the call in flight, or 0 if there is none. */
+  long getPendingMillis(long nowMillis) {
+    return inFlight ? nowMillis - startMillis : 0;
   }
 
   void completeCall(long nextCallMillis) {

@@ -27,6 +27,11 @@ final class ChangeDriver {
   private static final long MIN_POLL_MILLIS = 100;
   private static final long MAX_POLL_MILLIS = 500;
 
+  /**
+   * The shard timeout starts before the call times out, which leaves more of P4's 60 s as slack.
+   */
+  private static final long OVERDUE_REPORT_MILLIS = 2_000;
+
   /** The last few shards determine when the vote opens, so they are polled more often. */
   private static final long LAST_SHARD_COUNT = 4;
 
@@ -152,6 +157,9 @@ final class ChangeDriver {
       shardCalls.set(shardId, new ShardCall(step, new CallSchedule()));
     }
     ShardCall call = shardCalls.get(shardId);
+    if (step == null && call.schedule().getPendingMillis(nowMillis) >= OVERDUE_REPORT_MILLIS) {
+      unreachableShardIds.add(shardId);
+    }
     if (!call.schedule().tryStartCall(nowMillis)) {
       return;
     }
