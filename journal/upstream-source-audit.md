@@ -137,6 +137,9 @@ Each has a test that fails without its fix.
 | A rewritten INSERT accepted a key of type text or a second `GENERATED ALWAYS` value, and its parts inferred parameter types separately | PostgreSQL analyzes the original once per statement text | |
 | `idle_in_transaction_session_timeout` expired on an unused shard | The gateway applies it. The agent stops PostgreSQL's timer with a Flush message. | Not setting it on the shards changes `current_setting` |
 
+The explicit commit also covers a view that writes: its transaction id makes the session a writer, so a
+lost reply gives 40003 and no retry.
+
 The cost of the added round trips was not measured: a lookup per unqualified name under such a search path,
 and a commit for an autocommit read that names an unpartitioned relation or an unknown function on shard 0.
 

@@ -70,7 +70,12 @@ class AdoptedRoutineTest {
         'BEGIN /* not events */ RAISE DEBUG ''events''; RETURN count(*) FROM labels; END';
       CREATE FUNCTION double_id(events) RETURNS bigint LANGUAGE sql AS 'SELECT 2 * $1.id';
       CREATE FUNCTION note() RETURNS bigint RETURN count_events();
+      CREATE SEQUENCE numbers;
+      CREATE VIEW next_number AS SELECT nextval('numbers');
       """;
+
+  private static final String WAITING_COMMITS =
+      " FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = 'lockstep_app'";
 
   private static final List<PlainServer> SERVERS = new ArrayList<>();
   private static TestCluster cluster;
@@ -208,16 +213,6 @@ class AdoptedRoutineTest {
         "SELECT nextval('numbers'), rank() OVER (ORDER BY id) FROM events LIMIT 1"
       })
   void answersNextvalOnlyOnceItHasReplicated(String sql) throws Exception {
-    for (PlainServer server : SERVERS) {
-      // One WAL record covers 32 values, so the query's nextval writes none.
-      server.executeAsAdmin(
-          """
-          SET ROLE lockstep_app;
-          CREATE SEQUENCE IF NOT EXISTS numbers;
-          CREATE OR REPLACE VIEW next_number AS SELECT nextval('numbers');
-          TABLE next_number;
-          """);
-    }
     try (Connection admin = SERVERS.getFirst().connectAsAdmin();
         Connection gateway = cluster.connectToGateway();
         ExecutorService executor = Executors.newSingleThreadExecutor()) {
@@ -226,18 +221,47 @@ class AdoptedRoutineTest {
       try {
         setStandbyNames(admin, "absent");
         value = executor.submit(() -> queryLong(gateway, sql));
-        String countWaits =
-            "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename ="
-                + " 'lockstep_app'";
-        await()
-            .atMost(Duration.ofMinutes(1))
-            .until(() -> value.isDone() || queryLong(admin, countWaits) > 0);
-        assertThat(value).isNotDone();
+        awaitStandbyWait(admin, value);
       } finally {
         setStandbyNames(admin, "");
       }
       assertThat(value.get()).isGreaterThan(previousValue);
     }
+  }
+
+  @Test
+  void doesNotRepeatAViewThatWritesAfterALostReply() throws Exception {
+    SERVERS
+        .getFirst()
+        .executeAsAdmin(
+            """
+            SET ROLE lockstep_app;
+            CREATE TABLE visits (id int);
+            CREATE FUNCTION add_visit() RETURNS int LANGUAGE sql AS 'INSERT INTO visits VALUES (1) RETURNING id';
+            CREATE VIEW next_visit AS SELECT add_visit();
+            """);
+    try (Connection admin = SERVERS.getFirst().connectAsAdmin();
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<?> read;
+      try {
+        setStandbyNames(admin, "absent");
+        read = executor.submit(() -> assertSqlState("40003", "TABLE next_visit"));
+        awaitStandbyWait(admin, read);
+        Jdbc.execute(admin, "SELECT pg_terminate_backend(pid, 30000)" + WAITING_COMMITS);
+      } finally {
+        setStandbyNames(admin, "");
+      }
+      read.get();
+      assertThat(queryLong(admin, "SELECT count(*) FROM public.visits")).isOne();
+    }
+  }
+
+  private static void awaitStandbyWait(Connection admin, Future<?> statement) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> statement.isDone() || queryLong(admin, "SELECT count(*)" + WAITING_COMMITS) > 0);
+    assertThat(statement).isNotDone();
   }
 
   @Test
@@ -260,7 +284,7 @@ class AdoptedRoutineTest {
             () -> Jdbc.queryOne(admin, "SHOW synchronous_standby_names", row -> row.getString(1)),
             names::equals);
     Jdbc.execute(admin, "CHECKPOINT");
-    // The first nextval after a checkpoint writes WAL.
+    // The first nextval after a checkpoint writes WAL, and the following 32 write none.
     Jdbc.execute(admin, "SET synchronous_commit = local; TABLE public.next_number");
   }
 

@@ -8,6 +8,7 @@ import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.metadata.CatalogCommand.NewPartition;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
@@ -36,12 +37,10 @@ public record Adoption(ClusterConnection cluster) {
   /** Adopts the checked table, or registers the new partitions of one that is already adopted. */
   public void adoptTable(FleetCheck check) throws IOException, InterruptedException {
     TableSurvey reference = check.surveys().getFirst();
-    CatalogCache catalogs = new CatalogCache(cluster.metadata());
     awaitCondition(
         () -> !cluster.metadata().query(new Query.GetTopology(), SHARD_TIMEOUT).shards().isEmpty(),
         "no coordinator has initialized the cluster");
-    Table existing =
-        catalogs.refreshCatalog().findTable(reference.definition().name()).orElse(null);
+    Table existing = readCatalog().findTable(reference.definition().name()).orElse(null);
     String requestId = UUID.randomUUID().toString();
     executeCommand(
         existing == null
@@ -49,8 +48,8 @@ public record Adoption(ClusterConnection cluster) {
                 requestId, reference.definition(), reference.schema(), check.getPartitions())
             : new CatalogCommand.CreatePartitions(
                 requestId, existing.tableId(), findNewPartitions(existing, check)));
-    long catalogVersion = catalogs.refreshCatalog().version();
-    ShardClient shards = new ShardClient(cluster.rpcClient(), catalogs);
+    long catalogVersion = readCatalog().version();
+    ShardClient shards = new ShardClient(cluster.rpcClient(), new CatalogCache(cluster.metadata()));
     Parallel.forEach(
         getShardIds(),
         shardId -> {
@@ -67,6 +66,11 @@ public record Adoption(ClusterConnection cluster) {
                 failure);
           }
         });
+  }
+
+  /** The replicas of a cluster that has just started can exceed the default query timeout. */
+  private Catalog readCatalog() {
+    return cluster.metadata().query(new Query.GetCatalog(), SHARD_TIMEOUT);
   }
 
   private static List<NewPartition> findNewPartitions(Table table, FleetCheck check) {
