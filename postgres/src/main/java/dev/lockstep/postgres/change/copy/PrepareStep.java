@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class PrepareStep {
   private static final Duration BLOCKER_GRACE = Duration.ofSeconds(3);
-  private static final int MAX_CATCH_UP_ROUNDS = 30;
+
+  /** Well below the vote's timeout. */
+  private static final Duration MAX_CATCH_UP_TIME = Duration.ofSeconds(3);
+
   private static final long MIN_PARALLEL_ENTRY_COUNT = 200;
 
   private final BuildScheduler scheduler;
@@ -78,7 +81,8 @@ final class PrepareStep {
               context.mapping(),
               scheduler.getReadyBuilds().stream().map(PartitionBuild::getTables).toList()));
       lastEntryCount = Long.MAX_VALUE;
-      for (int round = 0; round < MAX_CATCH_UP_ROUNDS; round++) {
+      long deadlineNanos = System.nanoTime() + MAX_CATCH_UP_TIME.toNanos();
+      while (System.nanoTime() - deadlineNanos < 0) {
         long previousEntryCount = lastEntryCount;
         lastEntryCount = scheduler.replayFinishedPartitions();
         if (lastEntryCount <= LogReplayer.CAUGHT_UP_ENTRY_COUNT
