@@ -2,6 +2,8 @@ package dev.lockstep.shard.control;
 
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.ShardMethods;
+import dev.lockstep.core.metadata.ChangeCommand;
+import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.postgres.change.ChangeEngine;
 import dev.lockstep.postgres.state.StateStore;
@@ -18,6 +20,7 @@ import java.util.List;
 /** The services that run while a replica is the primary of its shard in one term. */
 final class ShardPrimary implements AutoCloseable {
   private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(1);
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(5);
 
@@ -44,7 +47,8 @@ final class ShardPrimary implements AutoCloseable {
     state = new LocalState(store, engine);
     ViewReader views = new ViewReader(metadata, primary, state);
     leaseRenewal =
-        new PeriodicTask(name + " lease renewal", RENEWAL_INTERVAL, () -> renewLease(views));
+        new PeriodicTask(
+            name + " lease renewal", RENEWAL_INTERVAL, () -> renewLease(views, metadata));
     authority = new VersionAuthority(state, views, primary.replication(), leaseRenewal::trigger);
     dataService = dataServer.startService(primary, authority, environment.latencyMonitor());
     steps =
@@ -94,9 +98,25 @@ final class ShardPrimary implements AutoCloseable {
   }
 
   /** The follower has its own thread, so that a slow transition cannot delay a renewal. */
-  private void renewLease(ViewReader views) {
+  private void renewLease(ViewReader views, MetadataClient metadata) {
     views.refreshView();
     follower.trigger();
+    abortAbandonedVotes(metadata);
+  }
+
+  /** The decision slot is write-once, so this has no effect if a coordinator decides first. */
+  private void abortAbandonedVotes(MetadataClient metadata) {
+    for (LocalChange change : state.getChanges()) {
+      if (change.isVoteAbandoned()) {
+        String reason =
+            "no coordinator was running, or the shards did not vote within %d ms"
+                .formatted(ProtocolTimeouts.VOTE_TIMEOUT_MILLIS);
+        metadata.execute(
+            new ChangeCommand.Cancel(
+                change.getRecord().changeId(), reason, System.currentTimeMillis()),
+            ABORT_TIMEOUT);
+      }
+    }
   }
 
   private void cleanUpEndedChanges() throws SQLException, InterruptedException {

@@ -39,14 +39,20 @@ final class NetworkPartition {
   private final CompletableFuture<Boolean> healed = new CompletableFuture<>();
   private final Map<Link, Side> sidesByLink = new ConcurrentHashMap<>();
 
-  // Guarded by this.
-  private Map<Ports, Side> sidesByPorts = Map.of();
-  private long scanNanos = Long.MIN_VALUE;
+  /** The sides of the sockets that existed at {@code startNanos}. */
+  private record Scan(long startNanos, Map<Ports, Side> sidesByPorts) {}
 
-  NetworkPartition(List<LocalNode> isolatedNodes, List<LocalNode> bridgeNodes) {
+  private volatile Scan lastScan;
+
+  /**
+   * Scans before the partition takes effect. A scan takes seconds on a large cluster, and a link
+   * that waited for one would be cut even if both of its ends are on the same side.
+   */
+  NetworkPartition(List<LocalNode> isolatedNodes, List<LocalNode> bridgeNodes) throws IOException {
     bridgeNodes.forEach(node -> sidesByNode.put(node, Side.BRIDGE));
     isolatedNodes.forEach(node -> sidesByNode.put(node, Side.ISOLATED));
     sidesByNode.forEach((node, side) -> sidesByName.put(node.config().name(), side));
+    lastScan = new Scan(System.nanoTime(), scanSockets());
   }
 
   void markHealed() {
@@ -65,12 +71,17 @@ final class NetworkPartition {
     }
   }
 
-  private synchronized Side findClientSide(Link link) throws IOException {
-    if (scanNanos < link.acceptedNanos()) {
-      scanNanos = System.nanoTime();
-      sidesByPorts = scanSockets();
+  private Side findClientSide(Link link) throws IOException {
+    if (lastScan.startNanos() < link.acceptedNanos()) {
+      synchronized (this) {
+        if (lastScan.startNanos() < link.acceptedNanos()) {
+          lastScan = new Scan(System.nanoTime(), scanSockets());
+        }
+      }
     }
-    return sidesByPorts.getOrDefault(new Ports(link.clientPort(), link.serverPort()), Side.OTHER);
+    return lastScan
+        .sidesByPorts()
+        .getOrDefault(new Ports(link.clientPort(), link.serverPort()), Side.OTHER);
   }
 
   private Map<Ports, Side> scanSockets() throws IOException {
