@@ -70,6 +70,23 @@ class UnreplicatedShardTest {
   }
 
   @Test
+  void failsAWriteInFlightWhenTheOnlyCopyIsSilent() throws Exception {
+    cluster.getCluster().start();
+    try (Connection client = cluster.connectToGateway()) {
+      Jdbc.execute(client, "CREATE TABLE events (id int PRIMARY KEY) PARTITION BY RANGE (id)");
+      Jdbc.execute(client, "CREATE TABLE first PARTITION OF events FOR VALUES FROM (0) TO (10)");
+      Jdbc.execute(client, "INSERT INTO events VALUES (1)");
+      client.setNetworkTimeout(Runnable::run, 90_000);
+      node.pause();
+      assertThatThrownBy(() -> Jdbc.execute(client, "INSERT INTO events VALUES (2)"))
+          .hasFieldOrPropertyWithValue("SQLState", "40003");
+      node.resume();
+      cluster.getCluster().waitUntilServing();
+      assertThat(Jdbc.update(client, "INSERT INTO events VALUES (3)")).isOne();
+    }
+  }
+
+  @Test
   void abortsAChangeBeforeTheDiskIsFull() throws Exception {
     Path disk = node.getDataDirectory();
     var mount =

@@ -1,6 +1,7 @@
 package dev.lockstep.wire.link;
 
 import dev.lockstep.rpc.NodeConfig;
+import dev.lockstep.rpc.PeriodicTask;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.MessageReader;
 import dev.lockstep.wire.MessageWriter;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,12 +31,18 @@ import org.slf4j.LoggerFactory;
 public final class ShardLink implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardLink.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration MAX_PROBE_TIME =
+      Duration.ofMillis(CONNECT_TIMEOUT_MILLIS).minusMillis(500);
+  private static final int PROBE_ATTEMPT_COUNT = 2;
+  private static final long UNUSED_LINK_ID = 0;
 
   private final int shardId;
   private final NodeConfig node;
   private final SSLContext sslContext;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final SessionLinkPool sessionLinks;
+  private final PeriodicTask probe;
   private volatile @Nullable WriteLink writeLink;
   private volatile boolean closed;
 
@@ -43,6 +51,9 @@ public final class ShardLink implements AutoCloseable {
     this.node = node;
     this.sslContext = sslContext;
     this.sessionLinks = new SessionLinkPool(this, budget);
+    this.probe =
+        new PeriodicTask("shard=" + shardId + " link probe", PROBE_INTERVAL, this::probeAgent);
+    probe.start();
   }
 
   public int getShardId() {
@@ -80,6 +91,25 @@ public final class ShardLink implements AutoCloseable {
 
   public void closeIdleConnections() {
     sessionLinks.closeExpiredLinks();
+  }
+
+  /**
+   * Fails the requests in flight if the agent is silent. A shard that has lost all three copies has
+   * no failover that would close this link. The probe is a cancel request that matches no session.
+   */
+  private void probeAgent() {
+    for (int attempt = 0; attempt < PROBE_ATTEMPT_COUNT; attempt++) {
+      if (sockets.isEmpty()) {
+        return;
+      }
+      long startNanos = System.nanoTime();
+      sendCancel(UNUSED_LINK_ID);
+      if (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(MAX_PROBE_TIME) < 0) {
+        return;
+      }
+    }
+    LOG.warn("shard={} node {} does not answer; closing its links", shardId, node.name());
+    sockets.forEach(this::closeSocket);
   }
 
   /** Like PostgreSQL's CancelRequest, this reports no result. */
@@ -178,6 +208,7 @@ public final class ShardLink implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    probe.close();
     sessionLinks.close();
     sockets.forEach(this::closeSocket);
   }

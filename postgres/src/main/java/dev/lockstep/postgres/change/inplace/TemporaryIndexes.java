@@ -87,7 +87,9 @@ record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
     String name = layout.qualifyLive(index.temporaryName());
     connections.callWithConnection(
         connection -> {
-          // The lock lasts until the backend exits, which can be after its client has disconnected.
+          // After a failure the lock lasts until the backend exits, which can be after its client
+          // has
+          // disconnected.
           Optional<Boolean> valid =
               Jdbc.queryOne(
                   connection,
@@ -106,6 +108,7 @@ record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
             }
             createIndex(connection, index);
           }
+          Jdbc.execute(connection, "SELECT pg_advisory_unlock_all()");
           return true;
         });
   }
