@@ -44,3 +44,23 @@ which is the failover threshold. The promoted standby then waited 57 s for the o
 2.5 GiB of WAL behind, before it could confirm a write. Nothing was lost, but a failover is only as fast as
 the *second* standby, and the throttle watches only the first. The change itself, on the recovered
 cluster, had no such stall.
+
+## After the event loop and the new throttle
+
+The [current figures](../docs/benchmarks.md#120-shard-machines) came from these steps.
+
+- **The client's tunnel was the first limit.** Its one thread saturated at about 85,000 received segments
+  per second. One of three gateways moved onto the client's host, which takes a third of the traffic off it.
+- **A contended host ruined one run.** With 17 to 39% steal time on the client's machine, 40,000 writes/s
+  were 38 s behind before the change began. It committed in 13 s with no violation. We then chose the
+  client's host by a short CPU test.
+- **A rehearsal on three shards never finished** at 60,000 writes/s: see
+  [throttle-controller.md](throttle-controller.md).
+- **The vote took 12.8 s** in the longer run at 60,000 writes/s, against a timeout of 30 s. Prepare allowed
+  30 catch-up rounds however slow they were. It now allows 3 s; that was not run at this load again.
+- During catch-up at that rate, the busiest primary had on average 2.6 client backends waiting for a
+  standby, 2.8 on a processor and 3.3 replaying. Before the change it had 1.8 and 1.0. Inserts took about
+  2.5 times as much processor time once their partition was captured.
+- 255,000 rows/s in 100-row inserts, which one 32-core machine had held, fell 4.7 s behind here.
+
+Not tried: a statement-level trigger that logs a whole merged insert at once.

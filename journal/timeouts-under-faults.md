@@ -32,7 +32,7 @@ time omits the periods without a metadata majority or without any coordinator.
 - **The vote timeout expired 40 to 70 ms early.** A vote opens between two steps of the quorum clock, and
   the whole step counted.
 
-## Open
+## Two more misses
 
 P4 was still missed twice, by 1.8 s and 1.2 s, on a machine with four to eight runnable threads per core.
 The budget is small: 45 s, plus 5 s to detect an unresponsive shard, leaves 10 s. In both cases an
@@ -41,5 +41,18 @@ does not count toward the timeouts.
 
 Why that took so long is not established. The partition proxy is a suspect: it holds each connection
 until it has scanned `/proc`, once per isolated node, and one scan took 0.4 to 1.7 s at that load. An
-isolation of only a coordinator once stalled all clients for 2.2 s. The next steps are a run on an idle
-machine, and then starting the shard timer at the first unanswered call instead of at its timeout.
+isolation of only a coordinator once stalled all clients for 2.2 s.
+The shard timer now starts when a report is 2 s overdue, instead of at the call's 5 s timeout.
+
+## Thirty minutes at 120 shards
+
+Seed 31 on `1f30139`, at load averages of 80 to 175, had 304 faults and 219,636 operations. It lost no
+write and showed no mixed schema, but had three violations of P4.
+
+- **All three coordinators were paused for 55 s during a vote**, which then ended after 94 s. Only a
+  coordinator enforced the vote timeout. A shard that sees a vote open for 40 s now writes ABORT itself.
+- **Two shard timeouts took 71 s and 60.0002 s.** In both, status requests stopped being answered at the
+  instant when some shard nodes were isolated, for 29 and 9 s, although no metadata replica had a fault.
+  The partition proxy held every connection behind one lock while it scanned `/proc`, those between
+  metadata replicas included. So it removed the quorum without recording that. It now scans before the
+  partition starts, and only new connections wait for a later scan. The checker and the seed are unchanged.
