@@ -18,7 +18,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A PostgreSQL that the test operates itself, with one shard of the table {@code events}. */
-final class PlainServer implements AutoCloseable {
+public final class PlainServer implements AutoCloseable {
   private static final Pattern PROCESSED_COUNT = Pattern.compile("actually processed: (\\d+)");
 
   /** The agent's role keeps only the documented privileges. */
@@ -66,7 +66,7 @@ final class PlainServer implements AutoCloseable {
   private final int shardId;
 
   /** Creates the buckets {@code 2 * shardId} and {@code 2 * shardId + 1}, of 2,000 rows each. */
-  PlainServer(int shardId, String schema) throws IOException, SQLException {
+  public PlainServer(int shardId, String schema) throws IOException, SQLException {
     this.shardId = shardId;
     executeAsAdmin(
         (ROLES + TABLES).replace("{schema}", schema)
@@ -78,7 +78,7 @@ final class PlainServer implements AutoCloseable {
     return postgres.getServer();
   }
 
-  String formatUrl() {
+  public String formatUrl() {
     PostgresLogin agent = postgres.getAgentLogin();
     return "postgresql://%s:%s@%s:%d/%s?application_user=%s&application_password=%s"
         .formatted(
@@ -106,11 +106,11 @@ final class PlainServer implements AutoCloseable {
     return postgres.getApplicationLogin().openConnection();
   }
 
-  Connection connectAsAdmin() throws SQLException {
+  public Connection connectAsAdmin() throws SQLException {
     return postgres.getAdminLogin().openConnection();
   }
 
-  void executeAsAdmin(String sql) throws SQLException {
+  public void executeAsAdmin(String sql) throws SQLException {
     try (Connection connection = connectAsAdmin()) {
       Jdbc.execute(connection, sql);
     }

@@ -168,6 +168,7 @@ public final class BreakpointCoordinator implements CoordinatorTransport {
       return result instanceof CommandResult.ChangeResult;
     }
     return switch (message) {
+      case Step.Drain _ -> !report.requiresDrain();
       case Step.Prepare _ -> report.phase() == ShardPhase.PREPARED;
       case Step.Commit _ -> report.phase() == ShardPhase.COMMITTED;
       case Step.Abort _ -> report.phase() == ShardPhase.ABORTED;

@@ -4,16 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.metadata.CoordinatorCommand;
-import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.RecoveryPolicy;
 import dev.lockstep.core.model.Step;
-import dev.lockstep.rpc.NodeRole;
+import dev.lockstep.rpc.Parallel;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -52,16 +49,21 @@ class CrashMatrixTest {
   }
 
   static Stream<Arguments> listCrashPoints() {
-    return Stream.concat(COMMIT_TRANSITIONS.stream(), ABORT_TRANSITIONS.stream())
-        .flatMap(
-            transition ->
-                Stream.of(Breakpoint.Mode.BEFORE, Breakpoint.Mode.AFTER)
-                    .map(mode -> Arguments.of(mode, transition)));
+    return buildCrashPoints(Stream.concat(COMMIT_TRANSITIONS.stream(), ABORT_TRANSITIONS.stream()));
+  }
+
+  static Stream<Arguments> buildCrashPoints(Stream<Class<?>> transitions) {
+    return transitions.flatMap(
+        transition ->
+            Stream.of(Breakpoint.Mode.BEFORE, Breakpoint.Mode.AFTER)
+                .map(mode -> Arguments.of(mode, transition)));
   }
 
   @Test
   void matrixCoversEveryStepAndCoordinatorCommand() {
-    assertThat(Stream.concat(COMMIT_TRANSITIONS.stream(), ABORT_TRANSITIONS.stream()))
+    assertThat(
+            Stream.of(COMMIT_TRANSITIONS, ABORT_TRANSITIONS, AdoptedCrashMatrixTest.TRANSITIONS)
+                .<Class<?>>flatMap(List::stream))
         .contains(CoordinatorCommand.class.getPermittedSubclasses())
         .contains(Step.ChangeStep.class.getPermittedSubclasses());
   }
@@ -77,35 +79,42 @@ class CrashMatrixTest {
   @MethodSource("listCrashPoints")
   void changeSurvivesTheLossOfTheMetadataLeader(Breakpoint.Mode mode, Class<?> transition)
       throws Exception {
-    runWithCrash(
-        "metadata",
-        mode,
-        transition,
-        _ ->
-            ProtocolCluster.awaitCondition()
-                .until(
-                    () -> protocol.getCluster().findLeader(NodeRole.METADATA), Optional::isPresent)
-                .orElseThrow());
+    runWithCrash("metadata", mode, transition, _ -> protocol.waitForMetadataLeader());
   }
 
   @ParameterizedTest
   @MethodSource("listCrashPoints")
   void changeSurvivesTheLossOfAShardPrimary(Breakpoint.Mode mode, Class<?> transition)
       throws Exception {
-    runWithCrash(
-        "shard",
-        mode,
-        transition,
-        _ ->
-            ProtocolCluster.awaitCondition()
-                .until(
-                    () ->
-                        protocol
-                            .getMetadata()
-                            .query(new Query.GetTopology())
-                            .getShard(SHARD_ID)
-                            .primary(),
-                    Objects::nonNull));
+    runWithCrash("shard", mode, transition, _ -> protocol.waitForPrimary(SHARD_ID));
+  }
+
+  @Test
+  void shardsAbortAnOpenVoteWhileAllCoordinatorsAreDown() throws Exception {
+    String changeId = "abandoned_vote";
+    protocol.waitForFullReplication();
+    CompletableFuture<String> hit =
+        protocol.setBreakpoint(
+            protocol.getCoordinators(),
+            new Breakpoint(
+                changeId,
+                CoordinatorCommand.OpenVote.class.getSimpleName(),
+                Breakpoint.Mode.AFTER,
+                Breakpoint.ANY_SHARD));
+    submitChange(changeId, true);
+    hit.get();
+    try {
+      Parallel.forEach(protocol.getCoordinators(), node -> protocol.killNode(node.name()));
+      Change change = protocol.waitForOutcome(changeId, ChangeState.ABORTED);
+      assertThat(change.reason()).contains("no coordinator was running");
+      protocol.assertPromises(change);
+      assertThat(protocol.getCoordinators())
+          .allSatisfy(
+              node ->
+                  assertThat(protocol.getCluster().getNode(node.name()).findProcess()).isEmpty());
+    } finally {
+      Parallel.forEach(protocol.getCoordinators(), node -> protocol.restartNode(node.name()));
+    }
   }
 
   /** Submits a change that adds a column. Unless {@code commits} is set, one shard votes no. */
@@ -132,11 +141,9 @@ class CrashMatrixTest {
     submitChange(changeId, commits);
     String leaseHolder = hit.get();
     String victim = selectVictim.apply(leaseHolder);
-    ProcessHandle process = protocol.getCluster().getNode(victim).findProcess().orElseThrow();
     Change change;
     try {
-      protocol.getCluster().getNode(victim).kill();
-      assertThat(process.isAlive()).isFalse();
+      protocol.killNode(victim);
       long killedAtMillis = System.currentTimeMillis();
       protocol.releaseBreakpoints();
       change =

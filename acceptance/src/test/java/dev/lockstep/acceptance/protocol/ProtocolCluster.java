@@ -3,10 +3,12 @@ package dev.lockstep.acceptance.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.lockstep.acceptance.adoption.PlainServer;
 import dev.lockstep.client.CatalogCache;
 import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.ChangeRequest;
 import dev.lockstep.client.MetadataClient;
+import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.metadata.CommandResult;
@@ -19,18 +21,24 @@ import dev.lockstep.core.model.RecoveryPolicy;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.external.Fleet;
 import dev.lockstep.rpc.NodeConfig;
 import dev.lockstep.rpc.NodeRole;
 import dev.lockstep.rpc.Parallel;
 import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.sql.StatementSplitter;
+import dev.lockstep.testkit.CommandOutput;
 import dev.lockstep.testkit.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -46,11 +54,13 @@ final class ProtocolCluster implements AutoCloseable {
 
   private final TestCluster cluster;
   private final int shardCount;
+  private final List<PlainServer> adoptedServers;
   private final ChangeClient changes;
   private final RecordingWriter writer;
 
   ProtocolCluster(int shardCount, int partitionCount) throws Exception {
     this.shardCount = shardCount;
+    adoptedServers = List.of();
     cluster = TestCluster.startReplicated(shardCount);
     changes = new ChangeClient(getMetadata(), getRpcClient(), new CatalogCache(getMetadata()));
     Parallel.forEach(getCoordinators(), node -> restartNode(node.name()));
@@ -65,6 +75,29 @@ final class ProtocolCluster implements AutoCloseable {
                 .execute(buildPartitionCommand(getTable().tableId(), partitionCount), TIMEOUT))
         .isInstanceOf(CommandResult.Accepted.class);
     writer = new RecordingWriter(cluster, partitionCount);
+    waitForWritesToEveryShard();
+  }
+
+  /**
+   * Adopts {@code events} on {@code servers}, with one agent per shard, and writes their URLs to
+   * {@code shardFile}. The caller closes {@code servers}.
+   */
+  ProtocolCluster(List<PlainServer> servers, Path shardFile) throws Exception {
+    shardCount = servers.size();
+    adoptedServers = servers;
+    for (PlainServer server : servers) {
+      // RecordingWriter requires the partition key to be named day.
+      server.executeAsAdmin("ALTER TABLE events RENAME bucket TO day");
+    }
+    Files.write(shardFile, servers.stream().map(PlainServer::formatUrl).toList());
+    cluster =
+        new TestCluster(
+            ClusterLayout.ofLocalNodes(shardCount, 1, 3, 2, 1), Fleet.parseFile(shardFile));
+    changes = new ChangeClient(getMetadata(), getRpcClient(), new CatalogCache(getMetadata()));
+    Parallel.forEach(getCoordinators(), node -> restartNode(node.name()));
+    CommandOutput adoption = cluster.runCli("adopt", shardFile.toString(), "events");
+    assertThat(adoption.exitCode()).as("%s", adoption).isZero();
+    writer = new RecordingWriter(cluster, getTable().partitions().size());
     waitForWritesToEveryShard();
   }
 
@@ -95,6 +128,29 @@ final class ProtocolCluster implements AutoCloseable {
 
   Table getTable() {
     return getMetadata().query(new Query.GetCatalog(), TIMEOUT).findTable("events").orElseThrow();
+  }
+
+  String waitForMetadataLeader() {
+    return awaitCondition()
+        .until(() -> cluster.findLeader(NodeRole.METADATA), Optional::isPresent)
+        .orElseThrow();
+  }
+
+  String waitForPrimary(int shardId) {
+    return awaitCondition()
+        .until(
+            () -> getMetadata().query(new Query.GetTopology()).getShard(shardId).primary(),
+            Objects::nonNull);
+  }
+
+  /**
+   * Sends SIGKILL to the node {@code name}, and asserts that its process was running and has
+   * exited.
+   */
+  void killNode(String name) throws IOException, InterruptedException {
+    ProcessHandle process = cluster.getNode(name).findProcess().orElseThrow();
+    cluster.getNode(name).kill();
+    assertThat(process.isAlive()).as("%s is alive after SIGKILL", name).isFalse();
   }
 
   void restartNode(String name) throws IOException, InterruptedException {
@@ -184,7 +240,7 @@ final class ProtocolCluster implements AutoCloseable {
                   """
                       .formatted(
                           change.plan().resultingSchema().columns().getLast().name(),
-                          Namespaces.getLive(change.tableId()))))
+                          getLiveNamespace(change))))
           .as("new column on shard %d", shardId)
           .containsExactly(Boolean.toString(change.state() == ChangeState.COMMITTED));
     }
@@ -196,7 +252,7 @@ final class ProtocolCluster implements AutoCloseable {
     assertSettled(change, IntStream.range(0, shardCount));
     Set<Long> missingIds = writer.getAcknowledgedIds();
     for (int shardId = 0; shardId < shardCount; shardId++) {
-      queryShard(shardId, "SELECT id FROM " + Namespaces.getLive(change.tableId()) + ".events")
+      queryShard(shardId, "SELECT id FROM " + getLiveNamespace(change) + ".events")
           .forEach(id -> missingIds.remove(Long.valueOf(id)));
       assertThat(
               queryShard(
@@ -216,7 +272,7 @@ final class ProtocolCluster implements AutoCloseable {
     return awaitCondition()
         .until(
             () -> {
-              try (Connection connection = cluster.connectToShard(shardId)) {
+              try (Connection connection = connectToShard(shardId)) {
                 return Jdbc.queryList(connection, sql, row -> row.getString(1));
               }
             },
@@ -240,6 +296,16 @@ final class ProtocolCluster implements AutoCloseable {
                                             + " 'streaming' AND sync_state = 'quorum'"))
                                 .as("standbys of shard %d", shardId)
                                 .hasSize(2)));
+  }
+
+  private Connection connectToShard(int shardId) throws SQLException {
+    return adoptedServers.isEmpty()
+        ? cluster.connectToShard(shardId)
+        : adoptedServers.get(shardId).connectAsAdmin();
+  }
+
+  private String getLiveNamespace(Change change) {
+    return adoptedServers.isEmpty() ? Namespaces.getLive(change.tableId()) : "public";
   }
 
   private void waitForWritesToEveryShard() {
