@@ -76,6 +76,19 @@ between that fraction and 0.7%.
   the whole change. Each small one then repeated lock attempts of 40, 80 and 160 ms against slower write
   batches. The order is now strict, and a raised timeout carries over to the next partition.
 
+## Result
+
+Three alternating runs of `bench rewrite`. The new commit also has the new write path, and its benchmark
+checkpoints the standbys, which made pg_repack about 13% faster too.
+
+| Commit | Change B, s | Write p99, as a multiple of its value before | Change A, s |
+|---|--:|--:|--:|
+| `620a5df` | 60.9, 37.5, 47.3 | 2.4, 2.1, 2.2 | 9.4, 5.2, 6.0 |
+| `cc731e3`; change A at `3067055` | 10.6, 15.3, 11.2 | 3.0, 2.6, 2.8 | 3.7, 4.3, 3.3 |
+
+The controller misses its factor of two on a change this short. It starts at half its maximum and takes
+seconds to settle, and Prepare and Swap alone delay about 0.5% of the writes.
+
 ## Smaller changes
 
 - **Hint bits.** One partition of 14 million rows, on hosts limited to 2 GiB: reading each block soon
