@@ -56,3 +56,15 @@ write and showed no mixed schema, but had three violations of P4.
   The partition proxy held every connection behind one lock while it scanned `/proc`, those between
   metadata replicas included. So it removed the quorum without recording that. It now scans before the
   partition starts, and only new connections wait for a later scan. The checker and the seed are unchanged.
+
+## The second run
+
+The same seed on `6d957c2` reported 673 violations. From 1,259 s on, each of 671 changes was refused with
+`58P01`: a file in `/dev/shm` of shard 56's running primary had been deleted, so it accepted no new
+connection. The command prints only its first 20 violations, all of them such refusals. The other two
+were not identified.
+
+Another cluster of 120 shards was being killed on the same machine at that time. The cleanup of killed
+servers read `/proc/PID/maps` without checking that the pid still belonged to the listed process, so it
+could delete another server's segments. It now checks. That cause is inferred, not reproduced, and the run
+has not been repeated. An agent also does not restart a PostgreSQL that refuses only new connections.

@@ -67,6 +67,10 @@ public final class SharedMemory {
         return;
       }
       Matcher mapping = MAPPING.matcher(Files.readString(directory.resolve("maps"), ISO_8859_1));
+      // The handle compares start times. A reused pid can belong to another server, which is live.
+      if (!process.isAlive()) {
+        return;
+      }
       while (mapping.find()) {
         if (mapping.group(1) != null) {
           systemVIds.add(mapping.group(1));
