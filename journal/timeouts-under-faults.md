@@ -61,8 +61,8 @@ write and showed no mixed schema, but had three violations of P4.
 
 The same seed on `6d957c2` reported 673 violations. From 1,259 s on, each of 671 changes was refused with
 `58P01`: a file in `/dev/shm` of shard 56's running primary had been deleted, so it accepted no new
-connection. The command prints only its first 20 violations, all of them such refusals. The other two
-were not identified.
+connection. The other two violations were a node of the same triple that did not recover, and the final
+read of the replicas, which failed with that error. So the final contents were not checked.
 
 Another cluster of 120 shards was being killed on the same machine at that time. The cleanup of killed
 servers read `/proc/PID/maps` without checking that the pid still belonged to the listed process, so it
