@@ -78,12 +78,15 @@ public final class WriterLocks {
         AND relation IN (SELECT relid FROM pg_partition_tree(?::regclass))
       """;
 
-  /** A backend that waits for a standby has committed; ending it would expose that commit. */
+  /**
+   * A backend that waits for a standby has committed; ending it would expose that commit. One that
+   * waits for the WAL cannot be interrupted, and would only lose the reply to its commit.
+   */
   private static final String TERMINATE_BLOCKERS =
       """
       SELECT pid, pg_terminate_backend(pid) FROM pg_stat_activity
       WHERE pid = ANY (pg_blocking_pids(?)) AND backend_type = 'client backend'
-        AND wait_event IS DISTINCT FROM 'SyncRep'
+        AND (wait_event = 'SyncRep' OR wait_event ILIKE 'WAL%') IS NOT TRUE
         AND (? OR state <> 'active' AND state_change < clock_timestamp() - interval '40 ms')
         AND coalesce(xact_start <= clock_timestamp() - ? * interval '1 ms', true)
       """;
@@ -156,12 +159,10 @@ public final class WriterLocks {
         awaitWriters(transaction.table(), expired);
         Thread.sleep(SHORT_TIMEOUT.multipliedBy(2));
       }
-      // Without a grace period, the caller's gate has already waited for ordinary writes.
-      Duration minTransactionAge = grace.isZero() ? Duration.ZERO : MIN_BLOCKER_AGE;
       runTransaction(
           transaction,
           connection ->
-              lockAndTerminateBlockers(connection, transaction, Duration.ZERO, minTransactionAge));
+              lockAndTerminateBlockers(connection, transaction, Duration.ZERO, MIN_BLOCKER_AGE));
     } finally {
       waitsByTable.remove(transaction.table());
     }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,13 +39,7 @@ class CutoverLockTest extends CutoverTestBase {
     Future<Boolean> commit =
         startTask(
             () -> {
-              Jdbc.execute(
-                  writer,
-                  """
-                  DO 'BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND relation = ''%s''::regclass)
-                    LOOP PERFORM pg_sleep(0.001); END LOOP; END'; COMMIT
-                  """
-                      .formatted(relation));
+              Jdbc.execute(writer, buildCommitDuringLockWait(relation, Duration.ZERO));
               return true;
             });
     change.prepare(connection -> Jdbc.execute(connection, "SELECT count(*) FROM pg_class"));
@@ -99,6 +94,31 @@ class CutoverLockTest extends CutoverTestBase {
     change.prepare(NO_HOOK);
     writers.close();
     table.swapAndCompare(change);
+  }
+
+  @Test
+  void swapTerminatesNoWriteTransactionYoungerThan500Milliseconds() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+    Connection writer = table.openClient();
+    CountDownLatch hasWritten = new CountDownLatch(1);
+    Future<Boolean> terminatedEarly =
+        startTask(
+            () -> {
+              long startNanos = System.nanoTime();
+              try {
+                Jdbc.execute(writer, "BEGIN; DELETE FROM t WHERE id = 0");
+                hasWritten.countDown();
+                Jdbc.execute(writer, buildCommitDuringLockWait("t", Duration.ofMillis(200)));
+                return false;
+              } catch (SQLException _) {
+                return System.nanoTime() - startNanos < Duration.ofMillis(500).toNanos();
+              }
+            });
+    hasWritten.await();
+    change.swap(NO_HOOK, SwapGate.NONE);
+    assertThat(terminatedEarly.get()).isFalse();
+    table.cleanUpChange(change);
   }
 
   @Test
@@ -319,13 +339,7 @@ class CutoverLockTest extends CutoverTestBase {
       commits.add(
           startTask(
               () -> {
-                Jdbc.execute(
-                    writer,
-                    """
-                    DO 'BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND relation = ''%s''::regclass)
-                      LOOP PERFORM pg_sleep(0.001); END LOOP; PERFORM pg_sleep(0.02); END'; COMMIT
-                    """
-                        .formatted(partition));
+                Jdbc.execute(writer, buildCommitDuringLockWait(partition, Duration.ofMillis(20)));
                 return true;
               }));
     }
@@ -352,6 +366,15 @@ class CutoverLockTest extends CutoverTestBase {
         });
     assertThat(transactionIds).hasSizeGreaterThan(1).doesNotHaveDuplicates();
     table.swapAndCompare(change);
+  }
+
+  /** Returns SQL that commits {@code delay} after a lock request for {@code relation} blocks. */
+  private static String buildCommitDuringLockWait(String relation, Duration delay) {
+    return """
+    DO 'BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND relation = ''%s''::regclass)
+      LOOP PERFORM pg_sleep(0.001); END LOOP; PERFORM pg_sleep(%d / 1000.0); END'; COMMIT
+    """
+        .formatted(relation, delay.toMillis());
   }
 
   private static Future<Boolean> startTask(Callable<Boolean> body) {
