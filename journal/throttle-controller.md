@@ -111,4 +111,11 @@ seconds to settle, and Prepare and Swap alone delay about 0.5% of the writes.
 ## Not solved
 
 An index build or a verification holds a snapshot, and PostgreSQL then cannot prune the versions of a
-frequently updated row. For a 20 GB partition that lasts minutes. It was not measured at that size.
+frequently updated row. For a 20 GB partition that lasts minutes.
+
+We measured the effect by itself, on a plain PostgreSQL 15 with its data in memory, on a busy machine. One
+client updated one row as fast as it could while another held a snapshot for 120 s. An update took 0.5 ms
+over the first 18,000 versions, and 1.8 to 6.3 ms from 50,000 to 75,000, or about 40 ns per version.
+Extrapolated, a row that takes 300 updates/s saturates after about five minutes. `CREATE INDEX CONCURRENTLY`
+holds such a snapshot too, and an index build cannot be split into transactions. A whole change was not
+measured at that size.
