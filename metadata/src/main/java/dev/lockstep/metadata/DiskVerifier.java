@@ -5,6 +5,7 @@ import dev.lockstep.client.WitnessedPosition;
 import dev.lockstep.rpc.NodeConfig;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.NodeRole;
+import dev.lockstep.rpc.Polling;
 import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.rpc.RpcMethod;
 import java.io.IOException;
@@ -30,6 +31,9 @@ final class DiskVerifier implements AutoCloseable {
   private static final Duration WITNESS_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration SURVEY_INTERVAL = Duration.ofMillis(200);
 
+  /** Covers an election, whose result a survey of silent nodes would otherwise delay by 3 s. */
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(3);
+
   private final NodeContext context;
   private final RaftServer.Division division;
   private final RaftDisk disk;
@@ -38,6 +42,7 @@ final class DiskVerifier implements AutoCloseable {
   private final Thread thread =
       Thread.ofVirtual().name("disk-verifier").unstarted(this::verifyDisk);
   private long majoritySinceNanos = System.nanoTime();
+  private boolean requiresWitnesses;
   private @Nullable String loggedReason;
 
   DiskVerifier(
@@ -65,7 +70,8 @@ final class DiskVerifier implements AutoCloseable {
 
   private void verifyDisk() {
     try {
-      while (!runSurvey() || !hasCaughtUp()) {
+      while (!runSurvey()
+          || !Polling.waitUntil(CATCH_UP_TIMEOUT, SURVEY_INTERVAL, this::hasCaughtUp)) {
         Thread.sleep(SURVEY_INTERVAL);
       }
       disk.markAsCurrent();
@@ -82,6 +88,12 @@ final class DiskVerifier implements AutoCloseable {
   private boolean runSurvey() throws IOException {
     List<NodeConfig> replicas = context.cluster().getNodes(NodeRole.METADATA);
     List<NodeConfig> witnesses = context.cluster().getNodes(NodeRole.SHARD);
+    // The replicas are asked last, so that a running group is never behind its witnesses.
+    boolean asksWitnesses = requiresWitnesses;
+    List<WitnessedPosition> positions =
+        asksWitnesses
+            ? collectReplies(witnesses, MetadataWitness.GET_POSITION, WITNESS_TIMEOUT)
+            : List.of();
     List<ReplicaSurvey.Status> peers = collectReplies(replicas, GET_STATUS, PEER_TIMEOUT);
     if (peers.size() < replicas.size() / 2) {
       majoritySinceNanos = System.nanoTime();
@@ -94,21 +106,11 @@ final class DiskVerifier implements AutoCloseable {
             disk.isReplaced(),
             peers,
             witnesses.size(),
-            List.of(),
+            positions,
             waitedMillis);
-    if (survey.requiresWitnesses()) {
-      // The replicas are asked last, so that a running group is never behind its witnesses.
-      List<WitnessedPosition> positions =
-          collectReplies(witnesses, MetadataWitness.GET_POSITION, WITNESS_TIMEOUT);
-      survey =
-          new ReplicaSurvey(
-              replicas.size(),
-              getLocalStatus(),
-              disk.isReplaced(),
-              collectReplies(replicas, GET_STATUS, PEER_TIMEOUT),
-              witnesses.size(),
-              positions,
-              waitedMillis);
+    requiresWitnesses = survey.requiresWitnesses();
+    if (requiresWitnesses && !asksWitnesses) {
+      return runSurvey();
     }
     if (survey.permitsBootstrap()) {
       disk.markAsCurrent();
@@ -155,6 +157,7 @@ final class DiskVerifier implements AutoCloseable {
         gate.isOpen(),
         division.getInfo().getCurrentTerm(),
         last.getTerm(),
-        last.getIndex());
+        last.getIndex(),
+        true);
   }
 }

@@ -25,12 +25,14 @@ public final class MetadataNode implements LeaderCandidate, NodeRelocation.Liste
   private final ServingLeaseTracker servingLeases = new ServingLeaseTracker();
   private final PeriodicTask supervisor =
       new PeriodicTask("raft-supervisor", SUPERVISION_INTERVAL, this::restartClosedReplica);
+  private final ShardLossDriver shardLoss;
   private volatile RaftReplica replica;
   private boolean closed;
 
   private MetadataNode(NodeContext context) throws IOException {
     this.context = context;
     this.replica = new RaftReplica(context, null);
+    this.shardLoss = new ShardLossDriver(context, () -> replica);
   }
 
   /** Starts the replica and registers its methods. */
@@ -50,11 +52,13 @@ public final class MetadataNode implements LeaderCandidate, NodeRelocation.Liste
     context.rpcServer().register(RestoreRequest.METHOD, node::restoreReplica);
     node.registerGauges();
     node.supervisor.start();
+    node.shardLoss.start();
     return node;
   }
 
   private <R> R executeQuery(Query<R> query) {
     servingLeases.recordArrival(query);
+    shardLoss.recordQuery();
     return replica.executeQuery(query);
   }
 
@@ -94,6 +98,7 @@ public final class MetadataNode implements LeaderCandidate, NodeRelocation.Liste
   public synchronized void close() throws IOException {
     closed = true;
     supervisor.close();
+    shardLoss.close();
     replica.close();
   }
 

@@ -34,8 +34,15 @@ record ReplicaSurvey(
    * @param member its disk has taken part in the bootstrap or has caught up at some time
    * @param verified it has caught up since its process started
    * @param lastIndex the index of its last log entry, or -1 if it has none
+   * @param supportsAdvanceClock false in the reply of release 0.1.0, which lacks the property
    */
-  record Status(boolean member, boolean verified, long currentTerm, long lastTerm, long lastIndex) {
+  record Status(
+      boolean member,
+      boolean verified,
+      long currentTerm,
+      long lastTerm,
+      long lastIndex,
+      boolean supportsAdvanceClock) {
     TermIndex getLastEntry() {
       return TermIndex.valueOf(lastTerm, lastIndex);
     }

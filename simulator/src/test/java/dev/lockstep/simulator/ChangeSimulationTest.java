@@ -27,6 +27,7 @@ class ChangeSimulationTest {
             "step fenced in transaction",
             "statement refused",
             "statement served",
+            "aborted without a coordinator",
             "aborted: cancelled",
             "aborted: never submitted",
             "aborted: shard N: a row violates the new schema",

@@ -3,14 +3,12 @@ package dev.lockstep.acceptance.metadata;
 import static dev.lockstep.acceptance.metadata.MetadataGroup.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.metadata.Command;
-import dev.lockstep.core.metadata.Query;
 import dev.lockstep.rpc.Parallel;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,16 +58,7 @@ class MetadataDiskLossTest {
       group.stopWitness();
       ClusterConnection connection = group.getCluster().connection();
       group.getCluster().startNodes(List.of(connection.getLocalNode("coordinator-0")));
-      await()
-          .atMost(TIMEOUT)
-          .until(
-              () ->
-                  connection
-                          .metadata()
-                          .query(new Query.GetSummary(), TIMEOUT)
-                          .lease()
-                          .renewalCount()
-                      > 2);
+      group.waitForLeaseRenewals();
     }
   }
 

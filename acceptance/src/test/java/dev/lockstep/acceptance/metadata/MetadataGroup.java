@@ -93,6 +93,14 @@ final class MetadataGroup implements AutoCloseable {
         .orElseThrow();
   }
 
+  void waitForLeaseRenewals() {
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> connection.metadata().query(new Query.GetSummary(), TIMEOUT).lease(),
+            lease -> lease.renewalCount() > 2);
+  }
+
   void writeKey(String key) {
     connection.metadata().execute(new ChangeCommand.ResolveStatus(key, 0), TIMEOUT);
   }

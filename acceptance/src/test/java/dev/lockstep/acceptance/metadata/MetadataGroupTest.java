@@ -127,16 +127,7 @@ class MetadataGroupTest {
                   .toList());
       CoordinatorLease lease = waitForOtherHolder(connection, null);
       for (int round = 0; round < 2; round++) {
-        await()
-            .atMost(TIMEOUT)
-            .until(
-                () ->
-                    connection
-                            .metadata()
-                            .query(new Query.GetSummary(), TIMEOUT)
-                            .lease()
-                            .renewalCount()
-                        > 2);
+        group.waitForLeaseRenewals();
         long startNanos = System.nanoTime();
         if (round == 0) {
           connection.getLocalNode(lease.holder()).kill();

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.metadata.CoordinatorCommand;
 import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.RecoveryPolicy;
 import dev.lockstep.core.model.Step;
+import dev.lockstep.core.model.Strategy;
 import dev.lockstep.rpc.Parallel;
 import java.util.List;
 import java.util.Locale;
@@ -115,6 +118,36 @@ class CrashMatrixTest {
     } finally {
       Parallel.forEach(protocol.getCoordinators(), node -> protocol.restartNode(node.name()));
     }
+  }
+
+  /** No failover runs without a coordinator, so the shard stays without a primary. */
+  @Test
+  void metadataAbortsAChangeThatLostAShardWhileAllCoordinatorsAreDown() throws Exception {
+    String changeId = "lost_shard";
+    protocol.waitForFullReplication();
+    CompletableFuture<String> hit =
+        protocol.setBreakpoint(
+            protocol.getCoordinators(),
+            new Breakpoint(
+                changeId, Step.Begin.class.getSimpleName(), Breakpoint.Mode.AFTER, SHARD_ID));
+    protocol.submitDdl(
+        changeId,
+        "ALTER TABLE events ADD COLUMN lost_shard int",
+        new ChangeOptions(
+            Strategy.COPY, RecoveryPolicy.RESUME, 15_000, new ChangeControls(false, 0, true)));
+    hit.get();
+    Parallel.forEach(protocol.getCoordinators(), node -> protocol.killNode(node.name()));
+    String primary = protocol.waitForPrimary(SHARD_ID);
+    Change change;
+    try {
+      protocol.killNode(primary);
+      change = protocol.waitForOutcome(changeId, ChangeState.ABORTED);
+    } finally {
+      Parallel.forEach(protocol.getCoordinators(), node -> protocol.restartNode(node.name()));
+      protocol.restartNode(primary);
+    }
+    assertThat(change.reason()).endsWith("had no reachable primary for 15000 ms");
+    protocol.assertPromises(change);
   }
 
   /** Submits a change that adds a column. Unless {@code commits} is set, one shard votes no. */

@@ -198,6 +198,10 @@ final class ProtocolCluster implements AutoCloseable {
     ChangeOptions options =
         new ChangeOptions(
             strategy, recovery, ChangeOptions.DEFAULT.shardTimeoutMillis(), ChangeControls.DEFAULT);
+    return submitDdl(changeId, ddl, options);
+  }
+
+  Change submitDdl(String changeId, String ddl, ChangeOptions options) throws InterruptedException {
     return changes.submitChange(
         new ChangeRequest(changeId, StatementSplitter.splitStatements(ddl), Map.of(), options),
         () -> {});

@@ -157,7 +157,9 @@ final class ChangeDriver {
       shardCalls.set(shardId, new ShardCall(step, new CallSchedule()));
     }
     ShardCall call = shardCalls.get(shardId);
-    if (step == null && call.schedule().getPendingMillis(nowMillis) >= OVERDUE_REPORT_MILLIS) {
+    // A new holder repeats Begin, so after a takeover that is the first call to a lost shard.
+    if ((step == null || step instanceof Step.Begin)
+        && call.schedule().getPendingMillis(nowMillis) >= OVERDUE_REPORT_MILLIS) {
       unreachableShardIds.add(shardId);
     }
     if (!call.schedule().tryStartCall(nowMillis)) {

@@ -13,6 +13,7 @@ import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.ShardReport;
 import dev.lockstep.core.model.Step;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -138,7 +139,15 @@ final class ChangePlanner {
         return "shard " + report.shardId() + ": " + report.failure();
       }
     }
-    for (int shardId : observations.unreachableShardIds()) {
+    String timeoutReason = findShardTimeout(view, active, observations.unreachableShardIds());
+    return timeoutReason != null ? timeoutReason : observations.intentFailure();
+  }
+
+  /** Returns the abort reason if the timeout of one of {@code unreachableShardIds} has expired. */
+  static @Nullable String findShardTimeout(
+      CoordinatorView view, ActiveChange active, Set<Integer> unreachableShardIds) {
+    ChangeOptions options = active.change().options();
+    for (int shardId : unreachableShardIds) {
       long sinceMillis =
           Math.max(
               active.submittedAtMillis(),
@@ -148,7 +157,7 @@ final class ChangePlanner {
             .formatted(shardId, options.shardTimeoutMillis());
       }
     }
-    return observations.intentFailure();
+    return null;
   }
 
   private static List<Integer> findShardsNotIn(

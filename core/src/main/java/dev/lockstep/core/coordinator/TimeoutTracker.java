@@ -11,13 +11,11 @@ import java.util.function.ToLongFunction;
 /**
  * Adds to the shard and vote timeouts the time that the quorum clock omits. That clock advances
  * only with lease renewals, so it stops during each takeover and metadata election, although a
- * quorum exists. Every candidate therefore also measures the age of each timer on its own clock,
- * from the first view that contains it. An age never exceeds the real one. Not thread-safe.
+ * quorum exists. Every candidate and {@link ShardLossMonitor} therefore also measures the age of
+ * each timer on its own clock, from the first view that contains it. An age never exceeds the real
+ * one. Not thread-safe.
  */
 final class TimeoutTracker {
-  /** A longer gap between two views is not an election, and counts as the quorum clock says. */
-  private static final long MAX_VIEW_GAP_MILLIS = 5_000;
-
   private enum Kind {
     SUBMISSION,
     VOTE,
@@ -43,7 +41,7 @@ final class TimeoutTracker {
     long clockMillis = view.quorumClockMillis();
     long gapMillis = nowMillis - lastViewMillis;
     long elapsedMillis =
-        gapMillis <= MAX_VIEW_GAP_MILLIS
+        gapMillis <= ProtocolTimeouts.MAX_VIEW_GAP_MILLIS
             ? gapMillis
             : Math.clamp(clockMillis - lastQuorumClockMillis, 0, gapMillis);
     lastViewMillis = nowMillis;

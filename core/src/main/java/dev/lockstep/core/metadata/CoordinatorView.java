@@ -7,7 +7,7 @@ import java.util.Map;
 /**
  * The metadata input of the coordinator's planner.
  *
- * @param quorumClockMillis accumulated time during which lease renewals committed
+ * @param quorumClockMillis accumulated time during which renewals or clock steps committed
  * @param unreachableSinceMillis for each unreachable shard id, the quorum clock when it was first
  *     reported
  */

@@ -3,7 +3,7 @@ package dev.lockstep.core.metadata;
 import dev.lockstep.core.model.CoordinatorLease;
 import java.util.List;
 
-/** Commands on the coordinator lease. The result is LeaseGranted or Rejected. */
+/** Commands on the coordinator lease and the quorum clock. A holder receives LeaseGranted. */
 public sealed interface LeaseCommand extends Command {
   /** Takes the lease and raises the epoch, if the lease still equals {@code observed}. */
   record AcquireLease(
@@ -19,5 +19,14 @@ public sealed interface LeaseCommand extends Command {
    */
   record RenewLease(
       long epoch, long renewalCount, long elapsedMillis, List<Integer> unreachableShardIds)
+      implements LeaseCommand {}
+
+  /**
+   * Has a renewal's effect on the timers, if the quorum clock still equals {@code
+   * observedClockMillis}. Metadata replicas send it while no holder renews. The result is Accepted
+   * or Rejected.
+   */
+  record AdvanceClock(
+      long observedClockMillis, long elapsedMillis, List<Integer> unreachableShardIds)
       implements LeaseCommand {}
 }

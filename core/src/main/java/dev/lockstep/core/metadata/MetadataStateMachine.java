@@ -33,6 +33,7 @@ public final class MetadataStateMachine {
    */
   public boolean isRecomputable(Command command) {
     return command instanceof LeaseCommand.RenewLease
+        || command instanceof LeaseCommand.AdvanceClock
         || (command instanceof PlacementCommand.RecordPositions record
             && record.positions().stream().allMatch(placementHandler::continuesTerm));
   }

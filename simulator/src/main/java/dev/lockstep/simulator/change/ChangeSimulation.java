@@ -6,11 +6,12 @@ import dev.lockstep.core.metadata.ActiveChange;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.simulator.kernel.NodeFaults;
 import dev.lockstep.simulator.kernel.Scheduler;
 
 /** One seeded run of consecutive changes under faults, followed by the liveness checks. */
 public final class ChangeSimulation {
-  private static final long FINAL_ANSWER_TIMEOUT_MILLIS = 60_000;
+  static final long FINAL_ANSWER_TIMEOUT_MILLIS = 60_000;
   private static final long CLEANUP_TIMEOUT_MILLIS = 15_000;
 
   private final Scheduler scheduler;
@@ -30,6 +31,7 @@ public final class ChangeSimulation {
     ChangeSimulation simulation = new ChangeSimulation(scheduler, shardCount);
     simulation.runWithFaults();
     simulation.checkFinalAnswers();
+    simulation.checkCoordinatorOutage();
     simulation.checkNextChangeCommits();
     simulation.checkCleanup();
   }
@@ -83,6 +85,15 @@ public final class ChangeSimulation {
           cluster.profile == FaultProfile.ALL || change.state() == ChangeState.COMMITTED,
           "P9: coordinator faults alone aborted a change",
           change);
+    }
+  }
+
+  private void checkCoordinatorOutage() {
+    if (scheduler.drawBoolean(0.05)) {
+      // The scheduled end of an earlier fault would otherwise restart a node during the outage.
+      cluster.recoverAllNodes();
+      scheduler.runFor(NodeFaults.MAX_FAULT_MILLIS);
+      new CoordinatorOutage(cluster, scheduler).checkShardTimeout();
     }
   }
 

@@ -69,11 +69,12 @@ final class FaultInjector {
       return;
     }
     SimulatedNode target =
-        switch (scheduler.drawInt(cluster.profile == FaultProfile.ALL ? 9 : 4)) {
+        switch (scheduler.drawInt(cluster.profile == FaultProfile.ALL ? 10 : 4)) {
           case 0, 1, 2 -> cluster.getLeaseHolder();
           case 3 -> scheduler.drawElement(cluster.coordinators);
           case 4 -> cluster.metadata;
           case 5 -> scheduler.drawElement(cluster.gateways);
+          case 6 -> scheduler.drawElement(cluster.monitors);
           default -> scheduler.drawElement(cluster.shards);
         };
     NodeFaults.injectRandomFault(scheduler, target);

@@ -28,6 +28,7 @@ final class SimulatedCluster {
   final PromiseChecker checker;
   final SimulatedMetadata metadata;
   final List<SimulatedCoordinator> coordinators = new ArrayList<>();
+  final List<SimulatedMonitor> monitors = new ArrayList<>();
   final List<SimulatedShard> shards = new ArrayList<>();
   final List<SimulatedGateway> gateways = new ArrayList<>();
 
@@ -41,6 +42,8 @@ final class SimulatedCluster {
     checker = new PromiseChecker(shardId -> shards.get(shardId).getData());
     metadata = new SimulatedMetadata(scheduler, network, checker);
     IntStream.range(0, 3).forEach(index -> coordinators.add(new SimulatedCoordinator(this, index)));
+    IntStream.range(0, profile == FaultProfile.NONE ? 0 : 3)
+        .forEach(index -> monitors.add(new SimulatedMonitor(this, index)));
     IntStream.range(0, shardCount).forEach(index -> shards.add(new SimulatedShard(this, index)));
     IntStream.range(0, profile == FaultProfile.NONE ? 0 : 2)
         .forEach(index -> gateways.add(new SimulatedGateway(this, index)));
@@ -56,6 +59,7 @@ final class SimulatedCluster {
 
   void recoverAllNodes() {
     metadata.recover();
+    monitors.forEach(SimulatedNode::recover);
     coordinators.forEach(SimulatedNode::recover);
     shards.forEach(SimulatedNode::recover);
     gateways.forEach(SimulatedNode::recover);

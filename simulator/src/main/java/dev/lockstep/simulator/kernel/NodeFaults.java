@@ -2,6 +2,8 @@ package dev.lockstep.simulator.kernel;
 
 /** Injects temporary faults into nodes. */
 public final class NodeFaults {
+  public static final int MAX_FAULT_MILLIS = 32_000;
+
   private NodeFaults() {}
 
   /**
@@ -16,6 +18,7 @@ public final class NodeFaults {
       case 5 -> node.blockNetwork(true, false);
       default -> node.blockNetwork(false, true);
     }
-    scheduler.schedule(scheduler.drawInt(500 << scheduler.drawInt(7)), node::recover);
+    scheduler.schedule(
+        scheduler.drawInt((MAX_FAULT_MILLIS / 64) << scheduler.drawInt(7)), node::recover);
   }
 }

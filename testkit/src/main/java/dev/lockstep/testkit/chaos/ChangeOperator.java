@@ -130,8 +130,9 @@ final class ChangeOperator {
       return;
     }
     boolean opensVote = change.scenario() == Scenario.VOTE_LOST;
-    if (opensVote) {
-      waitUntilReadyForCutover(change);
+    if (opensVote && waitUntilReadyForCutover(change).isFinal()) {
+      finishChange(change);
+      return;
     }
     // A coordinator notices a refused connection at once, and then opens no vote.
     schedule.injectShardOutage(
@@ -155,9 +156,9 @@ final class ChangeOperator {
     }
   }
 
-  private void waitUntilReadyForCutover(Submission change) throws InterruptedException {
+  private ChangeReply waitUntilReadyForCutover(Submission change) throws InterruptedException {
     AtomicBoolean ready = new AtomicBoolean();
-    repeatRequest(
+    return repeatRequest(
         change,
         () -> {
           ChangeStatus status = client.getStatus(change.getId());

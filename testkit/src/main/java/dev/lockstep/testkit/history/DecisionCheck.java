@@ -49,8 +49,7 @@ record DecisionCheck(History history, List<Violation> violations) {
     boolean voting = false;
     for (ChangeReply reply : replies) {
       if (pending != null
-          && history.getLongestNanosWithout(
-                  Fault::removesQuorum,
+          && history.getLongestQuorumNanos(
                   new Interval(pending.interval().endNanos(), reply.interval().endNanos()))
               > ANSWER_TIMEOUT_NANOS) {
         violations.add(new Violation("P4", "no answer in 60 s with a quorum after " + pending));

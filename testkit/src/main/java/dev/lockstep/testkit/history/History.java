@@ -4,7 +4,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -39,11 +38,11 @@ public record History(
         .toList();
   }
 
-  /** Returns the length of the longest part of {@code window} that no matching fault overlaps. */
-  long getLongestNanosWithout(Predicate<Fault> isOutage, Interval window) {
+  /** Returns the length of the longest part of {@code window} with an uninterrupted quorum. */
+  long getLongestQuorumNanos(Interval window) {
     List<Interval> outages =
         faults.stream()
-            .filter(isOutage)
+            .filter(Fault::removesQuorum)
             .map(Fault::interval)
             .filter(
                 outage ->

@@ -28,12 +28,10 @@ record TimeoutCheck(History history, List<Violation> violations) {
             && endNanos - findEarliestVoteNanos(submitNanos, replies) < VOTE_TIMEOUT_NANOS)) {
       violations.add(new Violation("P9", "a timeout expired early: " + outcome));
     }
-    // Only a coordinator detects the loss of a shard.
     if (listOutages(outcome)
         .anyMatch(
             outage ->
-                history.getLongestNanosWithout(
-                        fault -> fault.removesQuorum() || fault.removesAllCoordinators(),
+                history.getLongestQuorumNanos(
                         new Interval(outage.interval().startNanos(), endNanos))
                     > DecisionCheck.ANSWER_TIMEOUT_NANOS)) {
       violations.add(

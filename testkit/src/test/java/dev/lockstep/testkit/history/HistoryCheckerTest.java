@@ -140,6 +140,15 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsALateShardTimeoutWhileAllCoordinatorsAreDown() {
+    history.addShardOutage(111, State.ABORTED, "had no reachable primary for");
+    history.faults.add(
+        new Fault(
+            "coordinator", "KILL", List.of(), HistoryBuilder.createInterval(55, 110), false, true));
+    assertViolatedPromises("P4");
+  }
+
+  @Test
   void detectsACommitWithoutAShard() {
     history.addShardOutage(60, State.COMMITTED, "").addSteps(3, 2, "Begin", "Prepare", "Commit");
     history.storedCommits.add("chaos-3");
