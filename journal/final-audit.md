@@ -78,7 +78,7 @@ The second run added two scenarios:
    they waited for it, as [documented](../docs/replication.md#old-and-empty-disks). Three shards had no
    primary for about 3 minutes, until the next restart, and three changes aborted. There was no JVM crash
    file, and 2,465 further starts on 116 machines did not reproduce it. The cause may be Lockstep or the
-   test environment. No service manager supervised the agents.
+   test environment. No service manager supervised the agents. See [the review](silent-agent.md).
 2. **P4 is missed by 2.8 s if it counts from the start of the metadata processes**, as this checker does
    (4.9 s in the trial). A restarted bare majority took 12 s to form a quorum, and the 45 s shard timeout
    runs only then.

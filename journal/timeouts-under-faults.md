@@ -64,7 +64,4 @@ The same seed on `6d957c2` reported 673 violations. From 1,259 s on, each of 671
 connection. The other two violations were a node of the same triple that did not recover, and the final
 read of the replicas, which failed with that error. So the final contents were not checked.
 
-Another cluster of 120 shards was being killed on the same machine at that time. The cleanup of killed
-servers read `/proc/PID/maps` without checking that the pid still belonged to the listed process, so it
-could delete another server's segments. It now checks. That cause is inferred, not reproduced, and the run
-has not been repeated. An agent also does not restart a PostgreSQL that refuses only new connections.
+The cause and both fixes are in [a separate entry](deleted-shared-memory.md).

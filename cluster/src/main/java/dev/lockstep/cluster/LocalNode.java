@@ -6,6 +6,7 @@ import dev.lockstep.rpc.Polling;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -72,6 +73,8 @@ public record LocalNode(Path clusterDirectory, NodeConfig config) {
       memory.killProcesses(processes);
       waitForExit(processes);
     }
+    // A backend that was forked just before its postmaster was killed exits by itself.
+    memory.awaitDetachment(SHUTDOWN_TIMEOUT);
     memory.removeSegments();
   }
 
@@ -112,7 +115,7 @@ public record LocalNode(Path clusterDirectory, NodeConfig config) {
       return Files.isSameFile(Path.of("/proc", pid, "cwd"), directory)
           ? ProcessHandle.of(Long.parseLong(pid))
           : Optional.empty();
-    } catch (IOException _) {
+    } catch (IOException | InvalidPathException _) {
       return Optional.empty();
     }
   }

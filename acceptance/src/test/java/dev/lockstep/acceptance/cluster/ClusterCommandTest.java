@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.bench.load.EventTable;
 import dev.lockstep.cluster.ClusterInitializer;
 import dev.lockstep.cluster.ClusterLayout;
+import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.rpc.ClusterConfig;
 import dev.lockstep.rpc.Credentials;
 import dev.lockstep.rpc.NodeHealth;
@@ -57,6 +58,19 @@ class ClusterCommandTest {
     assertThat(readGatewayStatus().get("pid").isNull()).isTrue();
     runSuccessfully("cluster", "start", "gateway-1");
     assertThat(readGatewayStatus().get("pid").asLong()).isPositive().isNotEqualTo(firstPid);
+  }
+
+  @Test
+  void nodeLogsTheSignalThatStopsIt() throws Exception {
+    LocalNode node = cluster.getNode("gateway-1");
+    int logOffset = Files.readString(node.getLogFile()).length();
+    try {
+      node.stop();
+      assertThat(Files.readString(node.getLogFile()).substring(logOffset))
+          .contains("node=gateway-1 stopping on SIGTERM");
+    } finally {
+      runSuccessfully("cluster", "up");
+    }
   }
 
   @Test

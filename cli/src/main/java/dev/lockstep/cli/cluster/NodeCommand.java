@@ -17,6 +17,7 @@ import dev.lockstep.shard.ShardNode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,8 @@ public final class NodeCommand {
               description = "The node's storage; data/NAME beside the cluster file by default.")
           @Nullable Path dataDirectory)
       throws Exception {
+    List<AutoCloseable> services = new CopyOnWriteArrayList<>();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(name, services)));
     NodeConfig node = ClusterConfig.readFile(cluster.getPath()).getNode(name);
     Path defaultDirectory = new LocalNode(cluster.getDirectory(), node).getDataDirectory();
     NodeContext context =
@@ -47,13 +50,13 @@ public final class NodeCommand {
             cluster.getPath(), name, dataDirectory == null ? defaultDirectory : dataDirectory);
     AutoCloseable role = startRole(context);
     NodeRelocation.registerHandler(context, cluster.getPath(), role);
-    List<AutoCloseable> services = new ArrayList<>(List.of(role, context));
+    List<AutoCloseable> started = new ArrayList<>(List.of(role, context));
     MonitoringServer.setHttpLimits();
     if (node.role() == NodeRole.GATEWAY) {
-      services.addFirst(new Dashboard(context, cluster.getDirectory()));
+      started.addFirst(new Dashboard(context, cluster.getDirectory()));
     }
-    services.addFirst(new MonitoringServer(context, role));
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> closeServices(services)));
+    started.addFirst(new MonitoringServer(context, role));
+    services.addAll(started);
     LOG.info("node={} started", name);
     Thread.currentThread().join();
   }
@@ -70,7 +73,18 @@ public final class NodeCommand {
     };
   }
 
-  private static void closeServices(List<AutoCloseable> services) {
+  /** The JVM runs a signal's shutdown on a thread with a name such as "SIGTERM handler". */
+  private static void logShutdownSignals(String name) {
+    for (Thread thread : Thread.getAllStackTraces().keySet()) {
+      if (thread.getName().matches("SIG[A-Z]+ handler")) {
+        LOG.info("node={} stopping on {}", name, thread.getName().replace(" handler", ""));
+      }
+    }
+  }
+
+  /** Runs after a signal, or after a failed start, whose exception the command line has printed. */
+  private static void stopNode(String name, List<AutoCloseable> services) {
+    logShutdownSignals(name);
     for (AutoCloseable service : services) {
       try {
         service.close();

@@ -35,44 +35,6 @@ public record ReplicaStatus(
    */
   public record Disk(long freeBytes, boolean verified) {}
 
-  /** Creates a status without information on the disk. */
-  public ReplicaStatus(
-      int shardId,
-      long term,
-      ReplicaState state,
-      boolean hasData,
-      @Nullable WalPosition position,
-      boolean caughtUp,
-      long queryDelayMillis,
-      long commitDelayMillis,
-      @Nullable String problem) {
-    this(
-        shardId,
-        term,
-        state,
-        hasData,
-        position,
-        caughtUp,
-        queryDelayMillis,
-        commitDelayMillis,
-        problem,
-        null);
-  }
-
-  public ReplicaStatus withDisk(Disk newDisk) {
-    return new ReplicaStatus(
-        shardId,
-        term,
-        state,
-        hasData,
-        position,
-        caughtUp,
-        queryDelayMillis,
-        commitDelayMillis,
-        problem,
-        newDisk);
-  }
-
   /** Returns whether the replica provably still has every write that it acknowledged. */
   public boolean isVerified() {
     return caughtUp || (disk != null && disk.verified());

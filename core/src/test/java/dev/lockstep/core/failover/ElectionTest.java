@@ -39,7 +39,7 @@ class ElectionTest {
   void ignoresAReplicaThatIsStillInAnEarlierTerm() {
     ReplicaStatus attached =
         new ReplicaStatus(
-            0, 2, ReplicaState.DETACHED, true, new WalPosition(1, 110), true, 0, 0, null);
+            0, 2, ReplicaState.DETACHED, true, new WalPosition(1, 110), true, 0, 0, null, null);
     assertThat(chooseWinner(Map.of("b", attached, "c", createVote(1, 120, true)), AFTER_DELAY))
         .isEmpty();
   }
@@ -47,8 +47,7 @@ class ElectionTest {
   @Test
   void waitsForTheThirdReplicaBeforeTrustingARestartedVoter() {
     Map<String, ReplicaStatus> votes =
-        Map.of(
-            "b", createVote(1, 110, false).withDisk(VERIFIED_DISK), "c", createVote(1, 120, true));
+        Map.of("b", createVote(1, 110, false, VERIFIED_DISK), "c", createVote(1, 120, true));
     assertThat(chooseWinner(votes, AFTER_DELAY - 1)).isEmpty();
     assertThat(chooseWinner(votes, AFTER_DELAY)).contains("c");
   }
@@ -86,7 +85,7 @@ class ElectionTest {
   @Test
   void countsAnUnverifiedDiskOnlyBesideAReplicaThatReceivedEveryWrite() {
     ReplicaStatus unverified = createVote(1, 110, false);
-    ReplicaStatus verified = createVote(1, 120, false).withDisk(VERIFIED_DISK);
+    ReplicaStatus verified = createVote(1, 120, false, VERIFIED_DISK);
     Map<String, ReplicaStatus> standbys = Map.of("b", unverified, "c", verified);
     var exclusion = new ShardPlacement.RequiredStandby(1, "c");
     ShardPlacement readmitted =
@@ -144,11 +143,25 @@ class ElectionTest {
   }
 
   private static ReplicaStatus createVote(long walTerm, long lsn, boolean caughtUp) {
+    return createVote(walTerm, lsn, caughtUp, null);
+  }
+
+  private static ReplicaStatus createVote(
+      long walTerm, long lsn, boolean caughtUp, ReplicaStatus.Disk disk) {
     return new ReplicaStatus(
-        0, 3, ReplicaState.DETACHED, true, new WalPosition(walTerm, lsn), caughtUp, 0, 0, null);
+        0,
+        3,
+        ReplicaState.DETACHED,
+        true,
+        new WalPosition(walTerm, lsn),
+        caughtUp,
+        0,
+        0,
+        null,
+        disk);
   }
 
   private static ReplicaStatus createEmptyVote() {
-    return new ReplicaStatus(0, 3, ReplicaState.DETACHED, false, null, false, 0, 0, null);
+    return new ReplicaStatus(0, 3, ReplicaState.DETACHED, false, null, false, 0, 0, null, null);
   }
 }

@@ -112,7 +112,8 @@ class FailoverPlannerTest {
               : ReplicaState.RESIGNED;
     }
     return new ReplicaProbe.Response(
-        List.of(new ReplicaStatus(0, placement.term(), state, true, POSITION, true, 0, 0, null)));
+        List.of(
+            new ReplicaStatus(0, placement.term(), state, true, POSITION, true, 0, 0, null, null)));
   }
 
   private ShardPlacement getPlacement() {

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +9,7 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -170,7 +172,8 @@ final class Postmaster {
       return Files.readSymbolicLink(Path.of("/proc", pid, "cwd"))
               .equals(directory.resolvePath(PostgresServer.DATA))
           && Files.readString(Path.of("/proc", pid, "comm")).strip().equals("postgres");
-    } catch (IOException exitedOrInaccessible) {
+    } catch (IOException | InvalidPathException _) {
+      // The process has exited or is inaccessible, or the pid file is corrupt.
       return false;
     }
   }
@@ -184,7 +187,7 @@ final class Postmaster {
 
   private List<String> readPidFile() throws IOException {
     try {
-      return Files.readAllLines(directory.resolvePath(PID_FILE));
+      return Files.readAllLines(directory.resolvePath(PID_FILE), ISO_8859_1);
     } catch (NoSuchFileException missing) {
       return List.of();
     }

@@ -1,10 +1,13 @@
 package dev.lockstep.postgres.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.postgres.Jdbc;
+import java.nio.file.Files;
 import java.sql.Connection;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -21,6 +24,36 @@ class PostgresServerTest {
     try (Connection connection = POSTGRES.getAgentLogin().openConnection()) {
       assertThat(Jdbc.queryList(connection, "TABLE durable", row -> row.getInt(1)))
           .containsExactly(7);
+    }
+  }
+
+  @Test
+  void keepsTheSharedMemoryOfARunningServerWhoseBackendReusesAKilledPid() throws Exception {
+    try (Connection connection = POSTGRES.getAdminLogin().openConnection()) {
+      var files = TemporaryPostgres.listSegmentFiles(connection);
+      SharedMemory memory = new SharedMemory();
+      memory.recordSegments(
+          Jdbc.queryOne(connection, "SELECT pg_backend_pid()", row -> row.getLong(1)));
+      memory.removeSegments();
+      POSTGRES.getAdminLogin().openConnection().close();
+      assertThat(files).isNotEmpty().allMatch(Files::exists);
+    }
+  }
+
+  @Test
+  void startsDespiteAStaleOrCorruptPidFile() throws Exception {
+    PostgresServer server = POSTGRES.getServer();
+    Process unrelated = new ProcessBuilder("cat").start();
+    try {
+      for (String content : List.of(unrelated.pid() + "\n", "", "\0\0\0\0", "\u00ff\n")) {
+        server.stopImmediately();
+        Files.writeString(server.getDataDirectory().resolve("postmaster.pid"), content, ISO_8859_1);
+        server.start(Map.of());
+        POSTGRES.getAdminLogin().openConnection().close();
+      }
+      assertThat(unrelated.isAlive()).isTrue();
+    } finally {
+      unrelated.destroy();
     }
   }
 

@@ -1,10 +1,14 @@
 package dev.lockstep.postgres.server;
 
+import dev.lockstep.postgres.Jdbc;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.extension.AfterAllCallback;
@@ -64,6 +68,15 @@ public final class TemporaryPostgres implements BeforeAllCallback, AfterAllCallb
   public void crashAndRestart() throws IOException {
     server.stopImmediately();
     server.start(settings);
+  }
+
+  /** Returns the files in /dev/shm that the backend of the superuser session {@code admin} maps. */
+  public static List<Path> listSegmentFiles(Connection admin) throws SQLException {
+    return Jdbc.queryList(
+        admin,
+        "SELECT DISTINCT (regexp_matches(pg_read_file('/proc/self/maps'), ?, 'g'))[1]",
+        row -> Path.of(row.getString(1)),
+        "/dev/shm/PostgreSQL\\.\\d+");
   }
 
   @Override

@@ -74,7 +74,8 @@ public final class ExternalShard implements AutoCloseable {
         true,
         0,
         0,
-        problem);
+        problem,
+        null);
   }
 
   private synchronized void superviseServer() throws Exception {

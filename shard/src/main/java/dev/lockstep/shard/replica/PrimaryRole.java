@@ -31,6 +31,7 @@ final class PrimaryRole extends ReplicaRole {
   private final boolean elected;
   private final long termObservedNanos;
   private final AdminSession session;
+  private final ConnectionProbe connectionProbe;
   private volatile ReplicaState state = ReplicaState.PROMOTING;
   private volatile @Nullable ReplicationMonitor monitor;
   private volatile @Nullable StandbyRegistry standbys;
@@ -52,6 +53,7 @@ final class PrimaryRole extends ReplicaRole {
     this.elected = elected;
     this.termObservedNanos = termObservedNanos;
     this.session = new AdminSession(server, Duration.ZERO);
+    this.connectionProbe = new ConnectionProbe(server);
   }
 
   @Override
@@ -200,10 +202,17 @@ final class PrimaryRole extends ReplicaRole {
     }
   }
 
-  /** Throws if the server has exited. Returns the next transaction id, or zero if it is unknown. */
+  /**
+   * Throws if the server needs a restart. Returns the next transaction id, or zero if it is
+   * unknown.
+   */
   private long checkServer() throws IOException {
     if (!server.isRunning()) {
       throw new IOException("its PostgreSQL exited");
+    }
+    Optional<String> restartReason = connectionProbe.pollRestartReason();
+    if (restartReason.isPresent()) {
+      throw new IOException(restartReason.get());
     }
     try {
       // age() counts transactions that have not ended, such as a commit that waits for a standby.
@@ -273,11 +282,9 @@ final class PrimaryRole extends ReplicaRole {
   @Override
   ReplicaStatus getStatus() {
     ReplicationMonitor replication = monitor;
-    return new ReplicaStatus(
-        placement.shardId(),
+    return environment.createStatus(
         placement.term(),
         state,
-        server.hasData(),
         replication == null
             ? null
             : new WalPosition(placement.term(), replication.getLastHeartbeat().lsn()),

@@ -70,26 +70,11 @@ public final class ShardReplica implements AutoCloseable {
   }
 
   public ReplicaStatus getStatus() {
-    return getRoleStatus()
-        .withDisk(
-            new ReplicaStatus.Disk(
-                environment.server().getFreeDiskBytes(), environment.fingerprint().isVerified()));
-  }
-
-  private ReplicaStatus getRoleStatus() {
     ReplicaRole current = role;
     return current != null
         ? current.getStatus()
-        : new ReplicaStatus(
-            environment.shardId(),
-            0,
-            ReplicaState.STARTING,
-            environment.server().hasData(),
-            null,
-            false,
-            0,
-            0,
-            "waiting for the metadata");
+        : environment.createStatus(
+            0, ReplicaState.STARTING, null, false, 0, 0, "waiting for the metadata");
   }
 
   /** Answers a standby, if this replica is the running primary of the requested term. */
@@ -142,6 +127,7 @@ public final class ShardReplica implements AutoCloseable {
 
   /** Reads the placement at startup and whenever no coordinator delivers it. */
   private void refreshPlacements() {
+    boolean waitLogged = false;
     try {
       while (true) {
         long delayMillis = REFRESH_MILLIS;
@@ -152,6 +138,13 @@ public final class ShardReplica implements AutoCloseable {
           recentlyProbed = false;
           environment.server().rotateLog();
         } catch (IOException | RuntimeException failure) {
+          if (role == null && !waitLogged) {
+            waitLogged = true;
+            LOG.info(
+                "shard={} waiting for the metadata: {}",
+                environment.shardId(),
+                failure.getMessage());
+          }
           LOG.debug("shard={} cannot refresh its placement", environment.shardId(), failure);
           delayMillis = RETRY_MILLIS;
         }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -140,7 +141,13 @@ final class StandbyRole extends ReplicaRole {
       long progressNanos = System.nanoTime();
       long replayedLsn = 0;
       Set<String> startupTitles = new HashSet<>();
+      ConnectionProbe connectionProbe = new ConnectionProbe(server);
       while (server.isRunning()) {
+        Optional<String> restartReason = connectionProbe.pollRestartReason();
+        if (restartReason.isPresent()) {
+          server.stopImmediately();
+          throw new IOException(restartReason.get());
+        }
         sleepUnlessStopped(
             state == ReplicaState.STREAMING && caughtUp ? POLL_MILLIS : CATCH_UP_POLL_MILLIS);
         long observedLsn = observeServer(session, plan);
@@ -223,15 +230,7 @@ final class StandbyRole extends ReplicaRole {
 
   @Override
   ReplicaStatus getStatus() {
-    return new ReplicaStatus(
-        placement.shardId(),
-        placement.term(),
-        state,
-        server.hasData(),
-        replayedPosition,
-        isCaughtUp(),
-        0,
-        0,
-        getProblem());
+    return environment.createStatus(
+        placement.term(), state, replayedPosition, isCaughtUp(), 0, 0, getProblem());
   }
 }

@@ -60,15 +60,7 @@ final class VoterRole extends ReplicaRole {
   @Override
   ReplicaStatus getStatus() {
     ReplicaState state = detached ? ReplicaState.DETACHED : ReplicaState.STARTING;
-    return new ReplicaStatus(
-        placement.shardId(),
-        placement.term(),
-        state,
-        server.hasData(),
-        position,
-        wasCaughtUp,
-        0,
-        0,
-        getProblem());
+    return environment.createStatus(
+        placement.term(), state, position, wasCaughtUp, 0, 0, getProblem());
   }
 }

@@ -3,8 +3,11 @@ package dev.lockstep.shard.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.lockstep.core.failover.ReplicaState;
+import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.PostgresRole;
+import dev.lockstep.postgres.server.TemporaryPostgres;
 import dev.lockstep.rpc.Parallel;
 import dev.lockstep.shard.PrimaryContext;
 import dev.lockstep.shard.Replication;
@@ -302,6 +305,35 @@ class ShardReplicaTest {
 
     assertThat(shard.getServer(FIRST).isRunning()).isTrue();
     assertThat(deposed.replication().confirmReplication(Duration.ofSeconds(2))).isFalse();
+  }
+
+  @Test
+  void restartsAPrimaryAndAStandbyThatRefuseNewConnections() throws Exception {
+    executeOnPrimary("INSERT INTO events VALUES (1)");
+    Path pidFile = shard.getServer(SECOND).getDataDirectory().resolve("postmaster.pid");
+    ProcessHandle standby =
+        ProcessHandle.of(Long.parseLong(Files.readAllLines(pidFile).getFirst())).orElseThrow();
+    deleteSegmentFiles(FIRST);
+    deleteSegmentFiles(SECOND);
+
+    ReplicaStatus resigned =
+        shard.awaitStatus(FIRST, status -> status.state() == ReplicaState.RESIGNED);
+    assertThat(resigned.problem()).contains("refuses new connections", "58P01");
+    // An election would stop this standby too, so it starts only afterwards.
+    await().atMost(ReplicaSetFixture.TIMEOUT).until(() -> !standby.isAlive());
+
+    assertThat(shard.runElection()).isPresent();
+    executeOnPrimary("INSERT INTO events VALUES (2)");
+    assertAllReplicasContain(1, 2);
+  }
+
+  private void deleteSegmentFiles(String nodeName) throws Exception {
+    try (Connection admin =
+        shard.getServer(nodeName).getLogin(PostgresRole.ADMIN).openConnection()) {
+      for (Path file : TemporaryPostgres.listSegmentFiles(admin)) {
+        Files.delete(file);
+      }
+    }
   }
 
   private Object readDataInode(String nodeName) throws IOException {

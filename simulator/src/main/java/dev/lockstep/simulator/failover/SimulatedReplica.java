@@ -79,8 +79,17 @@ final class SimulatedReplica extends SimulatedNode {
             : getEndPosition();
     return new ReplicaProbe.Response(
         List.of(
-            new ReplicaStatus(0, getTerm(), state, wal != null, position, isCaughtUp(), 0, 0, null)
-                .withDisk(new ReplicaStatus.Disk(0, diskVerified))));
+            new ReplicaStatus(
+                0,
+                getTerm(),
+                state,
+                wal != null,
+                position,
+                isCaughtUp(),
+                0,
+                0,
+                null,
+                new ReplicaStatus.Disk(0, diskVerified))));
   }
 
   private void readPlacement() {

@@ -1,0 +1,74 @@
+package dev.lockstep.shard.replica;
+
+import dev.lockstep.postgres.server.PostgresServer;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects a server that refuses new connections until it is restarted, which its established
+ * sessions do not reveal. Confined to the role's thread; connections are opened on another.
+ */
+final class ConnectionProbe {
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
+  private static final int MAX_CONSECUTIVE_FAILURES = 3;
+  private static final String SYSTEM_ERROR_CLASS = "58";
+  private static final String INTERNAL_ERROR_CLASS = "XX";
+
+  private final PostgresServer server;
+  private @Nullable CompletableFuture<Optional<String>> attempt;
+  private long nextAttemptNanos = System.nanoTime() + PROBE_INTERVAL.toNanos();
+  private int failureCount;
+
+  ConnectionProbe(PostgresServer server) {
+    this.server = server;
+  }
+
+  /** Advances the probe without blocking, and returns why the server needs a restart. */
+  Optional<String> pollRestartReason() {
+    if (attempt == null && System.nanoTime() - nextAttemptNanos >= 0) {
+      attempt =
+          CompletableFuture.supplyAsync(
+              () -> findServerError(server, CONNECT_TIMEOUT), Thread::startVirtualThread);
+    }
+    if (attempt == null || !attempt.isDone()) {
+      return Optional.empty();
+    }
+    Optional<String> error = attempt.join();
+    attempt = null;
+    failureCount = error.isPresent() ? failureCount + 1 : 0;
+    nextAttemptNanos =
+        System.nanoTime() + (error.isPresent() ? RETRY_INTERVAL : PROBE_INTERVAL).toNanos();
+    return failureCount >= MAX_CONSECUTIVE_FAILURES ? error : Optional.empty();
+  }
+
+  /**
+   * Opens one connection and returns its error, if a restart can resolve it. That excludes
+   * timeouts, exhausted resources, recovery and failed authentication.
+   */
+  static Optional<String> findServerError(PostgresServer server, Duration timeout) {
+    try (AdminSession session = new AdminSession(server, timeout)) {
+      session.execute("SELECT 1");
+      return Optional.empty();
+    } catch (SQLException failure) {
+      return requiresRestart(failure)
+          ? Optional.of(
+              "its PostgreSQL refuses new connections: %s (SQLSTATE %s)"
+                  .formatted(failure.getMessage(), failure.getSQLState()))
+          : Optional.empty();
+    }
+  }
+
+  private static boolean requiresRestart(SQLException failure) {
+    if (AdminSession.isStartingUp(failure)) {
+      // A smart shutdown has the SQLSTATE of recovery, and waits forever for the agent's sessions.
+      return String.valueOf(failure.getMessage()).contains("shutting down");
+    }
+    String sqlState = String.valueOf(failure.getSQLState());
+    return sqlState.startsWith(SYSTEM_ERROR_CLASS) || sqlState.startsWith(INTERNAL_ERROR_CLASS);
+  }
+}
