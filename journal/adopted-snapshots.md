@@ -40,3 +40,23 @@ That happens only if they are the last holders and no older write transaction ru
 condition, every new query on the table would look old and be terminated.
 
 The swap repeats the check. It waits there only if rows were copied after the vote.
+
+## The timeout
+
+The drain first had no bound: one forgotten transaction kept every write mirrored, and the new schema's
+constraints enforced, for a change that might never commit.
+
+| Option | Against it |
+|---|---|
+| Keep waiting, as `CREATE INDEX CONCURRENTLY` does | A detached change has nobody who reads its status |
+| Terminate the sessions | Ends reports and dumps that do not concern the table |
+| Return to logging and try again later | A new durable transition, and the change still never ends |
+| Abort after one hour | Chosen. The copy is lost, so the bound is long. The value is a judgement, not a measurement. |
+
+The start time is a row in the work namespace and uses the server's clock. A timer in the agent would
+restart with every crash. Tests move that row back instead of waiting. The reason also names the oldest
+write transaction when that is the cause, since it need not hold a snapshot itself.
+
+A READ COMMITTED reader also delays the vote if it uses the extended protocol: its unnamed portal keeps
+the snapshot until the next statement. `AdoptionTest` had therefore replaced its reader by a `LOCK`. It
+reads again and closes the portal, and `AdoptedCrashMatrixTest` covers the reader that keeps its snapshot.

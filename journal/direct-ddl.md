@@ -54,9 +54,38 @@ partitions of 20 columns, PostgreSQL 15, a loaded machine, and three alternating
 | Longest wait of a direct client | 27 (21-54) | 16 (13-30) |
 | Whole swap step, for which gateways wait | 75 (56-164) | 128 (99-247) |
 
+## Foreign keys and policies
+
+Either one, added after the vote, left a COMMITTED change unapplied on that shard until an operator dropped
+it. Preventing them fails for the reasons in the first table, so the swap carries them. A policy is deparsed
+like a view. A foreign key has to be validated:
+
+| Option | Against it |
+|---|---|
+| Add it in the swap | Scans the referencing table under ACCESS EXCLUSIVE |
+| Add it to the copy before the swap | A cascading delete can reach the copy before the mirror does, which then raises 40001 |
+| Set `convalidated` in the catalog | Needs a superuser, and is wrong if the change converts the values |
+| `NOT VALID` in the swap, validated by the cleanup | Chosen. PostgreSQL 15 refuses that on a partitioned table, so the partitions get the key first and the parent attaches it later. |
+
+Only the last was built. Before the vote a foreign key still aborts the change, since only then can a
+conflict with the change be refused. `DirectDependentTest` compares each result with plain PostgreSQL.
+
+- Columns were matched by name, so after `DROP v; ADD v text` a view would have moved to the wrong column.
+  They are now matched by position, and the retired table's columns get their new names before the deparse.
+- `ADD code int REFERENCES codes` needs a second copy, but obstacles were checked first, against a copy
+  that lacks the column. They are now checked once the copy is current.
+- **Bug in the first version.** For a key to a partitioned table, PostgreSQL generates one more constraint
+  per partition. One of those took the name of the next key. Placeholder constraints now reserve the names.
+- Validation fails under `FORCE ROW LEVEL SECURITY`, because the agent runs with `row_security = off`.
+  Turning that on would mark a key valid after checking only the visible rows, so it stays `NOT VALID`.
+
+**The tests' retry.** It accepted 40001 from every swap, which could hide a false conflict. It again accepts
+only class 55, and the two tests that cause a conflict allow one. Reading that path showed that a GRANT
+between two lock attempts was reported as 0A000 instead of 40001.
+
 ## Left as it was
 
-Column DDL still costs a second copy, since the mirror did not carry the new values. Foreign keys,
-policies, other roles' views and DDL that PostgreSQL itself could not combine with the change block the
+Column DDL still costs a second copy, since the mirror did not carry the new values. Publications,
+other roles' objects and DDL that PostgreSQL itself could not combine with the change block the
 swap with a logged cause. When a copy restarts, the old checkpoints are dropped in the transaction that
 creates the new ones, because their existence is the only record of a fallback from in-place.

@@ -47,7 +47,8 @@ rows, on PostgreSQL 15 and 18, with writes through both the log and the mirror.
   are now built one after another, in their parents' order.
 - The type change was a cause too, but not ours. PostgreSQL rebuilds indexes in the physical order of
   `pg_depend`: on plain 15.20 and 18.6 the same statements named one index `p_a_idx`, or `p_a_idx1` if that
-  catalog had been vacuumed. The differential test now ignores this number after a type change.
+  catalog had been vacuumed. After a type change the differential test still requires the same set of
+  names, and ignores only which index of such a pair has which.
 - Of two invalid actions in one statement, the split for `SET DEFAULT` reported the other one than
   PostgreSQL (seed 1029). The whole statement now runs first, in a savepoint.
 

@@ -254,7 +254,8 @@ class AdoptionTest {
     runCli(0, "adopt", shardFile, "events");
     try (Connection superuser = servers.getLast().connectAsAdmin()) {
       // The agent cannot terminate this reader, so the shard stays PREPARED.
-      Jdbc.execute(superuser, "BEGIN; LOCK TABLE events IN ACCESS SHARE MODE");
+      // SET closes the query's portal, whose snapshot would delay the vote.
+      Jdbc.execute(superuser, "BEGIN; SELECT count(*) FROM events; SET LOCAL jit = off");
       runCli(0, "alter", "-c", "ALTER TABLE events ALTER amount TYPE bigint");
       servers
           .getLast()

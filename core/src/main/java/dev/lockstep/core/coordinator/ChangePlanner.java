@@ -87,7 +87,7 @@ final class ChangePlanner {
     if (controls.postponed()) {
       return new Transition.Wait("the cutover command", List.of());
     }
-    // This wait has no bound, so it must precede the vote and its timeout.
+    // This wait can last an hour, so it must precede the vote and its timeout.
     List<Integer> draining =
         observations.reports().stream()
             .filter(ShardReport::requiresDrain)

@@ -82,6 +82,40 @@ class AdoptedCutoverTest {
   }
 
   @Test
+  void drainTimeoutSurvivesARestartAndNamesTheSessions() throws Exception {
+    Connection writer = table.openClient();
+    int writerPid = readBackendPid(writer);
+    Jdbc.execute(writer, "BEGIN; SELECT pg_current_xact_id(); SET LOCAL jit = off");
+    Connection reader = takeSnapshot(table.openClient());
+    Jdbc.execute(reader, "SET application_name = report");
+    ChangeExecution change = table.buildChange(DDL + ", ADD CHECK (n >= 0)");
+    change.drainSnapshots(NO_HOOK);
+    String elapseHalfTheTimeout =
+        "UPDATE drain_start SET start_time = start_time - interval '30 minutes'";
+    table.executeIn(table.getLayout().workNamespace(), elapseHalfTheTimeout);
+    change.drainSnapshots(NO_HOOK);
+    String rejectedWrite = "UPDATE t SET n = -1";
+    assertThatThrownBy(() -> table.executeOnBoth(rejectedWrite))
+        .hasFieldOrPropertyWithValue("SQLState", "23514");
+    change.close();
+
+    table.executeIn(table.getLayout().workNamespace(), elapseHalfTheTimeout);
+    ChangeExecution resumed = table.reopenChange();
+    resumed.startBuild();
+    assertThatThrownBy(() -> resumed.drainSnapshots(NO_HOOK))
+        .hasFieldOrPropertyWithValue("SQLState", "55000");
+
+    assertThat(TableFixture.waitForFailure(resumed).message())
+        .contains(
+            "within 60 minutes",
+            "pid " + writerPid + " (",
+            "pid " + readBackendPid(reader) + " (user lockstep_app, application 'report'");
+    table.abortAndCompare(resumed);
+    table.executeOnBoth(rejectedWrite);
+    assertThat(countRows(reader)).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
   void snapshotImportedDuringTheSwapMissesNoRow() throws Exception {
     // This transaction gives every snapshot the same xmin. SET releases its own snapshot.
     table.openTransaction("SELECT pg_current_xact_id(); SET LOCAL jit = off");
@@ -307,6 +341,10 @@ class AdoptedCutoverTest {
     client.setAutoCommit(false);
     Jdbc.execute(client, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1");
     return client;
+  }
+
+  private static int readBackendPid(Connection client) throws SQLException {
+    return Jdbc.queryOne(client, "SELECT pg_backend_pid()", row -> row.getInt(1));
   }
 
   private static int countRows(Connection client) throws SQLException {

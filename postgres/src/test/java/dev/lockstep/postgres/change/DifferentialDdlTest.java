@@ -37,16 +37,24 @@ class DifferentialDdlTest {
       """;
 
   /**
-   * A type change rebuilds indexes in the physical order of pg_depend. The numbers that then
-   * distinguish the generated names of partition indexes vary between runs of PostgreSQL itself.
+   * A type change rebuilds indexes in the physical order of pg_depend. Which of two indexes on the
+   * same columns of a partition then gets which generated name varies between runs of PostgreSQL
+   * itself. This script permutes only those names, so the set of names is still compared exactly.
    */
-  private static final String REPLACE_INDEX_NUMBERS =
+  private static final String SORT_INDEX_NAMES =
       """
-      DO $$ BEGIN EXECUTE concat((
-        SELECT string_agg(format('ALTER INDEX %I RENAME TO %I', relname,
-          rtrim(relname, '0123456789') || left(md5(inhparent::regclass::text), 6) || '_'), ';')
-        FROM pg_class JOIN pg_inherits ON inhrelid = oid
-        WHERE relnamespace = current_schema::regnamespace AND relname ~ '_idx[0-9]*$')); END $$
+      DO $$ BEGIN EXECUTE (
+        WITH member AS (
+          SELECT oid, relname, rtrim(relname, '0123456789') AS prefix, inhparent::regclass::text AS parent
+          FROM pg_class JOIN pg_inherits ON inhrelid = oid
+          WHERE relnamespace = current_schema::regnamespace AND relname ~ '_idx[0-9]*$'),
+        ranked AS (
+          SELECT *, rank() OVER (PARTITION BY prefix ORDER BY parent) AS parent_rank,
+            rank() OVER (PARTITION BY prefix ORDER BY relname) AS name_rank FROM member)
+        SELECT concat(string_agg(format('ALTER INDEX %I RENAME TO renamed_%s;', source.relname, source.oid), ''),
+          string_agg(format('ALTER INDEX renamed_%s RENAME TO %I;', source.oid, target.relname), ''))
+        FROM ranked source JOIN ranked target
+          ON (target.prefix, target.name_rank) = (source.prefix, source.parent_rank)); END $$
       """;
 
   static LongStream listSeeds() {
@@ -81,7 +89,7 @@ class DifferentialDdlTest {
       control.setAutoCommit(false);
       for (int index = 0; index < CHANGES_PER_SEED; index++) {
         String ddl = generateChange(generator, control);
-        table.setNormalizationScript(ddl.contains(" TYPE ") ? REPLACE_INDEX_NUMBERS : "");
+        table.setNormalizationScript(ddl.contains(" TYPE ") ? SORT_INDEX_NAMES : "");
         try {
           runChange(table, control, generator, ddl);
         } catch (AssertionError | SQLException failure) {
@@ -156,7 +164,7 @@ class DifferentialDdlTest {
       String statement = generator.generateStatement();
       if (findNativeFailure(control, statement + "; " + ddl).isEmpty()) {
         table.executeOnBoth(
-            statement + (statement.contains(" TYPE ") ? ";" + REPLACE_INDEX_NUMBERS : ""));
+            statement + (statement.contains(" TYPE ") ? ";" + SORT_INDEX_NAMES : ""));
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change;
 import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
@@ -133,8 +134,35 @@ class DirectDdlTest {
             });
     Thread.startVirtualThread(granted);
 
-    table.retrySwapAndCompare(change);
+    // The grant invalidates one attempt, or none if it commits between two attempts.
+    Throwable conflict = catchThrowable(() -> table.retrySwap(change, SwapGate.NONE));
+    if (conflict != null) {
+      assertThat(conflict).hasFieldOrPropertyWithValue("SQLState", "40001");
+      table.retrySwap(change, SwapGate.NONE);
+    }
+    table.compareSwappedChange(change);
     granted.get();
+  }
+
+  @Test
+  void keepsAGrantThatCommitsBeforeTheSwapRequestsItsLock() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+    SwapGate grantingGate =
+        new SwapGate() {
+          @Override
+          public void closeGate() throws SQLException {
+            table.executeOnBoth("GRANT SELECT ON t TO PUBLIC");
+          }
+
+          @Override
+          public void reopenGate() {}
+        };
+
+    assertThatThrownBy(() -> table.retrySwap(change, grantingGate))
+        .hasFieldOrPropertyWithValue("SQLState", "40001");
+
+    table.swapAndCompare(change);
   }
 
   @Test

@@ -229,8 +229,15 @@ public final class TableFixture implements AutoCloseable {
     compareSwappedChange(change);
   }
 
-  /** Repeats the swap of an adopted table, as its agent does, after a wait or a conflict. */
   public void retrySwapAndCompare(ChangeExecution change) throws Exception {
+    retrySwap(change, SwapGate.NONE);
+    compareSwappedChange(change);
+  }
+
+  /**
+   * Repeats the swap of an adopted table while it waits for a lock, a snapshot or a second copy.
+   */
+  void retrySwap(ChangeExecution change, SwapGate gate) {
     await()
         .atMost(TIMEOUT)
         .pollInSameThread()
@@ -238,12 +245,11 @@ public final class TableFixture implements AutoCloseable {
         .ignoreExceptionsMatching(
             failure ->
                 failure instanceof SQLException cause
-                    && SqlFailures.getState(cause).matches("55...|40001"))
-        .untilAsserted(() -> change.swap(NO_HOOK, SwapGate.NONE));
-    compareSwappedChange(change);
+                    && SqlFailures.getState(cause).startsWith("55"))
+        .untilAsserted(() -> change.swap(NO_HOOK, gate));
   }
 
-  private void compareSwappedChange(ChangeExecution change) throws Exception {
+  void compareSwappedChange(ChangeExecution change) throws Exception {
     cleanUpChange(change);
     executeIn(getControlNamespace(), String.join("\n;", intent.plan().statements()));
     assertEqualToControl();

@@ -72,6 +72,7 @@ final class ChangeCleanup {
     } else {
       dropNamespace(layout.retiredNamespace(), _ -> {});
       dropLocatorIndexes();
+      new ForeignKeyValidation(layout, connections).validateKeys();
     }
     dropNamespace(layout.workNamespace(), afterDrop);
   }

@@ -21,7 +21,9 @@ import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
 import dev.lockstep.postgres.change.copy.Checkpoints.Stage;
+import dev.lockstep.postgres.change.plan.ForeignKey;
 import dev.lockstep.postgres.change.plan.RowMapping;
+import dev.lockstep.postgres.change.plan.SwapObstacles;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -77,7 +79,13 @@ public final class CopyAndSwapChange implements ChangeExecution {
   }
 
   @Override
-  public synchronized void begin(TransactionHook hook) throws SQLException, InterruptedException {
+  public void begin(TransactionHook hook) throws SQLException, InterruptedException {
+    beginDespiteForeignKeys(addObstacleCheck(hook));
+  }
+
+  /** Begins the copy, also for a change that can no longer abort. */
+  public synchronized void beginDespiteForeignKeys(TransactionHook hook)
+      throws SQLException, InterruptedException {
     connections.runInTransaction(
         Durability.LOCAL,
         connection -> {
@@ -144,6 +152,25 @@ public final class CopyAndSwapChange implements ChangeExecution {
     draining = true;
     followDdlBeforeVote();
     snapshots.pollSnapshots();
+    try {
+      snapshots.checkTimeout();
+    } catch (SQLException failure) {
+      throw failures.recordIfPermanent(failure);
+    }
+  }
+
+  /** Extends {@code hook} to fail the change if an adopted table has gained a foreign key. */
+  private TransactionHook addObstacleCheck(TransactionHook hook) {
+    return connection -> {
+      hook.run(connection);
+      try {
+        if (layout.sharesNamespace()) {
+          SwapObstacles.checkBeforeVote(connection, layout);
+        }
+      } catch (SQLException failure) {
+        throw failures.recordIfPermanent(failure);
+      }
+    };
   }
 
   /** Fails the change if direct DDL has invalidated the copied rows. */
@@ -161,9 +188,13 @@ public final class CopyAndSwapChange implements ChangeExecution {
   public synchronized void prepare(TransactionHook hook) throws SQLException, InterruptedException {
     if (draining) {
       followDdlBeforeVote();
-      connections.runInTransaction(Durability.LOCAL, hook::run);
-      return;
+      connections.runInTransaction(Durability.LOCAL, addObstacleCheck(hook)::run);
+    } else {
+      startMirroring(addObstacleCheck(hook));
     }
+  }
+
+  private void startMirroring(TransactionHook hook) throws SQLException, InterruptedException {
     BuildScheduler current = scheduler;
     if (current == null || !current.isReady() || failures.getPermanentFailure() != null) {
       throw new SQLException(
@@ -199,6 +230,9 @@ public final class CopyAndSwapChange implements ChangeExecution {
                 "a partition was attached during the swap", SqlState.SERIALIZATION_FAILURE);
           }
 
+          for (ForeignKey key : ForeignKey.readKeys(connection, layout)) {
+            Jdbc.execute(connection, key.lockScript());
+          }
           checkpoints.advanceStage(connection, Set.of(Stage.PREPARED), Stage.SWAPPED);
           CaptureTriggers.retireFunctions(connection, layout);
           if (!gateClosed.get()) {
@@ -326,7 +360,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
               .formatted(layout.tableName(), failure == null ? "" : ": " + failure.message()),
           SqlState.NOT_IN_PREREQUISITE_STATE);
     }
-    prepare(_ -> {});
+    startMirroring(_ -> {});
   }
 
   private void createShadow(Connection connection) throws SQLException {

@@ -4,7 +4,9 @@ import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.plan.ColumnMapping;
 import dev.lockstep.postgres.change.plan.DependentObject;
+import dev.lockstep.postgres.change.plan.ForeignKey;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -31,12 +33,24 @@ public final class RenameSwap implements SwapMethod {
 
   @Override
   public void exchangeTables(Connection connection, TableLayout layout) throws SQLException {
+    List<DependentObject> dependents = DependentObject.readObjects(connection, layout);
+    List<ForeignKey> keys = ForeignKey.readKeys(connection, layout);
+    if (!dependents.isEmpty() || !keys.isEmpty()) {
+      VerbatimSql.executeAll(connection, ColumnMapping.buildRenames(connection, layout));
+      dependents = DependentObject.readObjects(connection, layout);
+      keys = ForeignKey.readKeys(connection, layout);
+    }
     List<String> statements = new ArrayList<>();
+    keys.forEach(key -> statements.add(key.dropStatement()));
     statements.add("CREATE SCHEMA " + Sql.quoteIdentifier(layout.retiredNamespace()));
     statements.addAll(buildMoves(connection, layout.getLiveTable(), layout.retiredNamespace()));
     statements.addAll(buildMoves(connection, layout.getShadowTable(), layout.liveNamespace()));
-    DependentObject.readObjects(connection, layout)
-        .forEach(dependent -> statements.add(dependent.script()));
+    dependents.forEach(dependent -> statements.add(dependent.script()));
+    if (!keys.isEmpty()) {
+      keys.forEach(key -> statements.addAll(key.reserveStatements()));
+      keys.forEach(key -> statements.addAll(key.addStatements()));
+      statements.addAll(ForeignKeyValidation.buildCheckpoint(layout, keys));
+    }
     VerbatimSql.executeAll(connection, statements);
   }
 

@@ -208,32 +208,43 @@ final class ShadowHierarchy {
   }
 
   /**
-   * Runs {@link #checkLiveDefinition}, and returns a cheap check that throws 40001 after later DDL.
+   * Throws 40001 if the live hierarchy was modified since the shadow last followed it, and returns
+   * a cheap check that does the same after later DDL.
    */
   TransactionHook watchLiveDefinition(Connection connection) throws SQLException {
     String versions = Fingerprints.readCatalogVersions(connection, layout);
-    checkLiveDefinition(connection);
-    return transaction -> {
-      if (!versions.equals(Fingerprints.readCatalogVersions(transaction, layout))) {
-        throw new SQLException(
-            "table \"%s\" was modified during the swap".formatted(layout.tableName()),
-            SqlState.SERIALIZATION_FAILURE);
-      }
-    };
+    checkUnmodified(findModifiedTables(connection).isEmpty());
+    return transaction ->
+        checkUnmodified(versions.equals(Fingerprints.readCatalogVersions(transaction, layout)));
   }
 
-  /** Returns up to ten tables modified since Begin. Throws if the table has a swap obstacle. */
+  private void checkUnmodified(boolean unmodified) throws SQLException {
+    if (!unmodified) {
+      throw new SQLException(
+          "table \"%s\" was modified during the swap".formatted(layout.tableName()),
+          SqlState.SERIALIZATION_FAILURE);
+    }
+  }
+
+  /**
+   * Returns up to ten tables modified since Begin. If there is none, throws for a swap obstacle.
+   */
   List<String> findModifiedTables(Connection connection) throws SQLException {
-    SwapObstacles.checkRunningCopy(connection, layout);
     SwapObstacles.checkNames(connection, layout);
     Map<String, String> expected = readStoredFingerprints(connection);
     Map<String, String> actual = readLiveFingerprints(connection);
-    return Stream.concat(expected.keySet().stream(), actual.keySet().stream())
-        .distinct()
-        .filter(name -> !Objects.equals(expected.get(name), actual.get(name)))
-        .sorted()
-        .limit(10)
-        .toList();
+    List<String> modified =
+        Stream.concat(expected.keySet().stream(), actual.keySet().stream())
+            .distinct()
+            .filter(name -> !Objects.equals(expected.get(name), actual.get(name)))
+            .sorted()
+            .limit(10)
+            .toList();
+    // Only a current shadow shows what the change does to the columns of a dependent object.
+    if (modified.isEmpty()) {
+      SwapObstacles.checkRunningCopy(connection, layout);
+    }
+    return modified;
   }
 
   /** Returns the fingerprint of each live table from which the shadow was derived, by name. */

@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change.copy;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.TableLayout;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -24,6 +25,11 @@ import org.slf4j.LoggerFactory;
 final class StaleSnapshots {
   private static final Logger LOG = LoggerFactory.getLogger(StaleSnapshots.class);
   private static final String MARKER_TABLE = "snapshots_drained";
+  private static final String START_TABLE = "drain_start";
+
+  /** Long, because an abort discards the copy on every shard. See journal/adopted-snapshots.md. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofHours(1);
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
   private static final Duration TERMINATION_GRACE = Duration.ofSeconds(3);
   private static final Duration SWAP_TIMEOUT = Duration.ofSeconds(4);
@@ -48,11 +54,20 @@ final class StaleSnapshots {
       ORDER BY xact_start
       """;
 
+  private static final String QUERY_BLOCKERS =
+      """
+      WITH oldest_writer AS (SELECT pg_snapshot_xmin(pg_current_snapshot())::xid WHERE ?)
+      (SELECT format('pid %s (user %s, application %L, transaction start %s)', pid, usename, application_name, xact_start)
+       FROM pg_stat_activity WHERE pid = ANY (?) OR backend_xid = (TABLE oldest_writer) ORDER BY xact_start LIMIT 5)
+      UNION ALL SELECT format('prepared transaction %L', gid) FROM pg_prepared_xacts WHERE transaction = (TABLE oldest_writer)
+      """;
+
   private record Holder(int pid, boolean hasOlderWriter, boolean terminable) {}
 
   private final TableLayout layout;
   private final ChangeConnections connections;
   private @Nullable Long firstPollNanos;
+  private List<Holder> lastHolders = List.of();
   private volatile boolean drained;
   private volatile @Nullable String waitReason;
 
@@ -93,6 +108,7 @@ final class StaleSnapshots {
    */
   void pollSnapshots() throws SQLException, InterruptedException {
     List<Holder> holders = connections.callWithConnection(this::drainHolders);
+    lastHolders = holders;
     drained = holders.isEmpty();
     if (holders.isEmpty()) {
       firstPollNanos = null;
@@ -106,6 +122,42 @@ final class StaleSnapshots {
                       ? ", and for the server's oldest write transaction"
                       : "");
     }
+  }
+
+  /**
+   * Throws 55000, naming the sessions, if the last poll found a stale snapshot and the timeout has
+   * expired. The start time is stored, so no restart extends the timeout.
+   */
+  void checkTimeout() throws SQLException, InterruptedException {
+    if (!lastHolders.isEmpty()
+        && connections.callInTransaction(Durability.LOCAL, this::isExpired)) {
+      throw new SQLException(
+          "snapshots that predate the copy did not end within %d minutes: %s"
+              .formatted(
+                  DRAIN_TIMEOUT.toMinutes(),
+                  String.join(", ", connections.callWithConnection(this::describeBlockers))),
+          SqlState.NOT_IN_PREREQUISITE_STATE);
+    }
+  }
+
+  private boolean isExpired(Connection connection) throws SQLException {
+    String table = layout.qualifyWork(START_TABLE);
+    Jdbc.execute(
+        connection, "CREATE TABLE IF NOT EXISTS " + table + " AS SELECT now() AS start_time");
+    return Jdbc.queryOne(
+        connection,
+        "SELECT now() >= start_time + ? * interval '1 second' FROM " + table,
+        row -> row.getBoolean(1),
+        DRAIN_TIMEOUT.toSeconds());
+  }
+
+  private List<String> describeBlockers(Connection connection) throws SQLException {
+    return Jdbc.queryList(
+        connection,
+        QUERY_BLOCKERS,
+        row -> row.getString(1),
+        lastHolders.getFirst().hasOlderWriter(),
+        lastHolders.stream().mapToInt(Holder::pid).toArray());
   }
 
   private List<Holder> drainHolders(Connection connection) throws SQLException {

@@ -122,7 +122,7 @@ public final class FallbackChange implements ChangeExecution {
           intent.shardId(),
           refusal.getReason());
       loaded = false;
-      copy.begin(inPlace::dropVote);
+      copy.beginDespiteForeignKeys(inPlace::dropVote);
       copy.swap(markEndedAfter(hook), gate);
     }
   }

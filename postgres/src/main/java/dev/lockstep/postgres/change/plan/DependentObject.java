@@ -7,27 +7,28 @@ import java.sql.SQLException;
 import java.util.List;
 
 /**
- * A view, trigger or statistics object that a direct client created on an adopted table during a
- * copy, and that the swap can define again on the new table.
+ * A view, trigger, statistics object, policy or row security setting that a direct client created
+ * on an adopted table during a copy, and that the swap can define again on the new table.
  *
  * @param description the result of pg_describe_object
  * @param script defines the object after the tables are exchanged; empty for an inherited trigger
  */
 public record DependentObject(String description, String script) {
-  /** An object qualifies only if its columns keep their names and types in the shadow. */
+  /** An object qualifies only if its columns keep their types in the shadow. */
   private static final String QUERY =
       """
-      WITH dependent AS MATERIALIZED (
+      WITH mapping AS MATERIALIZED ({mapping}),
+      member AS MATERIALIZED (SELECT relid::oid FROM pg_partition_tree(?::regclass)),
+      dependent AS MATERIALIZED (
         SELECT classid, objid, EXISTS (
           SELECT FROM pg_description WHERE objoid = objid AND classoid = classid) AS has_comment
-        FROM to_regclass(?) shadow, pg_depend
-        WHERE refclassid = 'pg_class'::regclass
-          AND refobjid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass)))
-          AND classid = ANY ('{pg_rewrite,pg_trigger,pg_statistic_ext}'::regclass[])
-        GROUP BY 1, 2 HAVING bool_and(shadow IS NULL OR refobjsubid = 0 OR EXISTS (
-          SELECT FROM pg_attribute source JOIN pg_attribute target USING (attname, atttypid, atttypmod, attcollation)
-          WHERE source.attrelid = refobjid AND source.attnum = refobjsubid AND target.attrelid = shadow)))
-      SELECT pg_describe_object(classid, objid, 0), script FROM dependent, LATERAL (
+        FROM pg_depend
+        WHERE refclassid = 'pg_class'::regclass AND refobjid = ANY (ARRAY(TABLE member))
+          AND classid = ANY ('{pg_rewrite,pg_trigger,pg_statistic_ext,pg_policy}'::regclass[])
+        GROUP BY 1, 2 HAVING bool_and(refobjsubid = 0 OR NOT EXISTS (
+          SELECT FROM pg_attribute JOIN mapping ON source_name = attname
+          WHERE attrelid = refobjid AND attnum = refobjsubid AND NOT keeps_type)))
+      SELECT pg_describe_object(classid, objid, 0), script, objid FROM dependent, LATERAL (
         SELECT format('CREATE OR REPLACE VIEW %s %s AS %s', ev_class::regclass,
           'WITH (' || array_to_string(reloptions, ', ') || ')', pg_get_viewdef(ev_class))
         FROM pg_rewrite r JOIN pg_class c ON c.oid = ev_class
@@ -40,9 +41,26 @@ public record DependentObject(String description, String script) {
           stxnamespace::regnamespace, stxname, pg_get_statisticsobjdef(oid), stxowner::regrole)
         FROM pg_statistic_ext
         WHERE (tableoid, oid) = (classid, objid) AND coalesce(stxstattarget, -1) = -1 AND NOT has_comment
-          AND pg_has_role(stxowner, 'USAGE') AND has_schema_privilege(stxowner, stxnamespace, 'CREATE')) object(script)
+          AND pg_has_role(stxowner, 'USAGE') AND has_schema_privilege(stxowner, stxnamespace, 'CREATE')
+        UNION ALL SELECT concat(
+          format('DROP POLICY IF EXISTS %1$s; CREATE POLICY %1$s AS %2$s FOR %3$s TO ', target,
+            CASE WHEN polpermissive THEN 'PERMISSIVE' ELSE 'RESTRICTIVE' END,
+            CASE polcmd WHEN 'r' THEN 'SELECT' WHEN 'a' THEN 'INSERT' WHEN 'w' THEN 'UPDATE'
+              WHEN 'd' THEN 'DELETE' WHEN '*' THEN 'ALL' END),
+          (SELECT string_agg(coalesce(nullif(role, 0)::regrole::text, 'PUBLIC'), ', ') FROM unnest(polroles) role),
+          ' USING (' || pg_get_expr(polqual, polrelid) || ')',
+          ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')',
+          '; COMMENT ON POLICY ' || target || ' IS ' || quote_literal(obj_description(p.oid, 'pg_policy')))
+        FROM pg_policy p JOIN pg_class c ON c.oid = polrelid, format('%I ON %s', polname, polrelid::regclass) target
+        WHERE (p.tableoid, p.oid) = (classid, objid) AND pg_has_role(relowner, 'USAGE')) object(script)
+      UNION ALL SELECT format('row-level security on table %I', relname),
+        format('ALTER TABLE %s %s ROW LEVEL SECURITY, %s ROW LEVEL SECURITY', oid::regclass,
+          CASE WHEN relrowsecurity THEN 'ENABLE' ELSE 'DISABLE' END,
+          CASE WHEN relforcerowsecurity THEN 'FORCE' ELSE 'NO FORCE' END), oid
+      FROM pg_class WHERE oid = ANY (ARRAY(TABLE member)) AND (relrowsecurity OR relforcerowsecurity)
       ORDER BY objid
-      """;
+      """
+          .replace("{mapping}", ColumnMapping.QUERY);
 
   /** Reads the objects that depend on the live hierarchy of {@code layout}, if it is adopted. */
   public static List<DependentObject> readObjects(Connection connection, TableLayout layout)
@@ -52,6 +70,7 @@ public record DependentObject(String description, String script) {
             connection,
             QUERY,
             row -> new DependentObject(row.getString(1), row.getString(2)),
+            layout.getLiveTable(),
             layout.getShadowTable(),
             layout.getLiveTable(),
             TableLayout.TEMPORARY_NAME_PATTERN)

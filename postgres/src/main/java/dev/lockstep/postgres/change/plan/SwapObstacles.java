@@ -4,8 +4,10 @@ import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.WriterLocks;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -84,15 +86,14 @@ public final class SwapObstacles {
   }
 
   private static List<String> findObstacles(
-      Connection connection, TableLayout layout, List<DependentObject> carried)
-      throws SQLException {
+      Connection connection, TableLayout layout, List<String> carried) throws SQLException {
     return Jdbc.queryList(
         connection,
         QUERY,
         row -> row.getString(1),
         layout.getLiveTable(),
         TableLayout.TEMPORARY_NAME_PATTERN,
-        carried.stream().map(DependentObject::description).toArray(String[]::new));
+        carried.toArray(String[]::new));
   }
 
   /** Throws an exception with state 0A000 if the live table has an obstacle. */
@@ -101,10 +102,28 @@ public final class SwapObstacles {
   }
 
   /** Like {@link #checkTable}, but accepts each {@link DependentObject}, which the swap carries. */
+  public static void checkBeforeVote(Connection connection, TableLayout layout)
+      throws SQLException {
+    Jdbc.execute(connection, WriterLocks.SET_LONG_LOCK_TIMEOUT);
+    checkCopy(connection, layout, List.of());
+  }
+
+  /**
+   * Like {@link #checkBeforeVote}, but also accepts each {@link ForeignKey}. Whether the new rows
+   * satisfy such a key is known only after the swap.
+   */
   public static void checkRunningCopy(Connection connection, TableLayout layout)
       throws SQLException {
-    refuseObstacles(
-        layout, findObstacles(connection, layout, DependentObject.readObjects(connection, layout)));
+    checkCopy(connection, layout, ForeignKey.readKeys(connection, layout));
+  }
+
+  private static void checkCopy(Connection connection, TableLayout layout, List<ForeignKey> keys)
+      throws SQLException {
+    List<String> carried = new ArrayList<>();
+    DependentObject.readObjects(connection, layout)
+        .forEach(dependent -> carried.add(dependent.description()));
+    keys.forEach(key -> carried.addAll(key.descriptions()));
+    refuseObstacles(layout, findObstacles(connection, layout, carried));
   }
 
   private static void refuseObstacles(TableLayout layout, List<String> obstacles)

@@ -1,0 +1,101 @@
+package dev.lockstep.postgres.change.plan;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.WriterLocks;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * A foreign key from or to an adopted table that a direct client created after the vote, with the
+ * statements that move it to the new table. No row is read while clients wait. Before version 18 a
+ * partitioned table cannot have a NOT VALID foreign key, so its partitions receive theirs first. If
+ * the change drops a referencing column, the key is only dropped.
+ *
+ * @param descriptions the results of pg_describe_object for its constraints and triggers
+ * @param lockScript displaces autovacuum from both tables, which a short lock timeout cannot;
+ *     blocks no client
+ * @param dropStatement runs before the tables are exchanged
+ * @param reserveStatements create placeholder constraints, so that PostgreSQL generates none of
+ *     this key's names for another key
+ * @param addStatements enforce the key for new writes, after the tables are exchanged
+ * @param validateStatements check the existing rows; idempotent, and block no client
+ * @param attachStatements define the key on partitioned tables, from the validated constraints
+ */
+public record ForeignKey(
+    List<String> descriptions,
+    String lockScript,
+    String dropStatement,
+    List<String> reserveStatements,
+    List<String> addStatements,
+    List<String> validateStatements,
+    List<String> attachStatements) {
+  /** PostgreSQL itself derives the constraints that refer to partitions of the referenced table. */
+  private static final String QUERY =
+      """
+      WITH RECURSIVE mapping AS ({mapping}),
+      member AS MATERIALIZED (SELECT relid::oid FROM pg_partition_tree(?::regclass)),
+      dropped AS (
+        SELECT attrelid, attnum FROM mapping JOIN pg_attribute ON attname = source_name
+        WHERE is_dropped AND attrelid IN (TABLE member)),
+      tree(root_oid, oid, depth) AS (
+        SELECT oid, oid, 0 FROM pg_constraint WHERE contype = 'f' AND conparentid = 0
+          AND (conrelid IN (TABLE member) OR confrelid IN (TABLE member))
+        UNION ALL SELECT root_oid, c.oid, depth + 1 FROM tree JOIN pg_constraint c ON conparentid = tree.oid),
+      part AS (
+        SELECT root_oid, depth, c.oid, relkind, relowner, conrelid::regclass, conname, confrelid, convalidated,
+          format('ALTER TABLE %s ADD CONSTRAINT %I %s%s%s', conrelid::regclass, conname, pg_get_constraintdef(c.oid),
+            CASE WHEN relkind = 'r' AND convalidated THEN ' NOT VALID' END,
+            format('; COMMENT ON CONSTRAINT %I ON %s IS ', conname, conrelid::regclass)
+              || quote_literal(obj_description(c.oid, 'pg_constraint'))) AS addition
+        FROM tree JOIN pg_constraint c USING (oid) JOIN pg_class t ON t.oid = conrelid
+        WHERE NOT EXISTS (SELECT FROM dropped WHERE attrelid = conrelid AND attnum = ANY (conkey)))
+      SELECT
+        ARRAY(SELECT pg_describe_object(root.tableoid, oid, 0) FROM tree WHERE root_oid = root.oid
+          UNION ALL SELECT pg_describe_object(t.tableoid, t.oid, 0)
+          FROM tree JOIN pg_trigger t ON tgconstraint = tree.oid WHERE root_oid = root.oid) AS descriptions,
+        (SELECT concat(string_agg(format('; LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', relid::regclass), ''))
+         FROM unnest(ARRAY[conrelid, confrelid]) relid
+         WHERE has_table_privilege(relid, 'UPDATE, DELETE, TRUNCATE')) AS locks,
+        format('ALTER TABLE %s DROP CONSTRAINT %I', conrelid::regclass, conname) AS removal, script.*
+      FROM tree JOIN pg_constraint root USING (oid), LATERAL (
+        WITH own AS (SELECT * FROM part WHERE root_oid = root.oid AND confrelid = root.confrelid)
+        SELECT
+          ARRAY(SELECT format('ALTER TABLE %s ADD CONSTRAINT %I CHECK (true) NO INHERIT NOT VALID', conrelid, conname)
+            FROM own WHERE relkind = 'r') AS reservations,
+          ARRAY(SELECT format('ALTER TABLE %s DROP CONSTRAINT %I; %s', conrelid, conname, addition)
+            FROM own WHERE relkind = 'r' ORDER BY oid) AS additions,
+          ARRAY(SELECT format('ALTER TABLE IF EXISTS %s VALIDATE CONSTRAINT %I', conrelid, conname)
+            FROM own WHERE relkind = 'r' AND convalidated ORDER BY oid) AS validations,
+          ARRAY(SELECT addition FROM own WHERE relkind = 'p' ORDER BY depth DESC) AS attachments) script
+      WHERE depth = 0 AND has_any_column_privilege(confrelid, 'REFERENCES')
+        AND NOT EXISTS (SELECT FROM part WHERE root_oid = root.oid AND NOT pg_has_role(relowner, 'USAGE'))
+        AND NOT EXISTS (SELECT FROM dropped WHERE attrelid = confrelid AND attnum = ANY (confkey))
+      ORDER BY root.oid
+      """
+          .replace("{mapping}", ColumnMapping.QUERY);
+
+  /** Reads the foreign keys that the agent's role can move, if {@code layout} is adopted. */
+  public static List<ForeignKey> readKeys(Connection connection, TableLayout layout)
+      throws SQLException {
+    return layout.sharesNamespace()
+        ? Jdbc.queryList(
+            connection,
+            QUERY,
+            row ->
+                new ForeignKey(
+                    VerbatimSql.getStrings(row, "descriptions"),
+                    WriterLocks.SET_LONG_LOCK_TIMEOUT + row.getString("locks"),
+                    row.getString("removal"),
+                    VerbatimSql.getStrings(row, "reservations"),
+                    VerbatimSql.getStrings(row, "additions"),
+                    VerbatimSql.getStrings(row, "validations"),
+                    VerbatimSql.getStrings(row, "attachments")),
+            layout.getLiveTable(),
+            layout.getShadowTable(),
+            layout.getLiveTable())
+        : List.of();
+  }
+}
