@@ -84,11 +84,11 @@ The second run added two scenarios:
    runs only then.
 3. **A change that loses a shard while it copies needs a coordinator to abort.** `TimeoutCheck` excludes the
    time without one, and P4 does not. This is from reading the code.
-4. **Operations on a silent triple took up to 70 s to fail.** The documented hold is 30 s; probably the
-   detection of the silence and the connect timeouts add to it.
-5. **Eight clients waited for their 100 s timeout** from the start of a 12 s partition that isolated a
-   gateway. The likely cause is that the gateway's keepalive closed their sockets after 11 s, which clients
-   without keepalive cannot notice. This was not confirmed.
+4. **Fixed since: operations on a silent triple took up to 70 s to fail**, against a documented hold of
+   30 s. The hold now [includes the detection](silent-peers.md#a-silent-shard).
+5. **Fixed since: eight clients waited for their 100 s timeout** from the start of a 12 s partition that
+   isolated a gateway. Its keepalive closed their sockets after 11 s, which was
+   [reproduced](silent-peers.md#a-partitioned-client).
 
 ## Review of the changed tests
 

@@ -143,9 +143,13 @@ lost reply gives 40003 and no retry.
 The cost of the added round trips was not measured: a lookup per unqualified name under such a search path,
 and a commit for an autocommit read that names an unpartitioned relation or an unknown function on shard 0.
 
+`SET TRANSACTION READ ONLY` after writes on two shards made the commit fail with 25006, because the decision
+record is an INSERT. PostgreSQL restores the access mode only when a subtransaction ends. The gateway now sets a
+savepoint before that statement, and releases it on the deciding shard once the deferred triggers have run.
+Not sending the mode to that shard would have let routines write.
+
 ## Open
 
-- `SET TRANSACTION READ ONLY` after writes on two shards makes the commit fail with 25006.
 - `pg_rewind` copies all of the source's `pg_wal`, including recycled segments (`filemap.c`
   `decide_file_action`; 259 MB for a directory of 257 MB on 15 and 18). A rejoin therefore takes longer
   with a larger `min_wal_size` or `wal_keep_size`.

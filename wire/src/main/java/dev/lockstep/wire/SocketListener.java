@@ -1,5 +1,6 @@
 package dev.lockstep.wire;
 
+import dev.lockstep.rpc.PeriodicTask;
 import dev.lockstep.wire.io.EventLoop;
 import dev.lockstep.wire.io.PolledSocket;
 import java.io.IOException;
@@ -26,9 +27,12 @@ public final class SocketListener implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SocketListener.class);
   private static final int BACKLOG = 4096;
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration KEEPALIVE_UPDATE_INTERVAL = Duration.ofSeconds(1);
 
   private final ServerSocket serverSocket = ServerSocketChannel.open().socket();
-  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final Set<PolledSocket> sockets = ConcurrentHashMap.newKeySet();
+  private final PeriodicTask keepaliveTask =
+      new PeriodicTask("keepalive update", KEEPALIVE_UPDATE_INTERVAL, this::updateKeepalives);
   private final Handler handler;
 
   public SocketListener(InetSocketAddress address, Handler handler) throws IOException {
@@ -41,12 +45,32 @@ public final class SocketListener implements AutoCloseable {
       throw new IOException("cannot listen on " + address + ": " + failure.getMessage(), failure);
     }
     Thread.startVirtualThread(this::acceptConnections);
+    keepaliveTask.start();
+  }
+
+  int getLocalPort() {
+    return serverSocket.getLocalPort();
+  }
+
+  /**
+   * Enables TCP keepalive only on the sockets whose handler waits for input. A keepalive timeout
+   * during a partition closes a socket without the peer's knowledge. A peer that sends next then
+   * receives a reset, but one that waits for a reply would wait indefinitely.
+   */
+  private void updateKeepalives() {
+    for (PolledSocket socket : sockets) {
+      try {
+        socket.setKeepAlive(socket.hasBlockedReader());
+      } catch (IOException failure) {
+        LOG.debug("setting SO_KEEPALIVE on {} failed", socket, failure);
+      }
+    }
   }
 
   private void acceptConnections() {
     while (!serverSocket.isClosed()) {
       try {
-        Socket socket = PolledSocket.wrapChannel(serverSocket.getChannel().accept());
+        PolledSocket socket = PolledSocket.wrapChannel(serverSocket.getChannel().accept());
         sockets.add(socket);
         EventLoop.startThread(() -> serveSocket(socket));
       } catch (IOException failure) {
@@ -58,7 +82,7 @@ public final class SocketListener implements AutoCloseable {
     }
   }
 
-  private void serveSocket(Socket socket) {
+  private void serveSocket(PolledSocket socket) {
     try (socket) {
       Sockets.configureSocket(socket);
       handler.serveConnection(socket);
@@ -73,6 +97,7 @@ public final class SocketListener implements AutoCloseable {
 
   @Override
   public void close() {
+    keepaliveTask.close();
     Sockets.closeQuietly(serverSocket);
     sockets.forEach(Sockets::closeQuietly);
   }

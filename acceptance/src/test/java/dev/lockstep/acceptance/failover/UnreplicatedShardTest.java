@@ -70,7 +70,7 @@ class UnreplicatedShardTest {
   }
 
   @Test
-  void failsAWriteInFlightWhenTheOnlyCopyIsSilent() throws Exception {
+  void failsWritesWhileTheOnlyCopyIsSilent() throws Exception {
     cluster.getCluster().start();
     try (Connection client = cluster.connectToGateway()) {
       Jdbc.execute(client, "CREATE TABLE events (id int PRIMARY KEY) PARTITION BY RANGE (id)");
@@ -80,6 +80,9 @@ class UnreplicatedShardTest {
       node.pause();
       assertThatThrownBy(() -> Jdbc.execute(client, "INSERT INTO events VALUES (2)"))
           .hasFieldOrPropertyWithValue("SQLState", "40003");
+      assertThatThrownBy(() -> Jdbc.execute(client, "INSERT INTO events VALUES (3)"))
+          .hasFieldOrPropertyWithValue("SQLState", "40001")
+          .hasMessageContainingAll("not executed within 30 s", "no heartbeat reply");
       node.resume();
       cluster.getCluster().waitUntilServing();
       assertThat(Jdbc.update(client, "INSERT INTO events VALUES (3)")).isOne();

@@ -131,6 +131,31 @@ class ProtocolDifferentialTest {
   }
 
   @Test
+  void commitsWritesThatPrecedeSetTransactionReadOnly() throws Exception {
+    assertSameReplies(
+        client ->
+            client.runQueries(
+                """
+                BEGIN; INSERT INTO t VALUES (40), (1040); SET TRANSACTION READ ONLY
+                SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ ONLY
+                SELECT current_setting('transaction_read_only') FROM t WHERE id = 2001
+                SAVEPOINT s; INSERT INTO t VALUES (41)
+                ROLLBACK TO s
+                COMMIT AND CHAIN
+                INSERT INTO t VALUES (42)
+                ROLLBACK
+                BEGIN; SAVEPOINT s; INSERT INTO t VALUES (1043), (2043); SET TRANSACTION READ ONLY; COMMIT
+                BEGIN; INSERT INTO t VALUES (44), (1044); SAVEPOINT s; SET TRANSACTION READ ONLY
+                ROLLBACK TO s; INSERT INTO t VALUES (2044); SET TRANSACTION READ ONLY; RELEASE s; COMMIT
+                INSERT INTO t VALUES (45), (2045); SET TRANSACTION READ ONLY
+                INSERT INTO t VALUES (46); SET TRANSACTION READ ONLY
+                CREATE TABLE plain (id int UNIQUE DEFERRABLE INITIALLY DEFERRED)
+                BEGIN; INSERT INTO plain VALUES (1), (1); INSERT INTO t VALUES (1047); SET TRANSACTION READ ONLY
+                COMMIT
+                """));
+  }
+
+  @Test
   void runsNoPartOfAScriptThatHasASyntaxError() throws Exception {
     assertSameReplies(
         client ->

@@ -55,13 +55,7 @@ public final class StatementExecutor {
     session.getTransaction().getParticipants().completeDeferredWrites();
     return switch (statement) {
       case Statement.ShowSetting show -> new SettingExecutor(session).executeShow(show, execution);
-      case Statement.CreatePartitionedTable _,
-          Statement.CreatePartition _,
-          Statement.AlterTable _,
-          Statement.CreateIndex _,
-          Statement.AlterIndex _,
-          Statement.DropIndex _,
-          Statement.DropTable _ ->
+      case Statement _ when isTableDdl(statement) ->
           new SchemaExecutor(session)
               .enqueueIfManaged(statement)
               .map(BufferedResult::ofTag)
@@ -152,9 +146,12 @@ public final class StatementExecutor {
   }
 
   private static boolean canCommit(Statement statement) {
+    return statement instanceof Statement.Commit || isTableDdl(statement);
+  }
+
+  private static boolean isTableDdl(Statement statement) {
     return switch (statement) {
-      case Statement.Commit _,
-          Statement.CreatePartitionedTable _,
+      case Statement.CreatePartitionedTable _,
           Statement.CreatePartition _,
           Statement.AlterTable _,
           Statement.CreateIndex _,

@@ -49,12 +49,14 @@ record AtomicCommit(Session session) {
       }
       throw error;
     }
+    long startNanos = System.nanoTime();
     List<Response> responses = sendToAll(others, TransactionAction.COMMIT_PREPARED, globalId);
     for (int index = 0; index < others.size(); index++) {
       try {
         responses.get(index).awaitCompletion();
       } catch (LinkException failure) {
-        retryCommitPrepared(others.get(index).getShardId(), globalId);
+        retryCommitPrepared(
+            others.get(index).getShardId(), globalId, new Backoff(startNanos, failure));
       }
     }
     decider.deleteDecision(globalId);
@@ -90,8 +92,8 @@ record AtomicCommit(Session session) {
   }
 
   /** The client's reply waits for every shard, so that any later read sees all the rows. */
-  private void retryCommitPrepared(int shardId, GlobalTransactionId globalId) {
-    for (Backoff backoff = new Backoff(); backoff.awaitRetry(); ) {
+  private void retryCommitPrepared(int shardId, GlobalTransactionId globalId, Backoff backoff) {
+    do {
       try (ShardSession shardSession = session.openShardSession(shardId)) {
         shardSession
             .endTransaction(TransactionAction.COMMIT_PREPARED, globalId.toString())
@@ -100,7 +102,7 @@ record AtomicCommit(Session session) {
       } catch (LinkException failure) {
         LOG.debug("shard={} has not committed transaction {}", shardId, globalId, failure);
       }
-    }
+    } while (backoff.awaitRetry());
     throw new PostgresException(
         SqlState.STATEMENT_COMPLETION_UNKNOWN,
         "the transaction has committed, but its rows on shard %d are not visible until that shard is available"

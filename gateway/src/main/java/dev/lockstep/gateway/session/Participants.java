@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,10 @@ public final class Participants {
       this.joinAttempt = joinAttempt;
     }
   }
+
+  /** The random suffix prevents a conflict with a client's savepoint. */
+  private static final String ACCESS_MODE_SAVEPOINT =
+      "SAVEPOINT \"lockstep_" + UUID.randomUUID() + "\"";
 
   private final Session session;
   private final Map<Integer, Participant> participants = new TreeMap<>();
@@ -149,6 +154,30 @@ public final class Participants {
     controlStatements.add(sql);
   }
 
+  /**
+   * Must precede SET TRANSACTION READ ONLY. A two-phase commit writes a decision record, and only
+   * the end of a subtransaction makes a PostgreSQL transaction writable again.
+   */
+  void saveAccessMode() {
+    if (!getWriters().isEmpty() && !controlStatements.contains(ACCESS_MODE_SAVEPOINT)) {
+      addControlStatement(ACCESS_MODE_SAVEPOINT);
+    }
+  }
+
+  private void restoreAccessMode(ShardSession decider) {
+    if (controlStatements.contains(ACCESS_MODE_SAVEPOINT)) {
+      // Deferred triggers must run in the client's access mode.
+      decider.executeSql("SET CONSTRAINTS ALL IMMEDIATE").awaitCompletion();
+      decider.executeSql("RELEASE " + ACCESS_MODE_SAVEPOINT).awaitCompletion();
+    }
+  }
+
+  private List<Participant> getWriters() {
+    return participants.values().stream()
+        .filter(participant -> participant.written || participant.session.hasTransactionId())
+        .toList();
+  }
+
   List<String> getControlStatements() {
     return controlStatements;
   }
@@ -206,10 +235,10 @@ public final class Participants {
     if (participants.isEmpty()) {
       return;
     }
-    List<Participant> writers =
-        participants.values().stream()
-            .filter(participant -> participant.written || participant.session.hasTransactionId())
-            .toList();
+    List<Participant> writers = getWriters();
+    if (writers.size() > 1) {
+      restoreAccessMode(writers.getFirst().session);
+    }
     commitSequenceUse(
         participants.values().stream()
             .filter(

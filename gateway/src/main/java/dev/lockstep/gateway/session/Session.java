@@ -223,7 +223,8 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
   /** Returns empty, and leaves no effect on any table, if the query writes. */
   private Optional<List<@Nullable String>> evaluateOutsideTransaction(
       String sql, List<Parameter> parameters, boolean requiresShardZero) {
-    Backoff backoff = new Backoff();
+    long startNanos = System.nanoTime();
+    Backoff backoff = null;
     for (int attempt = 0; ; attempt++) {
       try (ShardSession shardSession =
           openShardSession(
@@ -234,6 +235,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
             ? query.readValuesWithoutWrites()
             : Optional.of(query.readValues());
       } catch (LinkException failure) {
+        backoff = backoff == null ? new Backoff(startNanos, failure) : backoff;
         awaitRetry(backoff, failure, services.statements().getRouter().getCatalog().version());
       }
     }
@@ -246,6 +248,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
    */
   public <T> T runWithRetry(Function<Router, T> attempt) {
     Transaction current = getTransaction();
+    long startNanos = System.nanoTime();
     Backoff backoff = null;
     for (retryCount = 0; ; retryCount++) {
       Router router = services.statements().getRouter();
@@ -257,7 +260,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
         if (!current.getParticipants().undoAttempt(failure)) {
           throw failure;
         }
-        backoff = backoff == null ? new Backoff() : backoff;
+        backoff = backoff == null ? new Backoff(startNanos, failure) : backoff;
         awaitRetry(backoff, failure, router.getCatalog().version());
       }
     }

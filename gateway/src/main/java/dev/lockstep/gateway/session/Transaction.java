@@ -113,8 +113,11 @@ public final class Transaction {
 
   /** Applies SET TRANSACTION or SET CONSTRAINTS. */
   public void applyModes(String sql) {
-    addControlStatement(sql);
     TokenRange tokens = TokenRange.tokenize(sql);
+    if (tokens.containsKeywords("read", "only")) {
+      participants.saveAccessMode();
+    }
+    addControlStatement(sql);
     if (tokens.containsKeywords("isolation", "level")) {
       isolationLevel =
           tokens.containsKeywords("serializable")

@@ -3,9 +3,7 @@ package dev.lockstep.shard.data;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.server.PostgresLogin;
-import dev.lockstep.sql.RelativeTime;
 import dev.lockstep.wire.BackendType;
 import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.FrontendType;
@@ -16,19 +14,11 @@ import dev.lockstep.wire.PayloadReader;
 import dev.lockstep.wire.PayloadWriter;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.Sockets;
-import dev.lockstep.wire.io.PolledSocket;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.StatementTemplate;
-import dev.lockstep.wire.link.Versions;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -38,23 +28,12 @@ import java.util.function.Consumer;
  * {@link #close} and {@link #cancelStatement} are thread-safe.
  */
 final class BackendConnection implements AutoCloseable {
-  private static final int MAX_PREPARED_STATEMENTS = 256;
-  private static final int MAX_PREPARED_SQL_LENGTH = 16 << 10;
-  private static final int MAX_TOTAL_SQL_LENGTH = 256 << 10;
-  private static final int LOGIN_TIMEOUT_MILLIS = 10_000;
+
   private static final List<String> LEXICAL_SETTINGS =
       List.of("standard_conforming_strings", "client_encoding");
 
   /** Above the size of any RowDescription or ParameterDescription. */
   private static final int MAX_MESSAGE_BYTES = 320 << 10;
-
-  /** A prepared statement can change neither its types nor the values of its constants. */
-  private record StatementKey(
-      String sql,
-      List<Integer> parameterTypes,
-      List<Versions.TableVersion> tables,
-      long ddlGeneration,
-      String parseContext) {}
 
   private final PostgresLogin login;
   private final TableGate gate;
@@ -67,10 +46,7 @@ final class BackendConnection implements AutoCloseable {
   private final boolean isLocal;
 
   private final BackendSettings settings = new BackendSettings();
-  private final LinkedHashMap<StatementKey, String> statementNames =
-      new LinkedHashMap<>(16, 0.75f, true);
-  private final Deque<StatementKey> unconfirmedStatements = new ArrayDeque<>();
-  private long statementCount;
+  private final BackendStatementCache statements;
   private long lastSwapCount;
   private byte transactionStatus = 'I';
   private boolean replicationWaitCancelled;
@@ -81,29 +57,15 @@ final class BackendConnection implements AutoCloseable {
     this.gate = gate;
     this.lastSwapCount = gate.getSwapCount();
     this.login = login;
-    this.socket = openSocket(login);
+    this.socket = BackendStartup.openSocket(login);
     try {
       Socket transport = BackendStartup.negotiateTls(socket, login);
       isLocal = transport.equals(socket) && socket.getInetAddress().isLoopbackAddress();
       reader = new MessageReader(transport.getInputStream());
       writer = new MessageWriter(transport.getOutputStream());
+      statements = new BackendStatementCache(writer);
       cancelKey = BackendStartup.logIn(login, reader, writer);
       socket.setSoTimeout(0);
-    } catch (IOException failure) {
-      socket.close();
-      throw failure;
-    }
-  }
-
-  private static Socket openSocket(PostgresLogin login) throws IOException {
-    Socket socket = new PolledSocket();
-    try {
-      socket.connect(
-          new InetSocketAddress(InetAddress.getAllByName(login.host())[0], login.port()),
-          LOGIN_TIMEOUT_MILLIS);
-      Sockets.configureSocket(socket);
-      socket.setSoTimeout(LOGIN_TIMEOUT_MILLIS);
-      return socket;
     } catch (IOException failure) {
       socket.close();
       throw failure;
@@ -282,52 +244,13 @@ final class BackendConnection implements AutoCloseable {
   /** Sends Bind, preceded by Parse unless the statement is cached. */
   void sendBind(
       StatementTemplate template, long ddlGeneration, String portalName, byte[] bindings) {
-    String statementName = "";
-    if (template.reusable() && template.sql().length() <= MAX_PREPARED_SQL_LENGTH) {
-      statementName = prepareStatement(template, ddlGeneration);
-    } else {
-      sendUnnamedParse(template);
-    }
+    String statementName = statements.prepareStatement(template, ddlGeneration, settings);
     writer.beginMessage(FrontendType.BIND).writeString(portalName).writeString(statementName);
     writer.writeBytes(bindings).endMessage();
   }
 
-  private String prepareStatement(StatementTemplate template, long ddlGeneration) {
-    StatementKey key =
-        new StatementKey(
-            template.sql(),
-            template.parameterTypes(),
-            template.versions().tables(),
-            ddlGeneration,
-            settings.getParseContext());
-    String name = statementNames.get(key);
-    if (name == null) {
-      if (RelativeTime.containsConstant(template.sql())) {
-        sendUnnamedParse(template);
-        return "";
-      }
-      while (statementNames.size() >= MAX_PREPARED_STATEMENTS
-          || statementNames.keySet().stream().mapToInt(cached -> cached.sql().length()).sum()
-              > MAX_TOTAL_SQL_LENGTH) {
-        sendClose(FrontendType.TARGET_STATEMENT, statementNames.pollFirstEntry().getValue());
-      }
-      name = "s" + statementCount++;
-      statementNames.put(key, name);
-      sendParse(name, key);
-    }
-    return name;
-  }
-
   void sendUnnamedParse(StatementTemplate template) {
-    sendParse("", new StatementKey(template.sql(), template.parameterTypes(), List.of(), -1, ""));
-  }
-
-  private void sendParse(String name, StatementKey key) {
-    unconfirmedStatements.add(key);
-    writer.beginMessage(FrontendType.PARSE).writeString(name).writeString(key.sql());
-    writer.writeShort(key.parameterTypes().size());
-    key.parameterTypes().forEach(writer::writeInt);
-    writer.endMessage();
+    statements.sendUnnamedParse(template);
   }
 
   void sendDescribe(byte target, String name) {
@@ -410,7 +333,7 @@ final class BackendConnection implements AutoCloseable {
       }
       case BackendType.PARAMETER_STATUS ->
           lexicalSettingChanged |= LEXICAL_SETTINGS.contains(message.openPayload().readString());
-      case BackendType.PARSE_COMPLETE -> unconfirmedStatements.poll();
+      case BackendType.PARSE_COMPLETE -> statements.recordParseComplete();
       case BackendType.ERROR_RESPONSE -> recordError(PostgresException.decode(message));
       case BackendType.NOTICE_RESPONSE ->
           replicationWaitCancelled |=
@@ -441,25 +364,12 @@ final class BackendConnection implements AutoCloseable {
     if (error.isFatal()) {
       throw new IOException(error.getMessage(), error);
     }
-    // PostgreSQL skips every message between the error and Sync.
-    unconfirmedStatements.forEach(statementNames::remove);
-    unconfirmedStatements.clear();
-    if (error.getSqlState().equals(SqlState.INVALID_SQL_STATEMENT_NAME)) {
-      // A function has run DEALLOCATE.
-      statementNames.clear();
-    }
+    statements.recordError(error);
   }
 
   /** Returns once PostgreSQL has signalled the backend. */
   void cancelStatement() throws IOException {
-    try (Socket cancelSocket = openSocket(login)) {
-      new PayloadWriter(16)
-          .writeInt(2 * Integer.BYTES + cancelKey.length)
-          .writeInt(FrontendType.CANCEL_REQUEST_CODE)
-          .writeBytes(cancelKey)
-          .drainTo(cancelSocket.getOutputStream());
-      cancelSocket.getInputStream().transferTo(OutputStream.nullOutputStream());
-    }
+    BackendStartup.sendCancelRequest(login, cancelKey);
   }
 
   @Override

@@ -12,7 +12,12 @@ import dev.lockstep.wire.PayloadReader;
 import dev.lockstep.wire.PayloadWriter;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.ScramKeys;
+import dev.lockstep.wire.Sockets;
+import dev.lockstep.wire.io.PolledSocket;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.sql.SQLException;
@@ -23,9 +28,39 @@ import org.postgresql.jdbc.SslMode;
 import org.postgresql.ssl.LibPQFactory;
 import org.postgresql.ssl.PGjdbcHostnameVerifier;
 
-/** The client side of PostgreSQL's connection startup and SCRAM exchange. */
+/** The client side of PostgreSQL's connection startup, SCRAM exchange and cancel request. */
 final class BackendStartup {
+  private static final int LOGIN_TIMEOUT_MILLIS = 10_000;
+
   private BackendStartup() {}
+
+  /** Returns a connected socket whose read timeout is {@link #LOGIN_TIMEOUT_MILLIS}. */
+  static Socket openSocket(PostgresLogin login) throws IOException {
+    Socket socket = new PolledSocket();
+    try {
+      socket.connect(
+          new InetSocketAddress(InetAddress.getAllByName(login.host())[0], login.port()),
+          LOGIN_TIMEOUT_MILLIS);
+      Sockets.configureSocket(socket);
+      socket.setSoTimeout(LOGIN_TIMEOUT_MILLIS);
+      return socket;
+    } catch (IOException failure) {
+      socket.close();
+      throw failure;
+    }
+  }
+
+  /** Returns once PostgreSQL has signalled the backend that {@code cancelKey} identifies. */
+  static void sendCancelRequest(PostgresLogin login, byte[] cancelKey) throws IOException {
+    try (Socket socket = openSocket(login)) {
+      new PayloadWriter(16)
+          .writeInt(2 * Integer.BYTES + cancelKey.length)
+          .writeInt(FrontendType.CANCEL_REQUEST_CODE)
+          .writeBytes(cancelKey)
+          .drainTo(socket.getOutputStream());
+      socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+    }
+  }
 
   /** Returns {@code socket}, or a TLS socket over it, as the login's sslmode requires. */
   static Socket negotiateTls(Socket socket, PostgresLogin login) throws IOException {

@@ -146,7 +146,8 @@ public final class DataService implements AutoCloseable {
       }
       switch (header.type()) {
         case LinkProtocol.OPEN_SESSION -> serveSessionLink(header, socket, reader, output);
-        case LinkProtocol.OPEN_HEARTBEATS -> sessions.receiveHeartbeats(reader);
+        case LinkProtocol.OPEN_HEARTBEATS ->
+            sessions.serveHeartbeats(reader, new MessageWriter(output));
         case LinkProtocol.OPEN_WRITES ->
             WriteLinkHandler.serveRequests(batcher, reader, new SharedWriter(output, socket));
         case LinkProtocol.CANCEL ->

@@ -1,6 +1,8 @@
 package dev.lockstep.shard.data;
 
+import dev.lockstep.wire.Message;
 import dev.lockstep.wire.MessageReader;
+import dev.lockstep.wire.MessageWriter;
 import dev.lockstep.wire.Sockets;
 import dev.lockstep.wire.link.LinkProtocol;
 import java.io.IOException;
@@ -41,10 +43,15 @@ final class SessionRegistry {
   }
 
   /** Runs until the link fails or closes. */
-  void receiveHeartbeats(MessageReader reader) throws IOException {
+  void serveHeartbeats(MessageReader reader, MessageWriter writer) throws IOException {
     while (true) {
-      findSession(reader.readMessage().openPayload().readLong())
-          .ifPresent(GatedSession::recordHeartbeat);
+      Message message = reader.readMessage();
+      if (message.type() == LinkProtocol.PING) {
+        writer.writeMessage(message);
+        writer.flush();
+      } else {
+        findSession(message.openPayload().readLong()).ifPresent(GatedSession::recordHeartbeat);
+      }
     }
   }
 

@@ -88,6 +88,10 @@ final class PolledChannel {
     }
   }
 
+  boolean hasBlockedReader() {
+    return readiness.hasBlockedReader();
+  }
+
   int getAvailableByteCount() throws IOException {
     return readAhead.remaining() + channel.socket().getInputStream().available();
   }

@@ -23,6 +23,10 @@ final class PolledSocketImpl extends SocketImpl {
     this.polledChannel = new PolledChannel(channel);
   }
 
+  boolean hasBlockedReader() {
+    return polledChannel.hasBlockedReader();
+  }
+
   @Override
   protected void create(boolean stream) {}
 

@@ -48,6 +48,10 @@ final class SocketReadiness {
     }
   }
 
+  boolean hasBlockedReader() {
+    return reader.get() != null;
+  }
+
   /** Called by the poller for a selected key. */
   void unparkReadyThreads() {
     try {

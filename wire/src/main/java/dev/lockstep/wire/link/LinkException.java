@@ -20,10 +20,24 @@ public final class LinkException extends RuntimeException {
   }
 
   private final Kind kind;
+  private final long lastContactNanos;
 
   public LinkException(Kind kind, String message) {
+    this(kind, message, System.nanoTime());
+  }
+
+  public LinkException(Kind kind, String message, long lastContactNanos) {
     super(message, null, false, false);
     this.kind = kind;
+    this.lastContactNanos = lastContactNanos;
+  }
+
+  /**
+   * Returns the {@link System#nanoTime} of the last heartbeat reply if a connection failed, and
+   * otherwise that of this failure.
+   */
+  public long getLastContactNanos() {
+    return lastContactNanos;
   }
 
   public Kind getKind() {

@@ -37,6 +37,9 @@ public final class LinkProtocol {
   /** Heartbeat link: the id of a session link that is in use. No response. */
   public static final byte HEARTBEAT = 'H';
 
+  /** Heartbeat link: an empty message that the agent echoes. */
+  public static final byte PING = 'g';
+
   /**
    * From the agent: the reply to the first message, unless that is a {@link #FAILURE}. Since
    * version 2 it carries the number of sessions that the shard can serve at once.

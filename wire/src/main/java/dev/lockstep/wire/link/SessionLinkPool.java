@@ -29,16 +29,16 @@ final class SessionLinkPool implements AutoCloseable {
 
   private final ShardLink link;
   private final SessionLinkBudget budget;
-  private final SessionHeartbeat heartbeat;
+  private final Heartbeat heartbeat;
   private final Deque<IdleLink> idleLinks = new LinkedBlockingDeque<>();
   private final AtomicInteger capacity = new AtomicInteger(DEFAULT_CAPACITY);
   private final Semaphore admissions = new Semaphore(DEFAULT_CAPACITY, true);
   private volatile boolean closed;
 
-  SessionLinkPool(ShardLink link, SessionLinkBudget budget) {
+  SessionLinkPool(ShardLink link, SessionLinkBudget budget, Heartbeat heartbeat) {
     this.link = link;
     this.budget = budget;
-    this.heartbeat = new SessionHeartbeat(link);
+    this.heartbeat = heartbeat;
     budget.addPool(this);
   }
 
@@ -139,7 +139,6 @@ final class SessionLinkPool implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    heartbeat.close();
     budget.removePool(this);
     closeIdleLinks();
     // Each queued client fails to open a link, passes the permit on, and retries on the new

@@ -1,7 +1,6 @@
 package dev.lockstep.wire.link;
 
 import dev.lockstep.rpc.NodeConfig;
-import dev.lockstep.rpc.PeriodicTask;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.MessageReader;
 import dev.lockstep.wire.MessageWriter;
@@ -12,7 +11,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,19 +28,14 @@ import org.slf4j.LoggerFactory;
  */
 public final class ShardLink implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardLink.class);
-  private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
-  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(10);
-  private static final Duration MAX_PROBE_TIME =
-      Duration.ofMillis(CONNECT_TIMEOUT_MILLIS).minusMillis(500);
-  private static final int PROBE_ATTEMPT_COUNT = 2;
-  private static final long UNUSED_LINK_ID = 0;
+  static final int CONNECT_TIMEOUT_MILLIS = 10_000;
 
   private final int shardId;
   private final NodeConfig node;
   private final SSLContext sslContext;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final SessionLinkPool sessionLinks;
-  private final PeriodicTask probe;
+  private final Heartbeat heartbeat;
   private volatile @Nullable WriteLink writeLink;
   private volatile boolean closed;
 
@@ -50,10 +43,9 @@ public final class ShardLink implements AutoCloseable {
     this.shardId = shardId;
     this.node = node;
     this.sslContext = sslContext;
-    this.sessionLinks = new SessionLinkPool(this, budget);
-    this.probe =
-        new PeriodicTask("shard=" + shardId + " link probe", PROBE_INTERVAL, this::probeAgent);
-    probe.start();
+    this.heartbeat = new Heartbeat(this);
+    this.sessionLinks = new SessionLinkPool(this, budget, heartbeat);
+    heartbeat.start();
   }
 
   public int getShardId() {
@@ -93,25 +85,6 @@ public final class ShardLink implements AutoCloseable {
     sessionLinks.closeExpiredLinks();
   }
 
-  /**
-   * Fails the requests in flight if the agent is silent. A shard that has lost all three copies has
-   * no failover that would close this link. The probe is a cancel request that matches no session.
-   */
-  private void probeAgent() {
-    for (int attempt = 0; attempt < PROBE_ATTEMPT_COUNT; attempt++) {
-      if (sockets.isEmpty()) {
-        return;
-      }
-      long startNanos = System.nanoTime();
-      sendCancel(UNUSED_LINK_ID);
-      if (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(MAX_PROBE_TIME) < 0) {
-        return;
-      }
-    }
-    LOG.warn("shard={} node {} does not answer; closing its links", shardId, node.name());
-    sockets.forEach(this::closeSocket);
-  }
-
   /** Like PostgreSQL's CancelRequest, this reports no result. */
   void sendCancel(long linkId) {
     try {
@@ -130,16 +103,23 @@ public final class ShardLink implements AutoCloseable {
   }
 
   LinkConnection openConnection(byte linkType, long linkId) {
+    return openConnection(linkType, linkId, CONNECT_TIMEOUT_MILLIS);
+  }
+
+  LinkConnection openConnection(byte linkType, long linkId, int timeoutMillis) {
     Socket socket = createSocket();
     sockets.add(socket);
     try {
       if (closed) {
         throw new IOException("the node is no longer the primary");
+      } else if (linkType != LinkProtocol.OPEN_HEARTBEATS) {
+        heartbeat.checkReachable();
       }
       Sockets.configureSocket(socket);
       socket.connect(
           new InetSocketAddress(InetAddress.getAllByName(node.host())[0], node.getDataPort()),
-          CONNECT_TIMEOUT_MILLIS);
+          timeoutMillis);
+      socket.setSoTimeout(timeoutMillis);
       SSLSocket tls = startTls(socket);
       MessageWriter writer = new MessageWriter(tls.getOutputStream());
       writer
@@ -182,7 +162,6 @@ public final class ShardLink implements AutoCloseable {
     var parameters = tls.getSSLParameters();
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
     tls.setSSLParameters(parameters);
-    socket.setSoTimeout(CONNECT_TIMEOUT_MILLIS);
     tls.startHandshake();
     return tls;
   }
@@ -193,7 +172,8 @@ public final class ShardLink implements AutoCloseable {
     return new LinkException(
         kind,
         "connection to shard %d on node %s failed: %s"
-            .formatted(shardId, node.name(), cause.getMessage()));
+            .formatted(shardId, node.name(), cause.getMessage()),
+        heartbeat.getLastReplyNanos());
   }
 
   void releaseSessionLink(SessionLinkPool.Lease lease, boolean reusable) {
@@ -205,11 +185,15 @@ public final class ShardLink implements AutoCloseable {
     Sockets.closeQuietly(socket);
   }
 
+  void closeSockets() {
+    sockets.forEach(this::closeSocket);
+  }
+
   @Override
   public void close() {
     closed = true;
-    probe.close();
+    heartbeat.close();
     sessionLinks.close();
-    sockets.forEach(this::closeSocket);
+    closeSockets();
   }
 }

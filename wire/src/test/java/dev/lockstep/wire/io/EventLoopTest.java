@@ -1,5 +1,6 @@
 package dev.lockstep.wire.io;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -15,6 +16,7 @@ import java.net.SocketAddress;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -40,6 +42,43 @@ class EventLoopTest {
     FutureTask<String> child = new FutureTask<>(() -> Thread.currentThread().toString());
     EventLoop.startThread(() -> Thread.startVirtualThread(child));
     assertThat(child.get()).contains("@event-loop-");
+  }
+
+  /** Prints the number of completed exchanges and the thread that ran them. */
+  static final class EchoProgram {
+    private EchoProgram() {}
+
+    public static void main(String[] arguments) throws Exception {
+      SocketPair pair = openPair();
+      var _ = startEcho(pair.server());
+      Future<String> report =
+          startTask(
+              () -> {
+                EventLoop.parkUntil(System.nanoTime() + 5_000_000);
+                return "echoes=" + countEchoes(pair, 100) + " " + Thread.currentThread();
+              });
+      System.out.println(report.get());
+    }
+  }
+
+  @Test
+  void usesTheDefaultSchedulerWithoutAddOpens() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                EchoProgram.class.getName())
+            .redirectErrorStream(true)
+            .start();
+    try {
+      int exitCode = process.waitFor();
+      assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
+          .contains("echoes=100 ", "@ForkJoinPool");
+      assertThat(exitCode).isZero();
+    } finally {
+      process.destroyForcibly();
+    }
   }
 
   @Test
