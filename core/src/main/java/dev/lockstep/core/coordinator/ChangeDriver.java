@@ -157,8 +157,8 @@ final class ChangeDriver {
       shardCalls.set(shardId, new ShardCall(step, new CallSchedule()));
     }
     ShardCall call = shardCalls.get(shardId);
-    // A new holder repeats Begin, so after a takeover that is the first call to a lost shard.
-    if ((step == null || step instanceof Step.Begin)
+    // An unreachable shard ends the drain, so a slow Drain must not count as one.
+    if (!(step instanceof Step.Drain)
         && call.schedule().getPendingMillis(nowMillis) >= OVERDUE_REPORT_MILLIS) {
       unreachableShardIds.add(shardId);
     }

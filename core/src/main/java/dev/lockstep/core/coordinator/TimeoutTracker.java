@@ -40,10 +40,11 @@ final class TimeoutTracker {
   CoordinatorView adjustTimers(CoordinatorView view, long nowMillis) {
     long clockMillis = view.quorumClockMillis();
     long gapMillis = nowMillis - lastViewMillis;
+    // The rest of a long gap counts only as far as the quorum clock shows that a quorum existed.
     long elapsedMillis =
-        gapMillis <= ProtocolTimeouts.MAX_VIEW_GAP_MILLIS
-            ? gapMillis
-            : Math.clamp(clockMillis - lastQuorumClockMillis, 0, gapMillis);
+        Math.min(
+            gapMillis,
+            Math.max(ProtocolTimeouts.MAX_VIEW_GAP_MILLIS, clockMillis - lastQuorumClockMillis));
     lastViewMillis = nowMillis;
     lastQuorumClockMillis = clockMillis;
 

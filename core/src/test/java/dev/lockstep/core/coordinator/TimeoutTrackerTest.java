@@ -20,9 +20,9 @@ class TimeoutTrackerTest {
   }
 
   @Test
-  void omitsTheLossOfTheQuorum() {
+  void omitsTheLossOfTheQuorumExceptForTheTimeOfAnElection() {
     observeAgeMillis(0, 1_000, 1_000);
-    assertThat(observeAgeMillis(50_000, 2_000, 1_000)).isEqualTo(1_000);
+    assertThat(observeAgeMillis(50_000, 2_000, 1_000)).isEqualTo(5_000);
   }
 
   @Test
