@@ -106,4 +106,4 @@ of `CrashMatrixTest`. No fault test lost a safety assertion.
 | `ThrottleTest` | The same limits for the new controller. It now waits for the full worker count after a resume. |
 | `DifferentialDdlTest` | Slightly weaker: after a type change it compares the parent of a partition index instead of the number in its name. |
 | Adopted swaps | Slightly weaker: the retry also accepts 40001, and one blocker in `AdoptionTest` takes a lock instead of reading. |
-| `ShardIsolationTest` | Slightly weaker: a refused query may now consume a sequence value. |
+| `ShardIsolationTest` | Slightly weaker: a refused query could consume a sequence value. Since restored. |

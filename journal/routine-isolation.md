@@ -40,8 +40,28 @@ therefore replaced by copies with new OIDs. A view from before the upgrade that 
 clients call the restricted functions of an administrator's extension, because they are members of the
 new owner. Only functions that clients can already call are converted.
 
-**Not closed.** `RESET ROLE` in a `DO` block or procedure returns to the login role. Preventing it needs
-a second login, and so a second connection that cannot share the client's transaction.
+For the same reason a later `REVOKE` on a superuser's function had no effect. Such routines now belong to
+`lockstep_library`, of which clients are not members. That role also loses its own `EXECUTE`, because
+`query_to_xml` runs a client's text as it. Restoring the first owner at the `REVOKE` was rejected: a client
+could have replaced the body by then.
+
+## RESET ROLE
+
+A `DO` block or procedure could return to the login role and read one shard. PostgreSQL prevents that only
+inside SECURITY DEFINER, which forbids `COMMIT`, or under another login, which cannot share the client's
+transaction.
+
+| Option | Against it |
+|---|---|
+| Make the routine role the session's default | `SET ROLE NONE` still works. |
+| SECURITY DEFINER for everything | Breaks procedures that commit in batches. |
+| A SECURITY DEFINER wrapper function | Loses `CALL`'s parameters and results, and error positions. |
+| SECURITY DEFINER for code that cannot commit, a second login for the rest | A procedure with a conditional `COMMIT` is refused in a transaction block. Chosen, and the only one built. |
+
+`DO` uses a copy of PL/pgSQL whose inline handler is SECURITY DEFINER. Patterns find the code that commits,
+but only choose between two isolated paths, so a wrong match gives 2D000. The agent reads `prosecdef` one
+round trip before a `CALL`, without a lock: a procedure that the operator replaces by a committing one in
+that interval runs once under `SET ROLE` alone.
 
 ## Adopted servers
 
@@ -65,12 +85,21 @@ recursion, so it runs with the minimum `work_mem`. The machine was too noisy to 
 **Wrong guess.** Treating all operators that syntax can imply as present in every statement let one
 overload of `~~` refuse everything. Pattern operators now need their keyword.
 
+**New triggers.** The cache hid a new trigger for 1 s. No check before a write is exact, because the write
+can then wait for the lock of `CREATE TRIGGER` and fire it. After the write, its own lock blocks that DDL.
+So the agent scans `pg_trigger` once per batch or session write, before the commit, and runs the full query
+if an adopted table has a trigger. It uses another connection, as the client's snapshot may be older.
+
 ## Writes inside reads
 
 The names had a second use: a shard whose read ran a routine joined the atomic commit. An operator
 escaped that too. In a transaction on a shard with routines, the agent now pipelines
 `pg_current_xact_id_if_assigned()` behind each query until it has a value. That is exact, adds no round
 trip, and spares a routine that only reads the two-phase commit.
+
+A large merge that calls `nextval` cannot be READ ONLY, and finding a routine's write afterwards had already
+consumed sequence values. A named VOLATILE routine is now refused first; the later check remains for
+operators and views.
 
 ## Partition keys
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,15 @@ class AdoptedRoutineTest {
       CREATE SEQUENCE numbers;
       CREATE VIEW next_number AS SELECT nextval('numbers');
       """;
+
+  private static final String CREATE_TRIGGER =
+      """
+      CREATE OR REPLACE FUNCTION public.stamp_row() RETURNS trigger LANGUAGE plpgsql AS
+        $$ BEGIN %s; RETURN NEW; END $$;
+      CREATE OR REPLACE TRIGGER stamp_row BEFORE INSERT OR UPDATE ON public.events_0
+        FOR EACH ROW EXECUTE FUNCTION public.stamp_row()
+      """;
+  private static final String DROP_TRIGGER = "DROP FUNCTION IF EXISTS public.stamp_row CASCADE";
 
   private static final String WAITING_COMMITS =
       " FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = 'lockstep_app'";
@@ -167,6 +177,57 @@ class AdoptedRoutineTest {
     SERVERS.getFirst().executeAsAdmin(definition + "count_events()");
     assertSqlState("0A000", update);
     executeSql("DROP FUNCTION compute_rank");
+  }
+
+  /** The first execution caches the statement's acceptance just before the trigger exists. */
+  @ParameterizedTest
+  @ValueSource(strings = {"NEW.amount := count_events()", "RAISE 'only % rows', count_events()"})
+  void refusesABatchedWriteThatFiresANewTrigger(String triggerCode) throws SQLException {
+    String update = "UPDATE events SET amount = 0 WHERE bucket = 0 AND id = -4";
+    try (Connection connection = cluster.connectToGateway();
+        Connection admin = SERVERS.getFirst().connectAsAdmin()) {
+      Jdbc.execute(connection, update);
+      Jdbc.execute(admin, CREATE_TRIGGER.formatted(triggerCode));
+      try {
+        assertSqlState("0A000", () -> Jdbc.execute(connection, update));
+        assertThat(queryLong(admin, "SELECT amount FROM public.events_0 WHERE id = -4")).isZero();
+        Jdbc.execute(admin, CREATE_TRIGGER.formatted("NULL"));
+        Jdbc.execute(connection, update);
+      } finally {
+        Jdbc.execute(admin, DROP_TRIGGER);
+      }
+    }
+  }
+
+  /** The write passes the first check and then waits for the lock of CREATE TRIGGER. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO events (bucket, id) VALUES (0, 5)",
+        "COPY events (bucket, id) FROM STDIN"
+      })
+  void refusesAWriteThatFiresAConcurrentlyCreatedTrigger(String sql) throws Exception {
+    try (ExecutorService executor = Executors.newSingleThreadExecutor();
+        Connection connection = cluster.connectToGateway();
+        Connection admin = SERVERS.getFirst().connectAsAdmin()) {
+      CopyManager copy = connection.unwrap(PGConnection.class).getCopyAPI();
+      Jdbc.execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+      Jdbc.execute(admin, "BEGIN;" + CREATE_TRIGGER.formatted("NEW.amount := count_events()"));
+      ThrowingCallable write =
+          sql.startsWith("COPY")
+              ? () -> copy.copyIn(sql, new StringReader("0\t5\n"))
+              : () -> Jdbc.execute(connection, sql);
+      Future<?> refusal = executor.submit(() -> assertSqlState("0A000", write));
+      String countWaiters =
+          "SELECT count(*) FROM pg_locks WHERE NOT granted AND mode = 'RowExclusiveLock'";
+      await().atMost(Duration.ofMinutes(1)).until(() -> queryLong(admin, countWaiters) > 0);
+      Jdbc.execute(admin, "COMMIT");
+      refusal.get();
+      Jdbc.execute(connection, "COMMIT");
+      assertThat(queryLong(admin, "SELECT count(*) FROM public.events_0 WHERE id = 5")).isZero();
+    } finally {
+      SERVERS.getFirst().executeAsAdmin(DROP_TRIGGER);
+    }
   }
 
   @Test
@@ -311,7 +372,11 @@ class AdoptedRoutineTest {
   }
 
   private static void assertSqlState(String expectedState, String sql) {
-    assertThatThrownBy(() -> executeSql(sql))
+    assertSqlState(expectedState, () -> executeSql(sql));
+  }
+
+  private static void assertSqlState(String expectedState, ThrowingCallable action) {
+    assertThatThrownBy(action)
         .isInstanceOfSatisfying(
             SQLException.class,
             error ->

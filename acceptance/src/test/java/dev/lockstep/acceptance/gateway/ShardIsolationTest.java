@@ -9,6 +9,7 @@ import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +54,10 @@ class ShardIsolationTest {
             'SELECT count_rows(''lockstep_'' || suffix)';
           CREATE PROCEDURE scan_internal() LANGUAGE plpgsql AS
             'BEGIN COMMIT; EXECUTE ''TABLE lockstep_'' || ''t1.items''; END';
+          CREATE PROCEDURE scan_after(command text) LANGUAGE plpgsql AS
+            'BEGIN EXECUTE command; EXECUTE ''TABLE lockstep_'' || ''t1.items''; END';
+          CREATE PROCEDURE commit_and_scan(command text) LANGUAGE plpgsql AS
+            'BEGIN COMMIT; EXECUTE command; EXECUTE ''TABLE lockstep_'' || ''t1.items''; END';
           DO 'BEGIN CREATE OPERATOR ### (RIGHTARG = text, FUNCTION = count_rows); END';
           CREATE VIEW item_xml AS SELECT query_to_xml('TABLE items', true, true, '');
           CREATE TABLE resets (id int);
@@ -168,6 +173,74 @@ class ShardIsolationTest {
     assertSqlState("0A000", () -> Jdbc.execute(connection, sql));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "RESET ROLE",
+        "SET ROLE lockstep_app",
+        "SET SESSION AUTHORIZATION lockstep_app",
+        "SELECT set_config('role', 'none', true)"
+      })
+  void routineCannotRegainTheApplicationRole(String command) {
+    String literal = "$command$" + command + "$command$";
+    String body = "EXECUTE " + literal + "; EXECUTE 'TABLE lockstep_' || 't1.it' || 'ems'; END $$";
+    for (String sql :
+        List.of(
+            "DO $$ BEGIN " + body + " -- comment",
+            "DO LANGUAGE 'plpgsql' $$ BEGIN " + body,
+            "DO $$ BEGIN COMMIT; " + body,
+            "CALL scan_after(" + literal + ")",
+            "CALL commit_and_scan(" + literal + ")",
+            "BEGIN; DO $$ BEGIN /* COMMIT */ " + body + " LANGUAGE PLPGSQL",
+            "ROLLBACK; BEGIN; CALL scan_after(" + literal + ")")) {
+      assertSqlState("42501", () -> Jdbc.execute(connection, sql));
+    }
+  }
+
+  @Test
+  void routineCanCommitOnlyOutsideATransactionBlock() throws SQLException {
+    Jdbc.execute(
+        connection,
+        """
+        CREATE TABLE steps (id int);
+        CREATE PROCEDURE run_step(INOUT id int) LANGUAGE plpgsql AS
+          'BEGIN CALL public."Commit step" (id); id := id + 1; END';
+        CREATE PROCEDURE "Commit step"(id int) LANGUAGE plpgsql AS
+          'BEGIN CALL add_step(id); Commit And Chain; CALL add_step(0); ROLLBACK /* step 0 */; END';
+        CREATE PROCEDURE add_step(id int) LANGUAGE plpgsql AS
+          'BEGIN INSERT INTO steps VALUES (id); /* COMMIT; */ END'
+        """);
+    Jdbc.execute(connection, "SELECT pg_advisory_lock(7); SET app.step = 3");
+    assertThat(Jdbc.<Integer>queryOne(connection, "CALL run_step(?)", row -> row.getInt(1), 1))
+        .isEqualTo(2);
+    Jdbc.execute(connection, "DO 'BEGIN CALL \"Commit step\"(2); END'");
+    Jdbc.execute(
+        connection,
+        "DO $$ BEGIN INSERT INTO steps VALUES (current_setting('app.step')::int); COMMIT; END $$");
+    Jdbc.execute(connection, "BEGIN; CALL add_step(4); DO 'BEGIN CALL add_step(5); END'");
+    String querySteps = "SELECT array_agg(id ORDER BY id)::text FROM steps";
+    assertThat(queryText(connection, querySteps)).isEqualTo("{1,2,3,4,5}");
+    assertSqlState("2D000", () -> Jdbc.execute(connection, "CALL run_step(6)"));
+    Jdbc.execute(connection, "ROLLBACK");
+    assertThat(queryText(connection, querySteps)).isEqualTo("{1,2,3}");
+    assertThat(queryText(connection, "SELECT pg_advisory_unlock(7)::text")).isEqualTo("true");
+  }
+
+  @Test
+  void refusesACommittingProcedureThatIsNewerThanTheSnapshot() throws SQLException {
+    Jdbc.execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE labels");
+    try (Connection operator = GATEWAY.openConnection(0)) {
+      Jdbc.execute(
+          operator,
+          """
+          CREATE PROCEDURE scan_and_commit(commits boolean) LANGUAGE plpgsql AS $$ BEGIN
+            RESET ROLE; EXECUTE 'TABLE lockstep_' || 't1.it' || 'ems'; IF commits THEN COMMIT; END IF;
+          END $$
+          """);
+    }
+    assertSqlState("2D000", () -> Jdbc.execute(connection, "CALL scan_and_commit(false)"));
+  }
+
   @Test
   void unpartitionedTableCannotDependOnTheRowTypeOfAShardedTable() {
 
@@ -230,8 +303,10 @@ class ShardIsolationTest {
     Jdbc.execute(connection, "CREATE SEQUENCE merge_ids");
     String query = "SELECT nextval('merge_ids'), %s(sum(merged.id + amount)) FROM merged, labels";
     assertSqlState("0A000", () -> Jdbc.execute(connection, query.formatted("add_total")));
-    Jdbc.execute(connection, "ALTER SEQUENCE merge_ids RESTART");
     assertThat(queryText(connection, query.formatted("abs"))).isEqualTo("1");
+    Jdbc.execute(
+        connection, "DO 'BEGIN CREATE OPERATOR #+ (RIGHTARG = bigint, FUNCTION = add_total); END'");
+    assertSqlState("0A000", () -> Jdbc.execute(connection, query.formatted("#+")));
     assertThat(queryText(connection, "SELECT count(*) FROM totals")).isEqualTo("0");
   }
 

@@ -19,9 +19,11 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
 
   private static final String FILE_NAME = "unsharded.dump";
 
-  /** Lockstep's own event triggers, and the comment that CREATE EXTENSION has already set. */
+  /** Lockstep's event triggers and language, and the comment that CREATE EXTENSION has set. */
   private static final Pattern INTERNAL_ENTRY =
-      Pattern.compile("\\d+; \\d+ \\d+ (EVENT TRIGGER|COMMENT - EXTENSION) .*");
+      Pattern.compile(
+          "\\d+; \\d+ \\d+ (EVENT TRIGGER|PROCEDURAL LANGUAGE - lockstep_plpgsql|COMMENT -"
+              + " EXTENSION) .*");
 
   BackupFile dumpObjects(SqlEndpoint shard, String snapshotId)
       throws IOException, InterruptedException {

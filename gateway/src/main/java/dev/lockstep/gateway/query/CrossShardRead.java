@@ -134,7 +134,7 @@ final class CrossShardRead {
       boolean callsNextval =
           route.query().syntax().tokens().asList().stream()
               .anyMatch(token -> token.isWord("nextval"));
-      tables.preventWrites(callsNextval);
+      tables.preventWrites(route.query().syntax(), callsNextval);
       if (callsNextval) {
         // The merge session rolls back. The client's later commit record replicates its WAL too.
         context

@@ -2,9 +2,12 @@ package dev.lockstep.gateway.query;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.merge.ReadPlan.Fragment;
+import dev.lockstep.sql.query.ParsedQuery;
+import dev.lockstep.sql.query.ReferencedNames;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PayloadWriter;
@@ -14,6 +17,7 @@ import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.TransactionAction;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * Temporary tables that hold the fragments of one query. They exist in a transaction of their own
@@ -78,13 +82,32 @@ final class MergeTables implements AutoCloseable {
 
   /**
    * Must precede the final query, because the rollback would discard a routine's writes. READ ONLY
-   * forbids nextval, so a query that calls it relies on {@link #checkNoWrites}.
+   * forbids nextval, so a query that calls it is refused if it names a VOLATILE routine, and
+   * otherwise relies on {@link #checkNoWrites}.
    */
-  void preventWrites(boolean callsNextval) {
+  void preventWrites(ParsedQuery query, boolean callsNextval) {
     writable = callsNextval;
     if (!writable) {
       session.executeSql("SET TRANSACTION READ ONLY");
+    } else if (callsVolatileRoutine(query)) {
+      throw SqlException.createUnsupported(
+          "a cross-shard query of this size cannot combine nextval with a VOLATILE routine",
+          "Declare the routine STABLE if it does not write, or call it in a separate statement.");
     }
+  }
+
+  private boolean callsVolatileRoutine(ParsedQuery query) {
+    String names =
+        ReferencedNames.scanQuery(query).getNames(ReferencedNames.Kind.ROUTINE).stream()
+            .map(Sql::quoteLiteral)
+            .collect(Collectors.joining(","));
+    String sql =
+        """
+        SELECT FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_language l ON l.oid = prolang
+        WHERE proname = ANY (ARRAY[%s]::pg_catalog.name[]) AND p.oid >= 16384 AND provolatile = 'v' AND lanpltrusted
+        """
+            .formatted(names);
+    return !session.executeSql(sql).awaitCompletion().equals("SELECT 0");
   }
 
   /** Throws 0A000 if the final query has written so far. */

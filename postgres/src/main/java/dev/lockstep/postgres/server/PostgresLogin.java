@@ -31,6 +31,11 @@ public record PostgresLogin(
     this(host, port, database, user, password, Map.of("sslmode", "disable"), "");
   }
 
+  public PostgresLogin withUser(String roleName) {
+    return new PostgresLogin(
+        host, port, database, roleName, password, tlsProperties, connectScript);
+  }
+
   public PostgresLogin withConnectScript(String script) {
     return new PostgresLogin(host, port, database, user, password, tlsProperties, script);
   }

@@ -9,11 +9,15 @@ import java.util.Map;
 /**
  * The role under which a Lockstep server runs all SQL that no gateway has routed. It owns the
  * clients' unpartitioned objects and has no privilege on an internal namespace, so PostgreSQL
- * rejects a routine that would see only the local partitions. An event trigger makes every function
- * SECURITY DEFINER for this role. See journal/routine-isolation.md.
+ * rejects a routine that would see only the local partitions. An event trigger makes every routine
+ * that does not commit SECURITY DEFINER, which also forbids it to change the role. See
+ * journal/routine-isolation.md.
  */
 public final class RoutineRole {
   public static final String NAME = "lockstep_routine";
+
+  /** PL/pgSQL with an inline handler that is SECURITY DEFINER for this role. */
+  public static final String BLOCK_LANGUAGE = "lockstep_plpgsql";
 
   /** SQL constants for the built-in functions that read the relations which an argument names. */
   public static final String QUERY_FUNCTION_NAMES =
@@ -28,47 +32,96 @@ public final class RoutineRole {
       "prosrc IN ('ts_stat1', 'ts_stat2', 'tsquery_rewrite_query', " + QUERY_FUNCTION_NAMES + ")";
 
   /**
-   * An IMMUTABLE function in C reads no table. Administration tools keep their caller's role, and a
-   * function that clients cannot call keeps its owner, as ownership would let them call it. The
-   * setting of session_replication_role prevents recursion.
+   * lockstep_library owns the routines that no client has created. Clients are not its members, so
+   * a REVOKE applies to them.
    */
-  private static final String CREATE_ROLE =
+  private static final String CREATE_ROLES =
       """
-      CREATE ROLE lockstep_routine ROLE lockstep_app;
+      DO $$ BEGIN
+        EXECUTE format('CREATE ROLE lockstep_routine ROLE lockstep_app LOGIN PASSWORD %L',
+          (SELECT rolpassword FROM pg_authid WHERE rolname = 'lockstep_app'));
+      END $$;
+      CREATE ROLE lockstep_library IN ROLE lockstep_routine;
+      ALTER DEFAULT PRIVILEGES FOR ROLE lockstep_library GRANT ALL ON TABLES TO lockstep_routine;
+      ALTER DEFAULT PRIVILEGES FOR ROLE lockstep_library GRANT ALL ON SEQUENCES TO lockstep_routine;
       GRANT USAGE, CREATE ON SCHEMA public TO lockstep_routine;
       ALTER ROLE lockstep_app SET lo_compat_privileges = on;
+      ALTER ROLE lockstep_routine SET lo_compat_privileges = on;
       CREATE SCHEMA lockstep_isolation;
-      CREATE FUNCTION lockstep_isolation.isolate_functions() RETURNS event_trigger
+      """;
+
+  /**
+   * Lists the procedures that contain COMMIT or ROLLBACK, or call one that does. SECURITY DEFINER
+   * forbids those commands, so a procedure that the patterns miss is isolated and fails with 2D000.
+   */
+  private static final String CREATE_PROCEDURE_VIEW =
+      """
+      CREATE VIEW lockstep_isolation.committing_procedure AS
+      WITH RECURSIVE command AS (
+        SELECT oid, lower(proname) AS name, captures[1] IS NULL AS commits,
+          btrim(substring(captures[1] FROM '("[^"]+"|[^."\\s]+)\\s*$'), '"') AS callee
+        FROM pg_proc,
+          regexp_replace(lower(prosrc), $$('[^']*')|--[^\\n\\r]*|/\\*(?:[^*]|\\*+[^*/])*\\*+/$$, '\\1 ', 'g') code,
+          regexp_matches(code,
+            '\\m(?:commit|rollback)(?:\\s+and\\s+(?:no\\s+)?chain)?\\s*;|\\mcall\\M([^(;]+)\\(', 'g') captures
+        WHERE oid >= 16384 AND prokind = 'p'
+      ), committing AS (
+        SELECT oid, name FROM command WHERE commits
+        UNION SELECT command.oid, command.name FROM command JOIN committing ON callee = committing.name
+      )
+      SELECT oid FROM committing;
+      """;
+
+  /**
+   * An IMMUTABLE function in C reads no table. Administration tools keep their caller's role, and a
+   * routine that clients cannot call keeps its owner. The setting of session_replication_role
+   * prevents recursion.
+   */
+  private static final String CREATE_EVENT_TRIGGER =
+      """
+      CREATE FUNCTION lockstep_isolation.isolate_routines() RETURNS event_trigger
       LANGUAGE plpgsql SECURITY DEFINER
-      SET search_path = pg_catalog, pg_temp SET session_replication_role = replica AS $$
+      SET search_path = pg_catalog, pg_temp SET session_replication_role = replica SET jit = off AS $$
       DECLARE
-        signature regprocedure;
+        routine record;
       BEGIN
         -- An extension's script can revoke EXECUTE later, so its functions wait for its end.
         IF (tg_tag = 'GRANT' AND session_user = 'lockstep_agent') OR (tg_tag !~ 'EXTENSION'
           AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE in_extension)) THEN
           RETURN;
         END IF;
-        FOR signature IN
-          SELECT p.oid FROM pg_proc p
-          JOIN pg_language l ON l.oid = prolang JOIN pg_namespace n ON n.oid = pronamespace
-          WHERE p.oid >= 16384 AND prokind = 'f' AND prorettype <> 'event_trigger'::regtype
-            AND NOT (prosecdef AND proowner = 'lockstep_routine'::regrole)
+        -- The handler is missing at first, and after DROP OWNED ... CASCADE.
+        IF to_regproc('lockstep_isolation.run_block') IS NULL THEN
+          CREATE FUNCTION lockstep_isolation.run_block(internal) RETURNS void
+            LANGUAGE c STRICT SECURITY DEFINER AS '$libdir/plpgsql', 'plpgsql_inline_handler';
+          ALTER FUNCTION lockstep_isolation.run_block OWNER TO lockstep_routine;
+          CREATE TRUSTED LANGUAGE lockstep_plpgsql
+            HANDLER plpgsql_call_handler INLINE lockstep_isolation.run_block;
+        END IF;
+        FOR routine IN
+          SELECT p.oid::regprocedure AS signature, target.* FROM pg_proc p
+          JOIN pg_language l ON l.oid = prolang JOIN pg_namespace n ON n.oid = pronamespace,
+          LATERAL (SELECT p.oid NOT IN (TABLE lockstep_isolation.committing_procedure) AS is_definer,
+            CASE WHEN pg_has_role('lockstep_app', proowner, 'MEMBER') THEN 'lockstep_routine'::regrole
+              ELSE 'lockstep_library'::regrole END AS owner) target
+          WHERE p.oid >= 16384 AND prokind IN ('f', 'p') AND prorettype <> 'event_trigger'::regtype
+            AND (prosecdef, proowner) <> (target.is_definer, target.owner)
             AND NOT (lanname IN ('c', 'internal') AND provolatile = 'i')
             AND concat(probin) !~ '/(pageinspect|pg_prewarm|pg_repack|pg_stat_statements|pg_surgery|pgrowlocks)$'
             AND has_function_privilege('lockstep_app', p.oid, 'EXECUTE')
             AND has_schema_privilege('lockstep_app', n.oid, 'USAGE')
             AND NOT (proowner = 'lockstep_agent'::regrole AND nspname ~ '^(lockstep|pg_temp)')
         LOOP
-          EXECUTE format(
-            'ALTER FUNCTION %1$s OWNER TO lockstep_routine; ALTER FUNCTION %1$s SECURITY DEFINER',
-            signature);
+          -- Without the REVOKE, clients could use the owner's privilege through query_to_xml.
+          EXECUTE format('ALTER ROUTINE %1$s OWNER TO %2$s; ALTER ROUTINE %1$s SECURITY %3$s;'
+              || 'REVOKE ALL ON ROUTINE %1$s FROM lockstep_library',
+            routine.signature, routine.owner, CASE WHEN routine.is_definer THEN 'DEFINER' ELSE 'INVOKER' END);
         END LOOP;
       END $$;
-      CREATE EVENT TRIGGER lockstep_isolate_functions ON ddl_command_end
-      WHEN TAG IN ('CREATE FUNCTION', 'ALTER FUNCTION', 'ALTER ROUTINE', 'CREATE EXTENSION',
-        'ALTER EXTENSION', 'GRANT')
-      EXECUTE FUNCTION lockstep_isolation.isolate_functions();
+      CREATE EVENT TRIGGER lockstep_isolate_routines ON ddl_command_end
+      WHEN TAG IN ('CREATE FUNCTION', 'ALTER FUNCTION', 'CREATE PROCEDURE', 'ALTER PROCEDURE',
+        'ALTER ROUTINE', 'CREATE EXTENSION', 'ALTER EXTENSION', 'GRANT', 'DROP OWNED')
+      EXECUTE FUNCTION lockstep_isolation.isolate_routines();
       """;
 
   /**
@@ -103,7 +156,9 @@ public final class RoutineRole {
       Jdbc.execute(connection, "SET synchronous_commit = local; SET lock_timeout = '2s'; BEGIN");
       if (Jdbc.queryOne(
           connection, "SELECT to_regrole(?) IS NULL", row -> row.getBoolean(1), NAME)) {
-        Jdbc.execute(connection, CREATE_ROLE + REPLACE_QUERY_FUNCTIONS);
+        Jdbc.execute(
+            connection,
+            CREATE_ROLES + CREATE_PROCEDURE_VIEW + CREATE_EVENT_TRIGGER + REPLACE_QUERY_FUNCTIONS);
       }
       Jdbc.execute(connection, "REASSIGN OWNED BY lockstep_app TO lockstep_routine; COMMIT");
     }

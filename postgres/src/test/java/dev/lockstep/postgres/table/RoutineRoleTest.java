@@ -26,6 +26,8 @@ class RoutineRoleTest {
           """
           CREATE TABLE labels (id serial);
           CREATE FUNCTION execute_sql(text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; END';
+          CREATE PROCEDURE reset_role() LANGUAGE plpgsql AS 'BEGIN RESET ROLE; END';
+          CREATE PROCEDURE add_label() LANGUAGE plpgsql AS 'BEGIN INSERT INTO labels DEFAULT VALUES; COMMIT; END';
           SELECT execute_sql('TABLE lockstep_t1.items')
           """);
 
@@ -37,6 +39,12 @@ class RoutineRoleTest {
           "SELECT execute_sql('INSERT INTO labels DEFAULT VALUES; ALTER TABLE labels ADD name"
               + " text')");
       assertAccessDenied(client, "SELECT execute_sql('TABLE lockstep_t1.items')");
+      assertThatThrownBy(() -> Jdbc.execute(client, "CALL reset_role()"))
+          .hasMessageContaining("cannot set parameter \"role\"");
+      try (Connection routine =
+          postgres.getApplicationLogin().withUser(RoutineRole.NAME).openConnection()) {
+        Jdbc.execute(routine, "CALL add_label()");
+      }
       try (Connection admin = postgres.getAdminLogin().openConnection()) {
         String check = "SELECT bt_index_check('pg_class_oid_index')";
         Jdbc.execute(admin, "CREATE EXTENSION amcheck;" + check);
@@ -59,6 +67,36 @@ GRANT USAGE ON SCHEMA tools TO PUBLIC
               "SELECT table_to_xml('%s', true, true, '')")) {
         Jdbc.execute(client, sql.formatted("labels"));
         assertAccessDenied(client, sql.formatted("lockstep_t1.items"));
+      }
+      Jdbc.execute(client, "DROP OWNED BY " + RoutineRole.NAME + " CASCADE");
+      assertAccessDenied(
+          client,
+          "DO 'BEGIN PERFORM FROM lockstep_t1.items; END' LANGUAGE " + RoutineRole.BLOCK_LANGUAGE);
+    }
+  }
+
+  @Test
+  void revokeAppliesToTheFunctionsOfASuperuser() throws Exception {
+    try (TemporaryPostgres postgres = new TemporaryPostgres().start();
+        Connection admin = postgres.getAdminLogin().openConnection();
+        Connection client = postgres.getApplicationLogin().openConnection()) {
+      Jdbc.execute(admin, "CREATE FUNCTION public.get_old_value() RETURNS int RETURN 1");
+      RoutineRole.installRole(postgres.getAdminLogin());
+      Jdbc.execute(admin, "CREATE FUNCTION public.get_new_value() RETURNS int RETURN 1");
+
+      for (String function : List.of("public.get_old_value()", "public.get_new_value()")) {
+        Jdbc.execute(client, "SELECT " + function);
+        Jdbc.execute(admin, "REVOKE EXECUTE ON FUNCTION " + function + " FROM PUBLIC");
+        for (String sql :
+            List.of(
+                "SELECT %s",
+                "SELECT query_to_xml('SELECT %s', true, true, '')",
+                "GRANT EXECUTE ON FUNCTION %s TO PUBLIC")) {
+          assertThatThrownBy(() -> Jdbc.execute(client, sql.formatted(function)))
+              .hasMessageContaining("permission denied for function");
+        }
+        Jdbc.execute(admin, "GRANT EXECUTE ON FUNCTION " + function + " TO " + RoutineRole.NAME);
+        Jdbc.execute(client, "SELECT " + function);
       }
     }
   }

@@ -217,6 +217,14 @@ final class BackendConnection implements AutoCloseable {
     runScript("ROLLBACK");
   }
 
+  /** Causes an error, after which the open transaction accepts only a rollback. */
+  void failTransaction() throws IOException {
+    sendQuery("SELECT 'the last statement was refused'::pg_catalog.int4");
+    while (readMessage().type() != BackendType.READY_FOR_QUERY) {
+      // The error is the expected response.
+    }
+  }
+
   /** Opens a transaction in the round trip of the next statement, which fails if BEGIN does. */
   void sendBegin() {
     BoundStatement begin = BoundStatement.ofSql("BEGIN");

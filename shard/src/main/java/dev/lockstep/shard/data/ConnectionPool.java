@@ -1,6 +1,6 @@
 package dev.lockstep.shard.data;
 
-import dev.lockstep.shard.PrimaryContext;
+import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.wire.link.LinkException;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,7 +19,14 @@ final class ConnectionPool implements AutoCloseable {
 
   private record IdleConnection(BackendConnection connection, long releaseNanos) {}
 
-  private final PrimaryContext primary;
+  /** Uses a connection without keeping it. */
+  @FunctionalInterface
+  interface ConnectionAction<T> {
+    T apply(BackendConnection connection) throws IOException;
+  }
+
+  private final int shardId;
+  private final PostgresLogin login;
   private final TableGate gate;
   private final int capacity;
   private final Semaphore permits;
@@ -28,9 +35,10 @@ final class ConnectionPool implements AutoCloseable {
   private volatile long retirementNanos = System.nanoTime();
   private volatile boolean closed;
 
-  ConnectionPool(PrimaryContext primary, TableGate gate, int capacity) {
+  ConnectionPool(int shardId, PostgresLogin login, TableGate gate, int capacity) {
     this.gate = gate;
-    this.primary = primary;
+    this.shardId = shardId;
+    this.login = login;
     this.capacity = capacity;
     this.permits = new Semaphore(capacity, true);
   }
@@ -44,14 +52,14 @@ final class ConnectionPool implements AutoCloseable {
       throw new LinkException(
           LinkException.Kind.OVERLOADED,
           "all %d sessions of shard %d have been in use for %d s"
-              .formatted(capacity, primary.shardId(), ACQUIRE_TIMEOUT.toSeconds()));
+              .formatted(capacity, shardId, ACQUIRE_TIMEOUT.toSeconds()));
     }
     IdleConnection idle = idleConnections.pollFirst();
     if (idle != null) {
       return idle.connection();
     }
     try {
-      BackendConnection connection = new BackendConnection(primary.applicationLogin(), gate);
+      BackendConnection connection = new BackendConnection(login, gate);
       connections.add(connection);
       if (closed) {
         connection.close();
@@ -60,6 +68,18 @@ final class ConnectionPool implements AutoCloseable {
     } catch (IOException | RuntimeException failure) {
       permits.release();
       throw failure;
+    }
+  }
+
+  <T> T callWithConnection(ConnectionAction<T> action) throws IOException, InterruptedException {
+    BackendConnection connection = acquireConnection();
+    try {
+      return action.apply(connection);
+    } catch (IOException failure) {
+      connection.close();
+      throw failure;
+    } finally {
+      releaseConnection(connection);
     }
   }
 

@@ -4,6 +4,7 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.postgres.server.PostgresLogin;
+import dev.lockstep.postgres.table.RoutineRole;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.PeriodicTask;
 import dev.lockstep.shard.PrimaryContext;
@@ -42,6 +43,7 @@ public final class DataService implements AutoCloseable {
   record LinkHeader(byte type, int version, long linkId) {}
 
   private static final int CATALOG_CONNECTIONS = 4;
+  private static final int ROUTINE_CONNECTIONS = 8;
 
   private final int shardId;
   private final PostgresLogin agentLogin;
@@ -61,6 +63,7 @@ public final class DataService implements AutoCloseable {
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final boolean hostsUserObjects;
   private final ConnectionPool catalogPool;
+  private final ConnectionPool routinePool;
   private final @Nullable IndirectAccessGuard accessGuard;
   private volatile boolean closed;
 
@@ -82,15 +85,19 @@ public final class DataService implements AutoCloseable {
     this.latencyMonitor = latencyMonitor;
     this.requestMemory = requestMemory;
     admission = new Admission(primary, authority);
+    PostgresLogin login = primary.applicationLogin();
     sessionPool =
         new ConnectionPool(
-            primary,
+            shardId,
+            login,
             gate,
             primary.isExternal()
                 ? maxConnections / 4
                 : Math.max(maxConnections / 4, maxConnections - RESERVED_CONNECTIONS));
-    batchPool = new ConnectionPool(primary, gate, WriteBatcher.MAX_CONCURRENT_BATCHES);
-    catalogPool = new ConnectionPool(primary, gate, CATALOG_CONNECTIONS);
+    batchPool = new ConnectionPool(shardId, login, gate, WriteBatcher.MAX_CONCURRENT_BATCHES);
+    catalogPool = new ConnectionPool(shardId, login, gate, CATALOG_CONNECTIONS);
+    routinePool =
+        new ConnectionPool(shardId, login.withUser(RoutineRole.NAME), gate, ROUTINE_CONNECTIONS);
     accessGuard = primary.isExternal() ? new IndirectAccessGuard(catalogPool, authority) : null;
     decisions = new DecisionStore(primary);
     PeerShards peers = new PeerShards(node);
@@ -242,6 +249,15 @@ public final class DataService implements AutoCloseable {
     return sessionPool;
   }
 
+  ConnectionPool getCatalogPool() {
+    return catalogPool;
+  }
+
+  /** Returns the connections that log in as the {@link RoutineRole}. */
+  ConnectionPool getRoutinePool() {
+    return routinePool;
+  }
+
   DecisionStore getDecisions() {
     return decisions;
   }
@@ -269,6 +285,7 @@ public final class DataService implements AutoCloseable {
     sessionPool.close();
     batchPool.close();
     catalogPool.close();
+    routinePool.close();
     sockets.forEach(Sockets::closeQuietly);
   }
 }

@@ -7,6 +7,7 @@ import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.query.ReferencedNames;
 import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.Formats;
+import dev.lockstep.wire.Message;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.StatementTemplate;
@@ -159,7 +160,25 @@ final class DependencyQuery {
   private static final StatementTemplate TEMPLATE =
       new StatementTemplate(SQL, List.of(), Versions.NONE, Access.READ, true);
 
+  private static final StatementTemplate TRIGGER_TEMPLATE =
+      new StatementTemplate(
+          """
+          SELECT FROM pg_trigger WHERE NOT tgisinternal AND tgname NOT LIKE 'lockstep\\_%'
+            AND (SELECT relname FROM pg_class WHERE oid = pg_partition_root(tgrelid))
+              = ANY (ARRAY(SELECT (parse_ident(unnest($1::text[])))[2]))
+          LIMIT 1
+          """,
+          List.of(), Versions.NONE, Access.READ, true);
+
   private DependencyQuery() {}
+
+  /** Returns whether a sharded table or one of its partitions may have a user's trigger. */
+  static boolean hasUserTriggers(BackendConnection connection, List<String> shardedTables)
+      throws IOException {
+    return !queryRows(
+            connection, TRIGGER_TEMPLATE, List.of(Parameter.ofText(formatArray(shardedTables))))
+        .isEmpty();
+  }
 
   /**
    * Runs the query, which changes the settings of {@code connection}.
@@ -181,19 +200,26 @@ final class DependencyQuery {
             shardedTables)
         .forEach(values -> parameters.add(Parameter.ofText(formatArray(values))));
     parameters.add(Parameter.ofText(Boolean.toString(names.mayWrite())));
-    connection.applySettings(SETTINGS, List.of());
-    connection.sendBind(TEMPLATE, 0, "", BoundStatement.encodeBindings(parameters, Formats.TEXT));
-    connection.sendExecute("", 0);
-    connection.sendSync();
-    List<Dependency> dependencies = new ArrayList<>();
-    connection.readResponse(
-        row ->
-            dependencies.add(
+    return queryRows(connection, TEMPLATE, parameters).stream()
+        .map(
+            row ->
                 new Dependency(
                     Kind.valueOf(requireNonNull(DataRows.decodeText(row, 0))),
                     requireNonNull(DataRows.decodeText(row, 1)),
-                    requireNonNull(DataRows.decodeText(row, 2)))));
-    return dependencies;
+                    requireNonNull(DataRows.decodeText(row, 2))))
+        .toList();
+  }
+
+  private static List<Message> queryRows(
+      BackendConnection connection, StatementTemplate template, List<Parameter> parameters)
+      throws IOException {
+    connection.applySettings(SETTINGS, List.of());
+    connection.sendBind(template, 0, "", BoundStatement.encodeBindings(parameters, Formats.TEXT));
+    connection.sendExecute("", 0);
+    connection.sendSync();
+    List<Message> rows = new ArrayList<>();
+    connection.readResponse(rows::add);
+    return rows;
   }
 
   private static String formatArray(Collection<String> values) {

@@ -46,6 +46,10 @@ final class GatedSession implements AutoCloseable {
   private final AtomicLong silenceNanos = new AtomicLong();
   private boolean rowsReturned;
   private volatile @Nullable ConnectionLease lease;
+
+  /** The session's own lease, while one request uses the routine login. */
+  private @Nullable ConnectionLease suspendedLease;
+
   private long swapCountAtSnapshot = NO_SNAPSHOT;
   private boolean pinned;
   private boolean requiresReset;
@@ -153,6 +157,27 @@ final class GatedSession implements AutoCloseable {
     routines.prepareConnection(holder.getConnection(), template, settings, ddlExecuted);
   }
 
+  /** Returns a connection of the routine role, which is the session's until the request ends. */
+  BackendConnection switchToRoutineLogin(Map<String, String> settings)
+      throws IOException, InterruptedException {
+    ConnectionLease routineLease =
+        new ConnectionLease(service.getRoutinePool(), service.getAdmission());
+    suspendedLease = lease;
+    lease = routineLease;
+    routineLease.getConnection().applySettings(settings, List.of());
+    return routineLease.getConnection();
+  }
+
+  private void closeRoutineLogin() {
+    ConnectionLease routineLease = lease;
+    if (suspendedLease != null && routineLease != null) {
+      lease = suspendedLease;
+      suspendedLease = null;
+      routineLease.abortTransaction();
+      routineLease.close();
+    }
+  }
+
   RoutineIsolation getRoutines() {
     return routines;
   }
@@ -221,6 +246,7 @@ final class GatedSession implements AutoCloseable {
   /** Releases the tables that the session no longer needs after a complete response. */
   void exitAfterResponse() {
     requestStartNanos = NO_REQUEST;
+    closeRoutineLogin();
     if (!isInTransaction()) {
       endTransactionScope();
     }
@@ -317,6 +343,7 @@ final class GatedSession implements AutoCloseable {
   /** Discards the connection, which rolls back its transaction. */
   @Override
   public void close() {
+    closeRoutineLogin();
     ConnectionLease holder = lease;
     if (holder != null) {
       holder.abortTransaction();

@@ -12,6 +12,7 @@ import dev.lockstep.sql.query.Words;
 import dev.lockstep.wire.link.StatementTemplate;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 
@@ -89,11 +90,25 @@ final class IndirectAccessGuard {
     }
   }
 
+  /**
+   * Throws 0A000 if a trigger that {@code writes} may have fired can access a sharded table. Call
+   * it between their execution and the commit: their locks then block all DDL on such a trigger, so
+   * the check also sees one that was created after {@link #checkStatement}.
+   */
+  void checkFiredTriggers(List<StatementTemplate> writes) throws IOException, InterruptedException {
+    if (pool.callWithConnection(
+        connection -> DependencyQuery.hasUserTriggers(connection, authority.getTableNames()))) {
+      for (ReferencedNames names : writes.stream().map(this::getNames).distinct().toList()) {
+        checkCommittedCatalog(names);
+      }
+    }
+  }
+
   void invalidateCache() {
     selfContainedNames.invalidateAll();
   }
 
-  private static TokenRange tokenizeStatement(String sql) {
+  static TokenRange tokenizeStatement(String sql) {
     TokenRange tokens = TokenRange.tokenize(sql);
     return tokens.sliceFrom(tokens.findTopLevel(index -> !tokens.get(index).isSymbol(";")));
   }
@@ -142,15 +157,7 @@ final class IndirectAccessGuard {
   /** The client's transaction may have an old snapshot, or must not take one yet. */
   private boolean checkCommittedCatalog(ReferencedNames names)
       throws IOException, InterruptedException {
-    BackendConnection connection = pool.acquireConnection();
-    try {
-      return checkNames(names, connection);
-    } catch (IOException failure) {
-      connection.close();
-      throw failure;
-    } finally {
-      pool.releaseConnection(connection);
-    }
+    return pool.callWithConnection(connection -> checkNames(names, connection));
   }
 
   /** Throws 0A000, or returns whether {@code statementNames} are self-contained. */

@@ -2,6 +2,7 @@ package dev.lockstep.shard.data;
 
 import dev.lockstep.postgres.table.RoutineRole;
 import dev.lockstep.sql.Lexer;
+import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.wire.DataRows;
@@ -15,12 +16,14 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the routines of one session from seeing only this shard's partitions, and detects their
  * writes. Functions switch to the {@link RoutineRole} by themselves; this class selects it for DO,
- * CALL and pass-through DDL, which therefore cannot depend on a sharded table either. Not
- * thread-safe.
+ * CALL and pass-through DDL, which therefore cannot depend on a sharded table either. Code could
+ * reset that role, so DO and CALL also run either as SECURITY DEFINER or under that role's own
+ * login. Not thread-safe.
  */
 final class RoutineIsolation {
   private static final String ROLE = "role";
@@ -33,7 +36,11 @@ final class RoutineIsolation {
           true);
   private static final byte[] NO_BINDINGS = BoundStatement.encodeBindings(List.of(), Formats.TEXT);
 
+  private static final String INVALID_TRANSACTION_TERMINATION = "2D000";
+
   private final DataService service;
+  private @Nullable RoutineInvocation invocation;
+  private @Nullable StatementTemplate uncheckedWrite;
   private boolean probeRequired;
   private boolean transactionIdAssigned;
 
@@ -53,6 +60,8 @@ final class RoutineIsolation {
       boolean ddlExecuted)
       throws IOException, InterruptedException {
     probeRequired = false;
+    invocation = null;
+    uncheckedWrite = null;
     if (service.hostsUserObjects()
         && template.versions().dependsOnCatalog()
         && !connection.isTransactionFailed()) {
@@ -61,16 +70,71 @@ final class RoutineIsolation {
       IndirectAccessGuard guard = service.getAccessGuard();
       if (guard != null) {
         guard.checkStatement(template, connection, ddlExecuted);
+        if (template.access() != Access.READ && !template.versions().tables().isEmpty()) {
+          uncheckedWrite = template;
+        }
       } else if (!isQuery && !command.isWord("copy") && template.versions().tables().isEmpty()) {
         Map<String, String> routineSettings = new HashMap<>(settings);
         routineSettings.put(ROLE, RoutineRole.NAME);
         connection.applySettings(routineSettings, List.of());
+        if (command.isWord("do") || command.isWord("call")) {
+          invocation = RoutineInvocation.parseTemplate(template);
+        }
         return;
       }
       // A gateway commits every shard on which it has appended rows.
       probeRequired = isQuery && template.access() != Access.APPEND && mayWriteUnseen(connection);
     }
     connection.applySettings(settings, service.getAdmission().getLiveNamespaces());
+  }
+
+  /**
+   * Returns whether the prepared statement may commit, which SECURITY DEFINER would forbid.
+   *
+   * @throws SqlException 2D000 if it may, and {@code connection} is in a transaction
+   */
+  boolean requiresRoutineLogin(BackendConnection connection)
+      throws IOException, InterruptedException {
+    if (invocation == null) {
+      return false;
+    } else if (!connection.isInTransaction() || invocation.isBlock()) {
+      return invocation.mayCommit(connection);
+    }
+    // CALL also finds a procedure that is newer than the transaction's snapshot.
+    if (invocation.mayCommit(connection)
+        || service.getCatalogPool().callWithConnection(invocation::mayCommit)) {
+      throw new SqlException(
+          INVALID_TRANSACTION_TERMINATION,
+          "procedure \"%s\" can run COMMIT or ROLLBACK, so it cannot be called in a transaction block"
+              .formatted(invocation.getProcedureName()),
+          "Send the CALL by itself in autocommit mode.");
+    }
+    return false;
+  }
+
+  /** Returns the form of the prepared {@code template} in which it cannot change the role. */
+  StatementTemplate restrictTemplate(StatementTemplate template) {
+    return invocation == null ? template : invocation.restrictTemplate();
+  }
+
+  /**
+   * Must follow the response of each statement.
+   *
+   * @throws SqlException 0A000 from {@link IndirectAccessGuard#checkFiredTriggers}, after failing
+   *     the transaction so that the write cannot commit
+   */
+  void checkFiredTriggers(BackendConnection connection) throws IOException, InterruptedException {
+    IndirectAccessGuard guard = service.getAccessGuard();
+    StatementTemplate write = uncheckedWrite;
+    uncheckedWrite = null;
+    if (guard != null && write != null) {
+      try {
+        guard.checkFiredTriggers(List.of(write));
+      } catch (SqlException refusal) {
+        connection.failTransaction();
+        throw refusal;
+      }
+    }
   }
 
   /** Must precede a fetch from a suspended portal. */

@@ -195,6 +195,11 @@ final class SessionLinkHandler {
           writer.beginMessage(BackendType.COMMAND_COMPLETE).writeString("BEGIN").endMessage();
           return;
         }
+        if (session.getRoutines().requiresRoutineLogin(connection)) {
+          connection = session.switchToRoutineLogin(settings);
+        } else {
+          template = session.getRoutines().restrictTemplate(template);
+        }
         sendExecutions(connection, template, request, payload);
       }
       case LinkProtocol.FETCH -> {
@@ -216,6 +221,7 @@ final class SessionLinkHandler {
     session.getRoutines().sendWriteProbe(connection);
     relayResponse(connection);
     session.getRoutines().readWriteProbe(connection);
+    session.getRoutines().checkFiredTriggers(connection);
     if (beginPending && !session.isInTransaction()) {
       // The statements that the gateway has pipelined behind it would otherwise autocommit.
       throw new LinkException(

@@ -1,6 +1,7 @@
 package dev.lockstep.shard.data;
 
 import dev.lockstep.shard.data.WritePipeline.Failure;
+import dev.lockstep.sql.SqlException;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.LinkException;
@@ -155,12 +156,19 @@ final class WriteBatch {
   /**
    * Runs the first {@code writeCount} unanswered writes; returns the count for the next attempt.
    */
-  private int runTransaction(ConnectionLease lease, int writeCount) throws IOException {
+  private int runTransaction(ConnectionLease lease, int writeCount)
+      throws IOException, InterruptedException {
     BackendConnection connection = lease.getConnection();
     connection.applySettings(Map.copyOf(settings), service.getAdmission().getLiveNamespaces());
     WritePipeline.Responses responses =
         executeWrites(connection, unanswered.subList(0, writeCount));
-    if (responses.failure() != null) {
+    if (hasFiredRefusedTrigger(unanswered.subList(0, writeCount))) {
+      if (responses.failure() == null) {
+        connection.rollBackPipeline();
+      }
+      answerWrites(writeCount, REQUIRES_SESSION);
+      return unanswered.size();
+    } else if (responses.failure() != null) {
       return handleFailure(responses.results().size(), responses.failure());
     }
     try {
@@ -173,6 +181,20 @@ final class WriteBatch {
       throw unknownOutcome;
     }
     return unanswered.size();
+  }
+
+  private boolean hasFiredRefusedTrigger(List<WriteRequest> writes)
+      throws IOException, InterruptedException {
+    IndirectAccessGuard guard = service.getAccessGuard();
+    try {
+      if (guard != null) {
+        guard.checkFiredTriggers(
+            writes.stream().map(write -> write.statement().template()).toList());
+      }
+      return false;
+    } catch (SqlException refusal) {
+      return true;
+    }
   }
 
   private WritePipeline.Responses executeWrites(
