@@ -79,11 +79,11 @@ The second run added two scenarios:
    primary for about 3 minutes, until the next restart, and three changes aborted. There was no JVM crash
    file, and 2,465 further starts on 116 machines did not reproduce it. The cause may be Lockstep or the
    test environment. No service manager supervised the agents. See [the review](silent-agent.md).
-2. **P4 is missed by 2.8 s if it counts from the start of the metadata processes**, as this checker does
-   (4.9 s in the trial). A restarted bare majority took 12 s to form a quorum, and the 45 s shard timeout
-   runs only then.
-3. **A change that loses a shard while it copies needs a coordinator to abort.** `TimeoutCheck` excludes the
-   time without one, and P4 does not. This is from reading the code.
+2. **Fixed since: P4 was missed by 2.8 s if it counts from the start of the metadata processes**, as this
+   checker does (4.9 s in the trial). A restarted bare majority took 12 s to form a quorum, and the 45 s
+   shard timeout runs only then. It [now takes 6 s](shard-loss-monitor.md#a-restarted-bare-majority).
+3. **Fixed since: a change that lost a shard while it copied needed a coordinator to abort.** The
+   [metadata replicas abort it](shard-loss-monitor.md), and `TimeoutCheck` no longer excludes that time.
 4. **Fixed since: operations on a silent triple took up to 70 s to fail**, against a documented hold of
    30 s. The hold now [includes the detection](silent-peers.md#a-silent-shard).
 5. **Fixed since: eight clients waited for their 100 s timeout** from the start of a 12 s partition that

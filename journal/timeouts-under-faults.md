@@ -8,6 +8,8 @@ timeout they are paused or isolated just before the cutover, because a coordinat
 at once and opens no vote. The other roles' faults continue, 2 to 10 of them on the control plane per
 outage. The checker requires an abort within 60 s of uninterrupted quorum, and none before the timeout.
 
+The later work on these timeouts is in [a separate entry](shard-loss-monitor.md).
+
 ## Runs
 
 All are `chaos --seed 11 --outage-interval 10s` on 3 shards, on 32 cores shared with other work. The net
