@@ -64,9 +64,18 @@ All runs are `chaos --outage-interval 10s` on 3 shards, at load averages of 100 
 | 11 | 6 | 5 s | 45.8, 49.3 | 0 |
 | 31 | 5 | 15 s | 47.2, 47.6 | 0 |
 
-In both violations the metadata group had no leader for 11 and 14 s after a minority was killed. Why is not
-established; slow syncs of votes on the shared disk are a suspect. An observer cannot tell such an election
-from a loss of quorum, so the first 15 s of every gap now count toward the shard timeout. This relaxes the
-rule that only time with a quorum counts: a shard that was already unreachable has up to 15 s less to
-recover after each metadata outage. No timer exceeds the real time. The last run does not prove this fix,
-because the interleaving of faults is not reproducible; by their logs, both aborts would have been due in time.
+In both violations the metadata group had no leader for 11 and 14 s after a minority was killed.
+
+**First fix, reverted.** We suspected slow syncs of votes, and let the first 15 s of every gap count toward
+the shard timeout (`fc0137d`, the last row). That gave up the rule that only time with a quorum counts: a
+failover needs the quorum, so three short metadata outages could abort a healthy change. The guess was also
+unsupported, since PostgreSQL's checkpoints on the same disk synced in under 0.1 s around that time.
+
+**The likelier cause is the partition proxy.** Both elections ran while some shard nodes were isolated, and
+after two replicas had restarted, so the candidates needed new connections to each other. Calls to the
+killed leader timed out instead of being refused, so the proxy was holding new connections. It held each for up to two
+scans of every process on the machine, to learn which node had opened it. Only a connection to PostgreSQL
+can come from a process other than a node's JVM, so the other connections now wait for a scan of the JVMs'
+descriptors alone. The proxy cuts the same links as before, and the checker is unchanged.
+
+The first 5 s of a gap still count. An election follows every return of the quorum, and P4's 60 s include it.

@@ -16,9 +16,6 @@ import java.util.function.ToLongFunction;
  * one. Not thread-safe.
  */
 final class TimeoutTracker {
-  /** Covers a slow election, for which P4's 60 s have no slack beside the shard timeout. */
-  private static final long MAX_SHARD_TIMER_GAP_MILLIS = 15_000;
-
   private enum Kind {
     SUBMISSION,
     VOTE,
@@ -33,15 +30,6 @@ final class TimeoutTracker {
           kind == Kind.UNREACHABLE_SHARD ? 0 : ProtocolTimeouts.MAX_CLOCK_STEP_MILLIS;
       return clockMillis - startMillis - errorMillis;
     }
-
-    /**
-     * The rest of a long gap counts only as far as the quorum clock shows that a quorum existed.
-     */
-    long getElapsedMillis(long gapMillis, long clockStepMillis) {
-      long maxGapMillis =
-          kind == Kind.VOTE ? ProtocolTimeouts.MAX_VIEW_GAP_MILLIS : MAX_SHARD_TIMER_GAP_MILLIS;
-      return Math.min(gapMillis, Math.max(maxGapMillis, clockStepMillis));
-    }
   }
 
   private Map<Timer, Long> agesMillis = Map.of();
@@ -52,7 +40,11 @@ final class TimeoutTracker {
   CoordinatorView adjustTimers(CoordinatorView view, long nowMillis) {
     long clockMillis = view.quorumClockMillis();
     long gapMillis = nowMillis - lastViewMillis;
-    long clockStepMillis = clockMillis - lastQuorumClockMillis;
+    // The rest of a long gap counts only as far as the quorum clock shows that a quorum existed.
+    long elapsedMillis =
+        Math.min(
+            gapMillis,
+            Math.max(ProtocolTimeouts.MAX_VIEW_GAP_MILLIS, clockMillis - lastQuorumClockMillis));
     lastViewMillis = nowMillis;
     lastQuorumClockMillis = clockMillis;
 
@@ -64,9 +56,7 @@ final class TimeoutTracker {
           long ageMillis =
               Math.max(
                   timer.getMinimumAgeMillis(clockMillis),
-                  previousAgeMillis == null
-                      ? 0
-                      : previousAgeMillis + timer.getElapsedMillis(gapMillis, clockStepMillis));
+                  previousAgeMillis == null ? 0 : previousAgeMillis + elapsedMillis);
           agesMillis.put(timer, ageMillis);
           return clockMillis - ageMillis;
         };

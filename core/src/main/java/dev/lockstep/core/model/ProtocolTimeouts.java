@@ -14,7 +14,7 @@ public final class ProtocolTimeouts {
   /** Bounds how much of an outage one delayed renewal can add to the quorum clock. */
   public static final long MAX_CLOCK_STEP_MILLIS = 1_000;
 
-  /** How much of a gap between two metadata reads counts toward the vote timeout. */
+  /** How much of a gap between two metadata reads counts as an election, not as a lost quorum. */
   public static final long MAX_VIEW_GAP_MILLIS = 5_000;
 
   private ProtocolTimeouts() {}

@@ -22,7 +22,7 @@ class TimeoutTrackerTest {
   @Test
   void omitsTheLossOfTheQuorumExceptForTheTimeOfAnElection() {
     observeAgeMillis(0, 1_000, 1_000);
-    assertThat(observeAgeMillis(50_000, 2_000, 1_000)).isEqualTo(15_000);
+    assertThat(observeAgeMillis(50_000, 2_000, 1_000)).isEqualTo(5_000);
   }
 
   @Test

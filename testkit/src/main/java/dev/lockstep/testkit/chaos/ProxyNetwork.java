@@ -40,7 +40,7 @@ final class ProxyNetwork implements AutoCloseable {
         listeners.add(
             new SocketListener(
                 new InetSocketAddress(HOST, node.basePort() + index),
-                socket -> relayConnection(socket, node.name())));
+                socket -> relayConnection(socket, node)));
       }
     }
   }
@@ -63,10 +63,13 @@ final class ProxyNetwork implements AutoCloseable {
     }
   }
 
-  private void relayConnection(Socket client, String serverName) throws IOException {
+  private void relayConnection(Socket client, NodeConfig node) throws IOException {
+    boolean toPostgres =
+        node.shardIds().stream()
+            .anyMatch(shardId -> node.getPostgresPort(shardId) == client.getLocalPort());
     var link =
         new NetworkPartition.Link(
-            client.getPort(), client.getLocalPort(), serverName, System.nanoTime());
+            client.getPort(), client.getLocalPort(), node.name(), toPostgres, System.nanoTime());
     waitUntilConnected(link);
     try (Socket server = new Socket(InetAddress.getLoopbackAddress(), link.serverPort())) {
       server.setTcpNoDelay(true);
