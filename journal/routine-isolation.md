@@ -89,6 +89,9 @@ overload of `~~` refuse everything. Pattern operators now need their keyword.
 can then wait for the lock of `CREATE TRIGGER` and fire it. After the write, its own lock blocks that DDL.
 So the agent scans `pg_trigger` once per batch or session write, before the commit, and runs the full query
 if an adopted table has a trigger. It uses another connection, as the client's snapshot may be older.
+The fastest of 2,000 single-row updates rose from 295 to 353 µs in autocommit mode, and from 170 to 244 µs in
+a transaction. That is one run each on a loaded machine with data on tmpfs; noise dominated the medians
+(1,496 to 737 µs, and 553 to 543 µs).
 
 ## Writes inside reads
 
