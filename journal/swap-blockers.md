@@ -28,3 +28,20 @@ at any age, like one that waits for a standby.
 
 `swapTerminatesNoWriteTransactionYoungerThan500Milliseconds` fails without the change. The test that found
 the bug is unchanged.
+
+## A deadlock with direct DDL
+
+`AdoptionTest.keepsAPartitionThatIsAttachedDirectlyAfterTheVote` failed once with `40P01` in its own DDL.
+`CREATE TABLE (LIKE events)` takes ACCESS SHARE, and `ATTACH PARTITION` upgrades that to SHARE UPDATE
+EXCLUSIVE. The swap holds the latter while it waits for ACCESS EXCLUSIVE. PostgreSQL fails whichever of two
+conflicting upgrades comes second, without waiting for `deadlock_timeout`, so the swap's 40 ms timeout
+does not help. The DDL rolls back, and nothing is lost.
+
+One cause was ours. After a failed attempt, the swap waited outside the lock queue only for writers. Behind
+a long reader it therefore queued again after every 80 ms pause, with no chance of success, and held up every direct
+client each time. It now waits for readers too when it needs ACCESS EXCLUSIVE: two attempts per 3 s of grace.
+
+The remaining window needs the swap to give up its definition lock before it queues. We did not build that:
+the check under the exclusive lock is cheap only because that lock excludes most DDL, and an omission there
+would silently undo a client's DDL, which is worse than a retryable error. The manual states the error, and
+the test's DDL now takes its strongest lock first. Its assertions are unchanged.

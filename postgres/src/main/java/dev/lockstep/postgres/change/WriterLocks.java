@@ -70,10 +70,11 @@ public final class WriterLocks {
   /** A younger transaction may be an ordinary write on a saturated server. Below MAX_TIMEOUT. */
   private static final Duration MIN_BLOCKER_AGE = Duration.ofMillis(500);
 
-  private static final String FIND_WRITERS =
+  private static final String FIND_BLOCKERS =
       """
       SELECT DISTINCT virtualtransaction, coalesce(pid, 0) FROM pg_locks
-      WHERE granted AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'ShareUpdateExclusiveLock', 'SIReadLock')
+      WHERE granted AND mode NOT IN ('ShareUpdateExclusiveLock', 'SIReadLock')
+        AND (? OR mode NOT IN ('AccessShareLock', 'RowShareLock'))
         AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
         AND relation IN (SELECT relid FROM pg_partition_tree(?::regclass))
       """;
@@ -91,7 +92,7 @@ public final class WriterLocks {
         AND coalesce(xact_start <= clock_timestamp() - ? * interval '1 ms', true)
       """;
 
-  private record Writer(String transactionId, int pid) {}
+  private record Blocker(String transactionId, int pid) {}
 
   /** On a saturated server, each partition would otherwise repeat the same failing attempts. */
   private record TimeoutIncrease(Duration timeout, long timeNanos) {
@@ -128,7 +129,7 @@ public final class WriterLocks {
     try {
       Duration timeout = lastIncrease.getInitialTimeout();
       for (int attempt = 1; !tryTransaction(transaction, timeout); attempt++) {
-        awaitWriters(transaction.table(), () -> false);
+        awaitBlockers(transaction, () -> false);
         // Writers run unblocked for at least 80% of the time.
         Thread.sleep(timeout.multipliedBy(4));
         if (attempt % ATTEMPTS_PER_TIMEOUT == 0 && timeout.compareTo(MAX_TIMEOUT) < 0) {
@@ -156,7 +157,7 @@ public final class WriterLocks {
         if (tryTransaction(transaction, SHORT_TIMEOUT)) {
           return;
         }
-        awaitWriters(transaction.table(), expired);
+        awaitBlockers(transaction, expired);
         Thread.sleep(SHORT_TIMEOUT.multipliedBy(2));
       }
       runTransaction(
@@ -305,28 +306,35 @@ public final class WriterLocks {
     }
   }
 
-  /** Waits until the transactions that are writing to {@code table} now have ended. */
-  private void awaitWriters(String table, BooleanSupplier expired)
+  /** Waits until the transactions that now block the lock of {@code transaction} have ended. */
+  private void awaitBlockers(LockedTransaction transaction, BooleanSupplier expired)
       throws SQLException, InterruptedException {
-    Set<Writer> writers = findWriters(table);
-    while (!writers.isEmpty() && !expired.getAsBoolean()) {
+    String table = transaction.table();
+    boolean includeReaders = transaction.mode().equals("ACCESS EXCLUSIVE");
+    Set<Blocker> blockers = findBlockers(table, includeReaders);
+    while (!blockers.isEmpty() && !expired.getAsBoolean()) {
       waitsByTable.put(
           table,
-          "open write transactions on %s (backend pids %s)"
-              .formatted(table, writers.stream().map(Writer::pid).limit(5).toList()));
+          "open %s on %s (backend pids %s)"
+              .formatted(
+                  includeReaders ? "transactions" : "write transactions",
+                  table,
+                  blockers.stream().map(Blocker::pid).limit(5).toList()));
       Thread.sleep(POLL_INTERVAL);
-      writers.retainAll(findWriters(table));
+      blockers.retainAll(findBlockers(table, includeReaders));
     }
   }
 
-  private Set<Writer> findWriters(String table) throws SQLException, InterruptedException {
+  private Set<Blocker> findBlockers(String table, boolean includeReaders)
+      throws SQLException, InterruptedException {
     return connections.callWithConnection(
         connection ->
             new HashSet<>(
                 Jdbc.queryList(
                     connection,
-                    FIND_WRITERS,
-                    row -> new Writer(row.getString(1), row.getInt(2)),
+                    FIND_BLOCKERS,
+                    row -> new Blocker(row.getString(1), row.getInt(2)),
+                    includeReaders,
                     table)));
   }
 }
