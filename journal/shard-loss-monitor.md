@@ -79,3 +79,14 @@ can come from a process other than a node's JVM, so the other connections now wa
 descriptors alone. The proxy cuts the same links as before, and the checker is unchanged.
 
 The first 5 s of a gap still count. An election follows every return of the quorum, and P4's 60 s include it.
+
+## A cold majority at 120 shards
+
+The 6 s above did not hold on separate 2-core hosts with 120 shards. After a power loss, the audit measured 17
+and 26 s from the start of a bare majority to its first answer, so one abort came 66 s after the processes
+started (49 s after the quorum). The replicas were CPU-bound: of 21 s in a profile, the optimizing compiler used
+8 to 9 s and the gRPC threads 5 to 7 s, because every node retried all replicas every 100 ms. Local clusters had
+hidden this, as they run metadata replicas without that compiler.
+
+Deployed replicas now do too, which alone gave 13.4 s in one trial. A client's delay between rounds also grows
+to an eighth of the outage, up to 1 s. The [audit](final-audit.md) has the combined result.

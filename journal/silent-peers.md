@@ -53,3 +53,9 @@ With all three nodes of the triple paused:
 | Six writes that start 32 s later (40001) | No reply; stopped after 100 s | 30.2 s |
 
 `BackoffTest` checks the deadline, and `UnreplicatedShardTest` the failures and the recovery.
+
+## Reads on an open link
+
+The audit on separate machines still measured 50.5 s for reads in flight. A session link passed its own I/O
+failure on as an encoded message, which dropped the time of the last contact, so the 30 s began after the 20 s
+of detection. It now throws the original exception, and `UnreplicatedShardTest` has such a read.

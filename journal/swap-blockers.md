@@ -41,7 +41,21 @@ One cause was ours. After a failed attempt, the swap waited outside the lock que
 a long reader it therefore queued again after every 80 ms pause, with no chance of success, and held up every direct
 client each time. It now waits for readers too when it needs ACCESS EXCLUSIVE: two attempts per 3 s of grace.
 
-The remaining window needs the swap to give up its definition lock before it queues. We did not build that:
-the check under the exclusive lock is cheap only because that lock excludes most DDL, and an omission there
-would silently undo a client's DDL, which is worse than a retryable error. The manual states the error, and
-the test's DDL now takes its strongest lock first. Its assertions are unchanged.
+That only narrowed the window. We first left the rest, documented the error, and made the test's DDL take its
+strongest lock first (`43e5b94`). The independent review rejected that as a weaker workload, and the
+original DDL is back.
+
+| Way to close the window | Assessment |
+|---|---|
+| A second connection queues for the lock, and the swap upgrades once the readers have left | Two sessions to coordinate, also for termination |
+| Hold the definition lock on the partitions only | `CREATE INDEX` could then lock the parent and wait for us |
+| Release the definition lock before queueing, by a rollback to a savepoint | Chosen: three lines |
+
+Without the definition lock, any DDL can commit between the full comparison of definitions and the exclusive
+lock. The cheap check under that lock therefore now compares the `xmin` of every catalog row that a fingerprint
+reads: columns, defaults, constraints, indexes and inheritance were added. A session that holds a DDL lock is
+never terminated; before, it blocked the definition lock and so never reached that point.
+`keepsDdlThatCommitsWhileTheSwapWaitsForItsLock` commits eight kinds of DDL in exactly that window.
+
+Capture and Prepare still upgrade, to SHARE ROW EXCLUSIVE. That conflicts only with a transaction that has
+written to the table before its DDL.

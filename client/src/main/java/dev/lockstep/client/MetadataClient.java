@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +33,15 @@ public final class MetadataClient {
   private static final long FIRST_ATTEMPT_NANOS = Duration.ofMillis(700).toNanos();
 
   private static final long MAX_ATTEMPT_NANOS = Duration.ofSeconds(3).toNanos();
-  private static final long ROTATION_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MIN_ROTATION_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MAX_ROTATION_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long NO_OUTAGE = Long.MIN_VALUE;
 
   private final RpcClient rpc;
   private final List<NodeConfig> replicas;
   private final AtomicInteger preferredIndex = new AtomicInteger();
 
+  private final AtomicLong outageStartNanos = new AtomicLong(NO_OUTAGE);
   private final @Nullable MetadataWitness witness;
 
   public MetadataClient(ClusterConfig cluster, RpcClient rpc) {
@@ -104,6 +108,14 @@ public final class MetadataClient {
         .thenApply(Duration::ofMillis);
   }
 
+  /** Grows with the outage, because the retries of every node can saturate a restarting replica. */
+  private long computeRotationDelayNanos() {
+    long nowNanos = System.nanoTime();
+    long startNanos = outageStartNanos.updateAndGet(start -> start == NO_OUTAGE ? nowNanos : start);
+    return Math.clamp(
+        (nowNanos - startNanos) / 8, MIN_ROTATION_DELAY_NANOS, MAX_ROTATION_DELAY_NANOS);
+  }
+
   private <Q, R> R callGroup(RpcMethod<Q, R> method, Q request, Duration timeout) {
     long deadline = System.nanoTime() + timeout.toNanos();
     int firstIndex = preferredIndex.get();
@@ -118,10 +130,12 @@ public final class MetadataClient {
         Duration attemptTimeout = Duration.ofNanos(Math.min(attemptNanos, remainingNanos));
         R response = rpc.call(replicas.get(index).name(), method, request, attemptTimeout);
         preferredIndex.set(index);
+        outageStartNanos.set(NO_OUTAGE);
         return response;
       } catch (RpcException failure) {
         if ((attempt + 1) % replicas.size() == 0) {
-          LockSupport.parkNanos(ROTATION_DELAY_NANOS);
+          LockSupport.parkNanos(
+              Math.min(computeRotationDelayNanos(), deadline - System.nanoTime()));
         }
         if (System.nanoTime() - deadline >= 0 || Thread.currentThread().isInterrupted()) {
           preferredIndex.compareAndSet(index, (index + 1) % replicas.size());

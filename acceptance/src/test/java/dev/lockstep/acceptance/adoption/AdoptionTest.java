@@ -261,8 +261,6 @@ class AdoptionTest {
           .getLast()
           .executeAsAdmin(
               """
-              -- Without this lock, the upgrade after LIKE can deadlock with the swap's own upgrade.
-              DO 'BEGIN LOCK TABLE ONLY events IN SHARE UPDATE EXCLUSIVE MODE; END';
               CREATE TABLE events_6 (LIKE events INCLUDING DEFAULTS INCLUDING CONSTRAINTS);
               ALTER TABLE events_6 OWNER TO events_owner;
               ALTER TABLE events ATTACH PARTITION events_6 FOR VALUES FROM (6) TO (7);

@@ -23,6 +23,8 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,16 +72,26 @@ class UnreplicatedShardTest {
   }
 
   @Test
-  void failsWritesWhileTheOnlyCopyIsSilent() throws Exception {
+  void failsStatementsWhileTheOnlyCopyIsSilent() throws Exception {
     cluster.getCluster().start();
-    try (Connection client = cluster.connectToGateway()) {
+    try (Connection client = cluster.connectToGateway();
+        Connection reader = cluster.connectToGateway()) {
       Jdbc.execute(client, "CREATE TABLE events (id int PRIMARY KEY) PARTITION BY RANGE (id)");
       Jdbc.execute(client, "CREATE TABLE first PARTITION OF events FOR VALUES FROM (0) TO (10)");
       Jdbc.execute(client, "INSERT INTO events VALUES (1)");
       client.setNetworkTimeout(Runnable::run, 90_000);
+      Jdbc.execute(reader, "SELECT id FROM events");
       node.pause();
+      var read =
+          new FutureTask<>(
+              () -> Jdbc.queryList(reader, "SELECT id FROM events", row -> row.getInt(1)));
+      Thread.startVirtualThread(read);
       assertThatThrownBy(() -> Jdbc.execute(client, "INSERT INTO events VALUES (2)"))
           .hasFieldOrPropertyWithValue("SQLState", "40003");
+      // The 20 s in which the silence was detected are part of the read's 30 s hold.
+      assertThatThrownBy(() -> read.get(25, TimeUnit.SECONDS))
+          .cause()
+          .hasFieldOrPropertyWithValue("SQLState", "40001");
       assertThatThrownBy(() -> Jdbc.execute(client, "INSERT INTO events VALUES (3)"))
           .hasFieldOrPropertyWithValue("SQLState", "40001")
           .hasMessageContainingAll("not executed within 30 s", "no heartbeat reply");

@@ -34,7 +34,8 @@ public final class WriterLocks {
    * @param table the quoted, qualified table; its partitions are locked too
    * @param mode a lock mode in the syntax of LOCK TABLE
    * @param hook runs first
-   * @param beforeLock runs under SHARE UPDATE EXCLUSIVE, while writers continue
+   * @param beforeLock runs under SHARE UPDATE EXCLUSIVE, while writers continue; its statements are
+   *     rolled back if the mode excludes readers
    * @param underLock runs while writers wait
    */
   public record LockedTransaction(
@@ -43,7 +44,11 @@ public final class WriterLocks {
       Durability durability,
       TransactionHook hook,
       Action beforeLock,
-      Action underLock) {}
+      Action underLock) {
+    boolean excludesReaders() {
+      return mode.equals("ACCESS EXCLUSIVE");
+    }
+  }
 
   /**
    * Sets the timeout of lock requests that block no client. It exceeds the default
@@ -81,7 +86,8 @@ public final class WriterLocks {
 
   /**
    * A backend that waits for a standby has committed; ending it would expose that commit. One that
-   * waits for the WAL cannot be interrupted, and would only lose the reply to its commit.
+   * waits for the WAL cannot be interrupted, and would only lose the reply to its commit. DDL on
+   * the table is never terminated.
    */
   private static final String TERMINATE_BLOCKERS =
       """
@@ -90,6 +96,9 @@ public final class WriterLocks {
         AND (wait_event = 'SyncRep' OR wait_event ILIKE 'WAL%') IS NOT TRUE
         AND (? OR state <> 'active' AND state_change < clock_timestamp() - interval '40 ms')
         AND coalesce(xact_start <= clock_timestamp() - ? * interval '1 ms', true)
+        AND pid <> ALL (ARRAY(SELECT pid FROM pg_locks WHERE granted AND pid IS NOT NULL
+          AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')
+          AND relation IN (SELECT ?::regclass::oid UNION SELECT inhrelid FROM pg_inherits WHERE inhparent = ?::regclass)))
       """;
 
   private record Blocker(String transactionId, int pid) {}
@@ -203,8 +212,15 @@ public final class WriterLocks {
         transaction.durability(),
         connection -> {
           transaction.hook().run(connection);
+          if (transaction.excludesReaders()) {
+            Jdbc.execute(connection, "SAVEPOINT unlocked");
+          }
           lockDefinition(connection, transaction.table());
           transaction.beforeLock().run(connection);
+          if (transaction.excludesReaders()) {
+            // An upgrade would deadlock with any reader that goes on to run DDL on the table.
+            Jdbc.execute(connection, "ROLLBACK TO unlocked; RELEASE unlocked");
+          }
           lockedSection.run(connection);
         });
   }
@@ -284,7 +300,9 @@ public final class WriterLocks {
                                   row -> row.getInt(1),
                                   pid,
                                   System.nanoTime() - graceEndNanos >= 0,
-                                  minTransactionAge.toMillis()))
+                                  minTransactionAge.toMillis(),
+                                  transaction.table(),
+                                  transaction.table()))
                       .forEach(
                           blocker ->
                               LOG.warn(
@@ -310,7 +328,7 @@ public final class WriterLocks {
   private void awaitBlockers(LockedTransaction transaction, BooleanSupplier expired)
       throws SQLException, InterruptedException {
     String table = transaction.table();
-    boolean includeReaders = transaction.mode().equals("ACCESS EXCLUSIVE");
+    boolean includeReaders = transaction.excludesReaders();
     Set<Blocker> blockers = findBlockers(table, includeReaders);
     while (!blockers.isEmpty() && !expired.getAsBoolean()) {
       waitsByTable.put(

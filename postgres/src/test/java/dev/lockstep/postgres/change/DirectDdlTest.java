@@ -108,16 +108,27 @@ class DirectDdlTest {
     table.retrySwapAndCompare(change);
   }
 
-  @Test
-  void keepsAGrantThatCommitsWhileTheSwapWaitsForItsLock() throws Exception {
+  /** The client upgrades its own lock, which must not deadlock with the swap. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GRANT SELECT ON t TO PUBLIC",
+        "ALTER TABLE t ALTER n SET STATISTICS 7",
+        "ALTER TABLE t ALTER n SET DEFAULT 7",
+        "ALTER TABLE t ADD CHECK (id > -7)",
+        "CREATE INDEX direct ON t (n, v)",
+        "ALTER TABLE p0 CLUSTER ON p0_pkey",
+        "ALTER TABLE p0 SET (fillfactor = 70)",
+        "DROP TABLE p2"
+      })
+  void keepsDdlThatCommitsWhileTheSwapWaitsForItsLock(String directDdl) throws Exception {
     ChangeExecution change = table.buildChange(DDL);
     change.prepare(NO_HOOK);
-    String grant = "GRANT SELECT ON t TO PUBLIC";
-    table.executeIn(table.getControlNamespace(), grant);
+    table.executeIn(table.getControlNamespace(), directDdl);
     Connection client = table.openSession(POSTGRES.getAdminLogin());
     Jdbc.execute(client, "BEGIN; LOCK TABLE t IN ACCESS SHARE MODE");
     change.drainSnapshots(NO_HOOK);
-    FutureTask<Boolean> granted =
+    FutureTask<Boolean> committed =
         new FutureTask<>(
             () -> {
               Jdbc.execute(
@@ -129,19 +140,19 @@ class DirectDdlTest {
                     END LOOP;
                   END $$; %s; COMMIT
                   """
-                      .formatted(grant));
+                      .formatted(directDdl));
               return true;
             });
-    Thread.startVirtualThread(granted);
+    Thread.startVirtualThread(committed);
 
-    // The grant invalidates one attempt, or none if it commits between two attempts.
+    // The DDL invalidates one attempt, or none if it commits between two attempts.
     Throwable conflict = catchThrowable(() -> table.retrySwap(change, SwapGate.NONE));
     if (conflict != null) {
       assertThat(conflict).hasFieldOrPropertyWithValue("SQLState", "40001");
       table.retrySwap(change, SwapGate.NONE);
     }
     table.compareSwappedChange(change);
-    granted.get();
+    committed.get();
   }
 
   @Test

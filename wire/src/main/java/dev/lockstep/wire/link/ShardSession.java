@@ -215,26 +215,29 @@ public final class ShardSession implements AutoCloseable {
       pendingResponses.remove();
       return null;
     } else if (message.type() == LinkProtocol.FAILURE) {
-      LinkException failure = LinkException.decode(message);
-      reusable &= failure.getKind() == LinkException.Kind.STALE;
-      pendingResponses.remove();
-      throw failure;
+      throw failResponse(LinkException.decode(message));
     }
     return message;
   }
 
+  private LinkException failResponse(LinkException failure) {
+    reusable &= failure.getKind() == LinkException.Kind.STALE;
+    pendingResponses.remove();
+    return failure;
+  }
+
   private Message receiveMessage() {
     if (closed) {
-      return new LinkException(
-              LinkException.Kind.ABORTED, "the session on shard " + getShardId() + " is closed")
-          .toMessage();
+      throw failResponse(
+          new LinkException(
+              LinkException.Kind.ABORTED, "the session on shard " + getShardId() + " is closed"));
     }
     try {
       flush();
       return readWithinBudget(connection.reader());
     } catch (IOException failure) {
       link.closeSocket(connection.socket());
-      return link.createFailure(LinkException.Kind.OUTCOME_UNKNOWN, failure).toMessage();
+      throw failResponse(link.createFailure(LinkException.Kind.OUTCOME_UNKNOWN, failure));
     }
   }
 

@@ -223,18 +223,17 @@ public final class CopyAndSwapChange implements ChangeExecution {
         connections.callWithConnection(checkpoints::readDefinition).swapStatements();
     AtomicBoolean gateClosed = new AtomicBoolean();
     AtomicReference<TransactionHook> definitionCheck = new AtomicReference<>(_ -> {});
+    TransactionHook recordSwap =
+        connection -> {
+          hook.run(connection);
+          checkpoints.advanceStage(connection, Set.of(Stage.PREPARED), Stage.SWAPPED);
+          CaptureTriggers.retireFunctions(connection, layout);
+        };
     Action beforeLock =
         connection -> {
-          if (layout.sharesNamespace() && hierarchy.followLivePartitions(connection)) {
-            throw new SQLException(
-                "a partition was attached during the swap", SqlState.SERIALIZATION_FAILURE);
-          }
-
           for (ForeignKey key : ForeignKey.readKeys(connection, layout)) {
             Jdbc.execute(connection, key.lockScript());
           }
-          checkpoints.advanceStage(connection, Set.of(Stage.PREPARED), Stage.SWAPPED);
-          CaptureTriggers.retireFunctions(connection, layout);
           if (!gateClosed.get()) {
             gate.closeGate();
             gateClosed.set(true);
@@ -255,7 +254,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
               layout.getLiveTable(),
               swapMethod.getLockMode(),
               Durability.LOCAL,
-              hook,
+              recordSwap,
               beforeLock,
               underLock),
           swapMethod.getBlockerGrace());

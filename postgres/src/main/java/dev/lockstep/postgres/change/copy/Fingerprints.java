@@ -31,10 +31,7 @@ final class Fingerprints {
       FROM pg_class c WHERE oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass)))
       """;
 
-  /**
-   * Covers the DDL that SHARE UPDATE EXCLUSIVE admits: GRANT, new dependents, index renames,
-   * comments.
-   */
+  /** Covers every catalog row from which a fingerprint is computed, and the set of dependents. */
   private static final String QUERY_CATALOG_VERSIONS =
       """
       WITH member AS (SELECT ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass)) AS tables),
@@ -46,7 +43,11 @@ final class Fingerprints {
       SELECT string_agg(version, ' ' ORDER BY version COLLATE "C") FROM part, LATERAL (
         SELECT unnest(objects)::text
         UNION ALL SELECT xmin::text FROM pg_class WHERE oid = ANY (objects)
-        UNION ALL SELECT xmin::text FROM pg_attribute WHERE attrelid = ANY (tables) AND attacl IS NOT NULL
+        UNION ALL SELECT xmin::text FROM pg_attribute WHERE attrelid = ANY (objects) AND (attnum > 0 OR attacl IS NOT NULL)
+        UNION ALL SELECT xmin::text FROM pg_attrdef WHERE adrelid = ANY (tables)
+        UNION ALL SELECT xmin::text FROM pg_constraint WHERE conrelid = ANY (tables)
+        UNION ALL SELECT xmin::text FROM pg_index WHERE indrelid = ANY (tables)
+        UNION ALL SELECT xmin::text FROM pg_inherits WHERE inhrelid = ANY (objects)
         UNION ALL SELECT xmin::text FROM pg_description WHERE objoid = ANY (objects)
         UNION ALL SELECT xmin::text FROM pg_sequence WHERE seqrelid = ANY (objects)) catalog(version)
       """;
@@ -54,8 +55,8 @@ final class Fingerprints {
   private Fingerprints() {}
 
   /**
-   * Returns a value that changes with any DDL on the live table while the caller holds its
-   * definition lock. Unlike a fingerprint, it is cheap enough to read while clients wait.
+   * Returns a value that changes with any DDL on the live table. Unlike a fingerprint, it is cheap
+   * enough to read while clients wait.
    */
   static String readCatalogVersions(Connection connection, TableLayout layout) throws SQLException {
     return Jdbc.queryOne(

@@ -111,10 +111,14 @@ public final class InPlaceChange implements ChangeExecution {
     Action underLock = planSwap();
     AtomicBoolean gateClosed = new AtomicBoolean();
     CommitObserver observer = new CommitObserver(connections);
-    Action beforeLock =
+    TransactionHook recordSwap =
         connection -> {
+          hook.run(connection);
           vote.dropRecord(connection);
           observer.observeTransaction(connection);
+        };
+    Action beforeLock =
+        _ -> {
           gate.closeGate();
           gateClosed.set(true);
           if (planner.excludesReaders()) {
@@ -126,7 +130,7 @@ public final class InPlaceChange implements ChangeExecution {
             layout.getLiveTable(),
             planner.excludesReaders() ? "ACCESS EXCLUSIVE" : "SHARE",
             Durability.LOCAL,
-            hook,
+            recordSwap,
             beforeLock,
             underLock);
     try {
