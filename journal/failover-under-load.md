@@ -70,3 +70,14 @@ recovery. The query is now repeated.
 In the 38 s run the new primary served on time, and then lacked the processors for the clients and a
 copy at a fixed rate. The earlier release did not show that on this machine, so no change here is
 shown to remove it.
+
+## Cascading failovers
+
+In the [audit](final-audit.md) of `fd59322`, all shard hosts lost power, and one 2-core host won the three
+busiest shards. The queued writes saturated it, a probe went unanswered for 1.7 s, and it was replaced 3 s after
+its first commit. Its successor was replaced after 4 s for the same reason, and a change aborted at 98.6% on the
+shard timeout. Earlier runs had shown single failovers of this kind, which cost only seconds.
+
+A longer timeout for all primaries would miss the 5 s goal for an ordinary failover. So only a node that was
+promoted in the last 20 s gets the maximum of 10 s. A second real failure in that period is detected later,
+unless it closes the port. A coordinator that takes over after the promotion has ended does not know of it.

@@ -117,6 +117,12 @@ public final class FailoverPlanner {
     List<ElectionResult> results = new ArrayList<>();
     for (ShardPlacement placement : placements) {
       Map<String, ReplicaStatus> statuses = collectStatuses(placement, nowMillis);
+      statuses.forEach(
+          (nodeName, status) -> {
+            if (placement.term() > 1 && isInState(status, placement, ReplicaState.PROMOTING)) {
+              detector.recordPromotion(nodeName, nowMillis);
+            }
+          });
       long majorityAgeMillis =
           majorityDetached.measureAge(
               placement.shardId(),
@@ -129,6 +135,7 @@ public final class FailoverPlanner {
       }
       planRebalance(placement, statuses, nowMillis);
     }
+    results.forEach(result -> detector.recordPromotion(result.primary(), nowMillis));
     List<PlacementCommand> commands = new ArrayList<>();
     if (!starts.isEmpty()) {
       commands.add(new PlacementCommand.StartElections(epoch, timestampMillis, starts));
@@ -199,7 +206,7 @@ public final class FailoverPlanner {
       String primary,
       Map<String, ReplicaStatus> statuses,
       long nowMillis) {
-    if (detector.hasFailed(primary, nowMillis)) {
+    if (detector.hasPrimaryFailed(primary, nowMillis)) {
       return primary + " does not respond";
     }
     ReplicaStatus status = statuses.get(primary);
@@ -209,10 +216,11 @@ public final class FailoverPlanner {
     if (status.state() == ReplicaState.RESIGNED) {
       return primary + " resigned: " + status.problem();
     }
-    if (status.queryDelayMillis() >= 2 * detector.getTimeoutMillis()) {
+    long timeoutMillis = detector.getPrimaryTimeoutMillis(primary, nowMillis);
+    if (status.queryDelayMillis() >= 2 * timeoutMillis) {
       return "PostgreSQL on " + primary + " does not respond";
     }
-    if (status.commitDelayMillis() >= ISOLATION_TIMEOUT_MILLIS + detector.getTimeoutMillis()
+    if (status.commitDelayMillis() >= ISOLATION_TIMEOUT_MILLIS + timeoutMillis
         && hasMajorityInState(placement, statuses, ReplicaState.DISCONNECTED)) {
       return primary + " is disconnected from its standbys";
     }

@@ -17,6 +17,7 @@ final class FailureDetector {
   private static final long TIMEOUT_PER_LATENCY = 5;
   private static final long REFUSAL_TIMEOUT_DIVISOR = 4;
   private static final long LATENCY_WINDOW_MILLIS = 15_000;
+  private static final long WARM_UP_MILLIS = 20_000;
   private static final long NEVER = Long.MAX_VALUE;
 
   /** The highest recent sample, which decays linearly to zero over the latency window. */
@@ -41,6 +42,7 @@ final class FailureDetector {
     final DecayingPeak latency = new DecayingPeak();
     long unansweredSinceMillis = NEVER;
     long refusedSinceMillis = NEVER;
+    long warmUpEndMillis = Long.MIN_VALUE;
     boolean connected;
   }
 
@@ -90,13 +92,26 @@ final class FailureDetector {
         Math.clamp(TIMEOUT_PER_LATENCY * delayMillis, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
   }
 
-  long getTimeoutMillis() {
-    return timeoutMillis;
+  void recordPromotion(String nodeName, long nowMillis) {
+    getHistory(nodeName).warmUpEndMillis = nowMillis + WARM_UP_MILLIS;
+  }
+
+  /** A new primary gets the maximum: the clients' backlog would saturate its successor too. */
+  long getPrimaryTimeoutMillis(String nodeName, long nowMillis) {
+    return nowMillis < getHistory(nodeName).warmUpEndMillis ? MAX_TIMEOUT_MILLIS : timeoutMillis;
+  }
+
+  boolean hasPrimaryFailed(String nodeName, long nowMillis) {
+    return hasFailed(nodeName, getPrimaryTimeoutMillis(nodeName, nowMillis), nowMillis);
   }
 
   boolean hasFailed(String nodeName, long nowMillis) {
+    return hasFailed(nodeName, timeoutMillis, nowMillis);
+  }
+
+  private boolean hasFailed(String nodeName, long silenceTimeoutMillis, long nowMillis) {
     NodeHistory node = getHistory(nodeName);
-    return node.unansweredSinceMillis <= nowMillis - timeoutMillis
+    return node.unansweredSinceMillis <= nowMillis - silenceTimeoutMillis
         || node.refusedSinceMillis <= nowMillis - timeoutMillis / REFUSAL_TIMEOUT_DIVISOR;
   }
 

@@ -47,6 +47,19 @@ class FailoverPlannerTest {
   }
 
   @Test
+  void toleratesASlowPrimaryOnlyDuringItsWarmUp() {
+    latencyMillis.put("a", UNREACHABLE);
+    advanceClock(3_000);
+    latencyMillis.putAll(Map.of("a", 0L, "b", 5_000L));
+    // The delayed response of "a" would count as the latency of a second slow node.
+    planner.recordFailure("a", false, nowMillis);
+    advanceClock(15_000);
+    assertThat(getPlacement().term()).isEqualTo(2);
+    advanceClock(10_000);
+    assertThat(getPlacement().term()).isEqualTo(3);
+  }
+
+  @Test
   void keepsThePrimaryWhenTheCoordinatorReachesNoMajority() {
     latencyMillis.putAll(Map.of("a", UNREACHABLE, "b", UNREACHABLE));
     advanceClock(60_000);
