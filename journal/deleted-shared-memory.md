@@ -50,3 +50,6 @@ It lists the errors that cause a restart, and not those that are harmless: resta
 adds load. So a postmaster that is paused while its backends run is not detected, because it looks like
 overload. A smart shutdown was a second case of the bug: it refuses connections and waits forever for the
 agent's sessions.
+
+`killFreesTheSharedMemoryOfPostgres` had the same mistake: it found the segment by its creator's pid, and failed
+on a six-hour-old segment of another process with that pid. It now uses the segment's id.

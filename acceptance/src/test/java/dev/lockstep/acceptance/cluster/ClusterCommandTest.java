@@ -76,15 +76,23 @@ class ClusterCommandTest {
   @Test
   void killFreesTheSharedMemoryOfPostgres() throws Exception {
     long pid = cluster.getNode("shard-1").listPostmasters().getFirst().pid();
+    String mappings = Files.readString(Path.of("/proc/" + pid + "/maps"));
     List<Path> files =
         Pattern.compile("/dev/shm/\\S+")
-            .matcher(Files.readString(Path.of("/proc/" + pid + "/maps")))
+            .matcher(mappings)
             .results()
             .map(match -> Path.of(match.group()))
             .toList();
     Path segmentTable = Path.of("/proc/sysvipc/shm");
-    // The fifth column is the pid of the creator.
-    String segmentPattern = "(?m)^ *(\\S+ +){4}" + pid + " ";
+    // The inode number of the mapping is the segment's id, which is the table's second column.
+    String segmentId =
+        Pattern.compile("(\\d+) +/SYSV")
+            .matcher(mappings)
+            .results()
+            .findFirst()
+            .orElseThrow()
+            .group(1);
+    String segmentPattern = "(?m)^ *\\S+ +" + segmentId + " ";
     assertThat(files).isNotEmpty().allMatch(Files::exists);
     assertThat(Files.readString(segmentTable)).containsPattern(segmentPattern);
     try {
