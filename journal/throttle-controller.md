@@ -89,6 +89,26 @@ checkpoints the standbys, which made pg_repack about 13% faster too.
 The controller misses its factor of two on a change this short. It starts at half its maximum and takes
 seconds to settle, and Prepare and Swap alone delay about 0.5% of the writes.
 
+## The result did not repeat
+
+From those three runs we published 1.4 times pg_repack's speed. Timing the release again showed that they were
+the fast end of a wide distribution. The throttle's code is the same in all of these commits. Each pair of rows
+alternated on one machine; `*` marks a run whose virtual CPUs waited over 50 s in total for their host.
+
+| Methods of a run | Commit | Lockstep, s | pg_repack, s |
+|---|---|--:|--:|
+| Lockstep alone, alternating with the others | `fd59322` | 18.0, 16.5, 24.9 | 15.2, 14.0, 14.6 |
+| Roofline, Lockstep, pg_repack | `cc731e3` | 27.1\*, 10.0\*, 9.7 | 21.6\*, 19.2\*, 16.3 |
+| | `79a3ed2` | 20.7\*, 46.4\*, 18.9 | 23.1\*, 20.4\*, 17.8 |
+| Lockstep alone | `cc731e3` | 41.9\*, 20.2, 11.6, 24.0, 17.9 | |
+| | `79a3ed2` | 11.8\*, 35.2, 18.6, 20.1, 28.3 | |
+
+The newer commit was slower in five of eight pairs, and the ranges overlap, so a regression is neither shown nor
+excluded. The spread has a likelier cause. In the undisturbed runs of the last pair, p99 was 12.4 ms at 35 s and
+16.4 ms at 11.6 s, while the controller aims at about 11.5 ms. It therefore triples the time for the last 4 ms,
+and small differences in the p99 before the change decide how far it goes. A controller that stops slowing down
+when that no longer lowers the latency is untried.
+
 ## Smaller changes
 
 - **Hint bits.** One partition of 14 million rows, on hosts limited to 2 GiB: reading each block soon
