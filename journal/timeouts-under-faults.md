@@ -67,3 +67,18 @@ connection. The other two violations were a node of the same triple that did not
 read of the replicas, which failed with that error. So the final contents were not checked.
 
 The cause and both fixes are in [a separate entry](deleted-shared-memory.md).
+
+## Runs without a violation
+
+All used seed 31, 120 shards and 30 minutes. The first ran at load averages of 110 to 180. The last two have the
+stricter `TimeoutCheck`.
+
+| Commit | Faults | Committed, aborted changes | Shard, vote timeouts | Operations |
+|---|--:|--:|--:|--:|
+| `40b7c58` | 328 | 57, 22 | 3, 4 | 255,444 |
+| `43e5b94` | 330 | 73, 28 | 5, 3 | 321,257 |
+| `79a3ed2` | 339 | 75, 29 | 5, 4 | 291,217 |
+
+One abort in the second run shows the cost of the [shard loss monitor](shard-loss-monitor.md). All five metadata
+replicas were isolated for 55 s from every node, but not from the client. They could not tell that from the loss
+of all shards, and aborted a healthy change, as P4 requires for such a loss.
