@@ -79,6 +79,6 @@ stricter `TimeoutCheck`.
 | `43e5b94` | 330 | 73, 28 | 5, 3 | 321,257 |
 | `79a3ed2` | 339 | 75, 29 | 5, 4 | 291,217 |
 
-One abort in the second run shows the cost of the [shard loss monitor](shard-loss-monitor.md). All five metadata
+One abort in each of the last two runs shows the cost of the [shard loss monitor](shard-loss-monitor.md). All five metadata
 replicas were isolated for 55 s from every node, but not from the client. They could not tell that from the loss
 of all shards, and aborted a healthy change, as P4 requires for such a loss.
