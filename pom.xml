@@ -14,22 +14,23 @@
 
   <modules>
     <module>core</module>
-    <module>rpc</module>
-    <module>sql</module>
-    <module>wire</module>
-    <module>client</module>
-    <module>metadata</module>
-    <module>coordinator</module>
-    <module>postgres</module>
-    <module>shard</module>
-    <module>gateway</module>
-    <module>dashboard</module>
-    <module>cluster</module>
-    <module>bench</module>
-    <module>testkit</module>
-    <module>simulator</module>
-    <module>cli</module>
-    <module>acceptance</module>
+    <module>lib/common</module>
+    <module>lib/rpc</module>
+    <module>lib/sql</module>
+    <module>lib/wire</module>
+    <module>lib/client</module>
+    <module>engine/postgres</module>
+    <module>server/metadata</module>
+    <module>server/coordinator</module>
+    <module>server/shard</module>
+    <module>server/gateway</module>
+    <module>server/dashboard</module>
+    <module>admin/cluster</module>
+    <module>admin/cli</module>
+    <module>tools/bench</module>
+    <module>tools/testkit</module>
+    <module>testing/simulator</module>
+    <module>testing/acceptance</module>
   </modules>
 
   <properties>
@@ -104,6 +105,11 @@
         <groupId>org.apache.ratis</groupId>
         <artifactId>ratis-metrics-default</artifactId>
         <version>3.3.0</version>
+      </dependency>
+      <dependency>
+        <groupId>com.tngtech.archunit</groupId>
+        <artifactId>archunit</artifactId>
+        <version>1.5.1</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

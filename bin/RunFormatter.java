@@ -7,7 +7,7 @@ void main(String[] arguments) throws Exception {
   try (Stream<Path> paths = Files.walk(Path.of(""))) {
     paths
         .map(Path::toString)
-        .filter(path -> path.matches("(bin|[^/]+/src)/.*\\.java"))
+        .filter(path -> path.matches("(bin|([^/]+/){1,2}src)/.*\\.java"))
         .forEach(command::add);
   }
   System.exit(new ProcessBuilder(command).inheritIO().start().waitFor());

@@ -1,0 +1,33 @@
+<assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
+  <id>distribution</id>
+  <formats>
+    <!-- The jars are already compressed. -->
+    <format>tar</format>
+  </formats>
+  <dependencySets>
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+    </dependencySet>
+  </dependencySets>
+  <fileSets>
+    <fileSet>
+      <directory>${project.parent.basedir}</directory>
+      <outputDirectory></outputDirectory>
+      <includes>
+        <include>bin/lockstep</include>
+        <include>bin/*.sh</include>
+        <include>deploy/**</include>
+        <include>docs/**</include>
+        <include>*.md</include>
+        <include>LICENSE</include>
+      </includes>
+    </fileSet>
+  </fileSets>
+  <files>
+    <file>
+      <source>${project.parent.basedir}/admin/cluster/src/main/resources/jvm-options.txt</source>
+      <outputDirectory>lib</outputDirectory>
+      <lineEnding>unix</lineEnding>
+    </file>
+  </files>
+</assembly>

@@ -1,0 +1,62 @@
+package dev.lockstep.cli;
+
+import dev.lockstep.cli.option.ClusterOption;
+import dev.lockstep.cli.option.JsonOption;
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.TableVerifier;
+import dev.lockstep.cluster.TableVerifier.Verification;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Table;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "verify",
+    description =
+        "Reads every shard's PostgreSQL: one schema, row counts, checksums, no leftovers.")
+final class VerifyCommand implements Callable<Integer> {
+  record Report(boolean ok, List<Verification> tables) {}
+
+  @Mixin ClusterOption cluster = new ClusterOption();
+  @Mixin JsonOption output = new JsonOption();
+
+  @Parameters(paramLabel = "TABLE", arity = "0..1", description = "All tables by default.")
+  @Nullable String tableName;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    List<Verification> results = new ArrayList<>();
+    try (ClusterConnection connection = cluster.openConnection()) {
+      for (Table table : connection.metadata().query(new Query.GetCatalog()).tables()) {
+        if (tableName == null || tableName.equals(table.name())) {
+          results.add(new TableVerifier(connection, table).verifyTable());
+        }
+      }
+    }
+    if (tableName != null && results.isEmpty()) {
+      throw new IllegalArgumentException("no managed table is named \"" + tableName + "\"");
+    }
+    boolean ok = results.stream().allMatch(result -> result.problems().isEmpty());
+    output.printReport(new Report(ok, results), _ -> results.forEach(VerifyCommand::printText));
+    return ok ? 0 : 1;
+  }
+
+  private static void printText(Verification result) {
+    System.out.printf(
+        "%s: %s (version %d, %d partitions, %d rows, checksum %s, %d standbys match)%n",
+        result.table(),
+        result.problems().isEmpty() ? "OK" : "FAILED",
+        result.schemaVersion(),
+        result.partitionCount(),
+        result.rowCount(),
+        result.checksum(),
+        result.matchingStandbyCount());
+    result.problems().forEach(problem -> System.out.println("  " + problem));
+  }
+}

@@ -1,0 +1,63 @@
+package dev.lockstep.cli.bench;
+
+import dev.lockstep.bench.ChangeBenchmark;
+import dev.lockstep.bench.StandardChange;
+import dev.lockstep.bench.load.EventTable;
+import dev.lockstep.bench.load.LoadGenerator;
+import dev.lockstep.cli.option.JsonOption;
+import dev.lockstep.cluster.ClusterLayout;
+import dev.lockstep.cluster.MachineCapacity;
+import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.Strategy;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code demo} command. */
+@Command(
+    name = "demo",
+    description =
+        "Changes a table under traffic on a temporary cluster, and kills the coordinator.")
+public final class DemoCommand implements Callable<Integer> {
+  private static final int FULL_PARTITION_COUNT = 2000;
+  private static final int ROWS_PER_PARTITION = 500;
+  private static final int COPY_SECONDS = 30;
+  private static final int COORDINATOR_KILL_COUNT = 2;
+
+  @Mixin JsonOption output = new JsonOption();
+
+  @Option(names = "--shards", paramLabel = "N", description = "120 if the machine fits them.")
+  @Nullable Integer requestedShardCount;
+
+  @Option(names = "--partitions", paramLabel = "N", description = "2,000 for 120 shards.")
+  @Nullable Integer requestedPartitionCount;
+
+  @Override
+  public Integer call() throws Exception {
+    BenchmarkConsole console = new BenchmarkConsole();
+    int shardCount =
+        requestedShardCount == null
+            ? MachineCapacity.selectShardCount(console::printLine)
+            : requestedShardCount;
+    ClusterLayout layout = ClusterLayout.ofLocalNodes(shardCount, 3, 5, 3, 2);
+    int partitionCount =
+        requestedPartitionCount == null
+            ? FULL_PARTITION_COUNT * shardCount / MachineCapacity.FULL_SHARD_COUNT
+            : requestedPartitionCount;
+    long rowsPerShard = (long) Math.ceilDiv(partitionCount, shardCount) * ROWS_PER_PARTITION;
+    ChangeBenchmark benchmark =
+        new ChangeBenchmark(
+            new EventTable("shipment_events", partitionCount, ROWS_PER_PARTITION),
+            new LoadGenerator.Settings(200, 16, 1),
+            Duration.ofSeconds(9),
+            StandardChange.A,
+            ChangeOptions.ofStrategy(Strategy.COPY, rowsPerShard / COPY_SECONDS),
+            new ChangeBenchmark.Disturbances(COORDINATOR_KILL_COUNT, false, 0));
+    ChangeBenchmark.Report report = console.runOnTemporaryCluster(benchmark, layout).report();
+    output.printReport(report, BenchmarkConsole::printReport);
+    return report.isSuccess() ? 0 : 1;
+  }
+}

@@ -1,0 +1,72 @@
+package dev.lockstep.cli.cluster;
+
+import dev.lockstep.cli.option.ClusterOption;
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.LocalCluster;
+import dev.lockstep.cluster.LocalNode;
+import dev.lockstep.common.Parallel;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The {@code cluster} commands that signal local nodes. */
+@Command(
+    name = "cluster",
+    description = "Creates, controls and shows a cluster.",
+    subcommands = {
+      InitCommand.class,
+      UpCommand.class,
+      ClusterWaitCommand.class,
+      ClusterStatusCommand.class,
+      ReplaceHostCommand.class
+    })
+public final class ClusterCommand {
+  /** The nodes that a command concerns. */
+  static final class NodeSelection {
+    @Mixin ClusterOption cluster = new ClusterOption();
+
+    @Parameters(paramLabel = "NODE", arity = "1..*")
+    List<String> names = List.of();
+
+    void applyAction(Parallel.Action<LocalNode> action) throws IOException, InterruptedException {
+      try (ClusterConnection connection = cluster.openConnection()) {
+        Parallel.forEach(getNodes(connection), action);
+      }
+    }
+
+    List<LocalNode> getNodes(ClusterConnection connection) {
+      return names.stream().distinct().map(connection::getLocalNode).toList();
+    }
+  }
+
+  @Command(name = "down", description = "Stops a local cluster. Its data stays.")
+  void stopCluster(@Mixin ClusterOption cluster) throws IOException, InterruptedException {
+    try (ClusterConnection connection = cluster.openConnection()) {
+      new LocalCluster(connection).stop();
+    }
+  }
+
+  @Command(name = "kill", description = "Sends SIGKILL to local nodes and their PostgreSQL.")
+  void killNodes(@Mixin NodeSelection selection) throws IOException, InterruptedException {
+    selection.applyAction(LocalNode::kill);
+  }
+
+  @Command(name = "pause", description = "Sends SIGSTOP to local nodes and their PostgreSQL.")
+  void pauseNodes(@Mixin NodeSelection selection) throws IOException, InterruptedException {
+    selection.applyAction(LocalNode::pause);
+  }
+
+  @Command(name = "resume", description = "Sends SIGCONT to local nodes and their PostgreSQL.")
+  void resumeNodes(@Mixin NodeSelection selection) throws IOException, InterruptedException {
+    selection.applyAction(LocalNode::resume);
+  }
+
+  @Command(name = "start", description = "Starts local nodes that are not running.")
+  void startNodes(@Mixin NodeSelection selection) throws IOException, InterruptedException {
+    try (ClusterConnection connection = selection.cluster.openConnection()) {
+      new LocalCluster(connection).startNodes(selection.getNodes(connection));
+    }
+  }
+}

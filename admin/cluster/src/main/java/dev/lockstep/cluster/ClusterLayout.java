@@ -1,0 +1,138 @@
+package dev.lockstep.cluster;
+
+import dev.lockstep.common.ClusterConfig;
+import dev.lockstep.common.NodeConfig;
+import dev.lockstep.common.NodeRole;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/**
+ * The shape of a new cluster. Each entry of a metadata, coordinator or gateway host list is one
+ * node; shard nodes are assigned to {@code shardHosts} in rotation.
+ *
+ * @param basePort the first port on each host
+ */
+public record ClusterLayout(
+    int shardCount,
+    int replicaCount,
+    List<String> shardHosts,
+    List<String> metadataHosts,
+    List<String> coordinatorHosts,
+    List<String> gatewayHosts,
+    int basePort) {
+  public static final String LOOPBACK = "127.0.0.1";
+  public static final int DEFAULT_BASE_PORT = 7400;
+  public static final int MAX_SHARD_COUNT = 1024;
+  private static final int MAX_REPLICA_COUNT = 3;
+  private static final int MAX_PORT = 65_535;
+
+  public ClusterLayout {
+    checkRange("the shard count", shardCount, MAX_SHARD_COUNT);
+    checkRange("the shard host count", shardHosts.size(), MAX_SHARD_COUNT);
+    checkRange("the metadata replica count", metadataHosts.size(), 7);
+    checkRange("the coordinator count", coordinatorHosts.size(), 7);
+    checkRange("the gateway count", gatewayHosts.size(), 256);
+    checkRange("the base port", basePort, MAX_PORT);
+    if (replicaCount != 1 && replicaCount != MAX_REPLICA_COUNT) {
+      throw new IllegalArgumentException("the replica count must be 1 or 3, not " + replicaCount);
+    }
+  }
+
+  /** Returns a layout with every node on the loopback interface. */
+  public static ClusterLayout ofLocalNodes(
+      int shardCount, int replicaCount, int metadataCount, int coordinatorCount, int gatewayCount) {
+    return new ClusterLayout(
+        shardCount,
+        replicaCount,
+        List.of(LOOPBACK),
+        repeatLoopback(metadataCount),
+        repeatLoopback(coordinatorCount),
+        repeatLoopback(gatewayCount),
+        DEFAULT_BASE_PORT);
+  }
+
+  public ClusterLayout withBasePort(int port) {
+    return new ClusterLayout(
+        shardCount, replicaCount, shardHosts, metadataHosts, coordinatorHosts, gatewayHosts, port);
+  }
+
+  /** Returns the number of ports that all nodes use together. */
+  public int getPortCount() {
+    return NodeConfig.PORT_COUNT
+        * (getShardNodeCount()
+            + metadataHosts.size()
+            + coordinatorHosts.size()
+            + gatewayHosts.size());
+  }
+
+  /** Assigns names, ports and replicas, under a new cluster id. */
+  public ClusterConfig createConfig() {
+    return createConfig(false);
+  }
+
+  ClusterConfig createConfig(boolean externalShards) {
+    List<NodeConfig> nodes = new ArrayList<>();
+    gatewayHosts.forEach(host -> addNode(nodes, NodeRole.GATEWAY, host, List.of()));
+    metadataHosts.forEach(host -> addNode(nodes, NodeRole.METADATA, host, List.of()));
+    coordinatorHosts.forEach(host -> addNode(nodes, NodeRole.COORDINATOR, host, List.of()));
+    for (int index = 0; index < getShardNodeCount(); index++) {
+      String host = shardHosts.get(index % shardHosts.size());
+      addNode(nodes, NodeRole.SHARD, host, getHostedShardIds(index));
+    }
+    return new ClusterConfig(
+        ClusterConfig.FORMAT_VERSION,
+        UUID.randomUUID().toString(),
+        shardCount,
+        nodes,
+        externalShards);
+  }
+
+  private int getShardNodeCount() {
+    return Math.max(shardCount, replicaCount);
+  }
+
+  /** Nodes form disjoint rings of {@code replicaCount}; the last ring absorbs the remainder. */
+  private List<Integer> getHostedShardIds(int nodeIndex) {
+    int lastRing = getShardNodeCount() / replicaCount - 1;
+    int ring = Math.min(nodeIndex / replicaCount, lastRing);
+    int firstIndex = ring * replicaCount;
+    int ringSize = ring == lastRing ? getShardNodeCount() - firstIndex : replicaCount;
+    return IntStream.range(0, replicaCount)
+        .map(offset -> firstIndex + (nodeIndex - firstIndex + offset) % ringSize)
+        .filter(shardId -> shardId < shardCount)
+        .boxed()
+        .toList();
+  }
+
+  private void addNode(List<NodeConfig> nodes, NodeRole role, String host, List<Integer> shardIds) {
+    long roleIndex = nodes.stream().filter(node -> node.role() == role).count();
+    int hostIndex = (int) nodes.stream().filter(node -> node.host().equals(host)).count();
+    int port = basePort + hostIndex * NodeConfig.PORT_COUNT;
+
+    String name = role.name().toLowerCase(Locale.ROOT) + "-" + roleIndex;
+    nodes.add(createNode(name, role, host, port, shardIds));
+  }
+
+  static NodeConfig createNode(
+      String name, NodeRole role, String host, int port, List<Integer> shardIds) {
+    checkRange("the first port on " + host, port, MAX_PORT);
+    checkRange("the last port on " + host, port + NodeConfig.PORT_COUNT - 1, MAX_PORT);
+    String listenAddress = host.equals(LOOPBACK) ? LOOPBACK : "0.0.0.0";
+    return new NodeConfig(name, role, host, listenAddress, port, shardIds);
+  }
+
+  private static List<String> repeatLoopback(int count) {
+    return Collections.nCopies(Math.max(0, count), LOOPBACK);
+  }
+
+  private static void checkRange(String description, int value, int maximum) {
+    if (value < 1 || value > maximum) {
+      throw new IllegalArgumentException(
+          description + " must be from 1 to " + maximum + ", not " + value);
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package dev.lockstep.cluster;
+
+import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.common.NodeConfig;
+import dev.lockstep.common.Parallel;
+import dev.lockstep.core.failover.ReplicaStatus;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.rpc.NodeHealth;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The observed state of a cluster.
+ *
+ * @param gateways the URLs of the operator's login
+ */
+public record ClusterStatus(
+    List<String> gateways,
+    List<String> applicationGateways,
+    List<String> dashboards,
+    List<Node> nodes,
+    List<Shard> shards) {
+  /** A node; one that is paused has a {@code pid} but is not {@code up}. */
+  public record Node(
+      String name,
+      String role,
+      boolean up,
+      boolean leader,
+      @Nullable Long pid,
+      String dataDirectory,
+      String metricsUrl) {}
+
+  /** A shard; its primary is null during a failover and without a metadata quorum. */
+  public record Shard(
+      int id, @Nullable String primary, @Nullable String postgresUrl, List<Replica> replicas) {}
+
+  /** One copy of a shard; its status is null if its node does not answer. */
+  public record Replica(String node, @Nullable ReplicaStatus status) {}
+
+  /** Probes every node and reads the topology. */
+  public static ClusterStatus readStatus(ClusterConnection connection, boolean includePasswords)
+      throws IOException, InterruptedException {
+    List<Node> nodes =
+        Parallel.map(connection.config().nodes(), node -> readNode(connection, node));
+    return new ClusterStatus(
+        formatUrls(connection.getOperatorEndpoints(), includePasswords),
+        formatUrls(connection.getApplicationEndpoints(), includePasswords),
+        connection.getDashboardUrls(),
+        nodes,
+        readShards(connection, nodes, includePasswords));
+  }
+
+  private static List<String> formatUrls(List<SqlEndpoint> endpoints, boolean includePasswords) {
+    return endpoints.stream().map(endpoint -> endpoint.formatUrl(includePasswords)).toList();
+  }
+
+  private static Node readNode(ClusterConnection connection, NodeConfig node) {
+    Optional<NodeHealth> health = connection.probeNode(node.name());
+    LocalNode local = connection.getLocalNode(node.name());
+    return new Node(
+        node.name(),
+        node.role().name().toLowerCase(Locale.ROOT),
+        health.isPresent(),
+        health.filter(NodeHealth::leader).isPresent(),
+        health
+            .map(NodeHealth::pid)
+            .or(() -> local.findProcess().map(ProcessHandle::pid))
+            .orElse(null),
+        health.map(NodeHealth::dataDirectory).orElse(local.getDataDirectory().toString()),
+        "http://" + node.host() + ":" + node.getHttpPort() + "/metrics");
+  }
+
+  private static List<Shard> readShards(
+      ClusterConnection connection, List<Node> nodes, boolean includePasswords)
+      throws IOException, InterruptedException {
+    List<ShardPlacement> placements = readPlacements(connection);
+    Set<String> upNames =
+        nodes.stream().filter(Node::up).map(Node::name).collect(Collectors.toSet());
+    return Parallel.map(
+        IntStream.range(0, connection.config().shardCount()).boxed().toList(),
+        shardId -> {
+          String primary = placements.isEmpty() ? null : placements.get(shardId).primary();
+          return new Shard(
+              shardId,
+              primary,
+              primary == null
+                  ? null
+                  : connection.formatShardUrl(primary, shardId, includePasswords),
+              readReplicas(connection, shardId, upNames));
+        });
+  }
+
+  private static List<ShardPlacement> readPlacements(ClusterConnection connection) {
+    try {
+      return connection.metadata().query(new Query.GetTopology()).shards();
+    } catch (MetadataUnavailableException _) {
+      return List.of();
+    }
+  }
+
+  private static List<Replica> readReplicas(
+      ClusterConnection connection, int shardId, Set<String> upNames) {
+    return connection.config().getReplicas(shardId).stream()
+        .map(NodeConfig::name)
+        .map(
+            name ->
+                new Replica(
+                    name,
+                    upNames.contains(name)
+                        ? connection.probeReplica(name, shardId).orElse(null)
+                        : null))
+        .toList();
+  }
+}

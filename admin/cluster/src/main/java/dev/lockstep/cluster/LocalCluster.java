@@ -1,0 +1,82 @@
+package dev.lockstep.cluster;
+
+import dev.lockstep.common.Parallel;
+import dev.lockstep.common.Polling;
+import dev.lockstep.core.metadata.Query;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Starts and stops the nodes of a cluster that runs on this machine. */
+public record LocalCluster(ClusterConnection connection) {
+  private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(5);
+
+  public List<LocalNode> getNodes() {
+    return connection.config().nodes().stream()
+        .map(node -> connection.getLocalNode(node.name()))
+        .toList();
+  }
+
+  /** Starts every node that is not running, and returns when every shard serves. */
+  public void start() throws IOException, InterruptedException {
+    startNodes(getNodes());
+    waitUntilServing();
+  }
+
+  /** Starts {@code nodes}, and returns when each answers. */
+  public void startNodes(List<LocalNode> nodes) throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + STARTUP_TIMEOUT.toNanos();
+    Parallel.forEach(
+        nodes,
+        node -> {
+          ProcessHandle process = node.start();
+          while (connection.probeNode(node.config().name()).isEmpty()) {
+            if (!process.isAlive() || System.nanoTime() > deadline) {
+              List<String> log = Files.readAllLines(node.getLogFile());
+              throw new IOException(
+                  "%s did not start: %s (see %s)"
+                      .formatted(
+                          node.config().name(),
+                          log.isEmpty() ? "no output" : log.getLast(),
+                          node.getLogFile()));
+            }
+            Thread.sleep(200);
+          }
+        });
+  }
+
+  /** Returns when every shard has a primary that serves. */
+  public void waitUntilServing() throws IOException, InterruptedException {
+    if (connection.config().externalShards()
+        && connection
+            .metadata()
+            .query(new Query.GetCatalog(), STARTUP_TIMEOUT)
+            .tables()
+            .isEmpty()) {
+      // Agents attach to external servers only while a table is adopted.
+      return;
+    }
+    Parallel.forEach(
+        IntStream.range(0, connection.config().shardCount()).boxed().toList(),
+        shardId -> {
+          if (!Polling.waitUntil(
+              STARTUP_TIMEOUT, Duration.ofMillis(200), () -> connection.isShardServing(shardId))) {
+            throw new IOException(
+                "shard %d does not serve after %d s; see %s/logs"
+                    .formatted(shardId, STARTUP_TIMEOUT.toSeconds(), connection.directory()));
+          }
+        });
+  }
+
+  /** Shuts every node down. Data stays. */
+  public void stop() throws IOException, InterruptedException {
+    Parallel.forEach(getNodes(), LocalNode::stop);
+  }
+
+  /** Kills every node. */
+  public void kill() throws IOException, InterruptedException {
+    Parallel.forEach(getNodes(), LocalNode::kill);
+  }
+}

@@ -1,0 +1,156 @@
+package dev.lockstep.cluster;
+
+import dev.lockstep.common.NodeConfig;
+import dev.lockstep.common.Polling;
+import dev.lockstep.postgres.server.SharedMemory;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Controls the processes of one node on this machine: its JVM and its PostgreSQL servers. */
+public record LocalNode(Path clusterDirectory, NodeConfig config) {
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
+
+  public Path getDataDirectory() {
+    return clusterDirectory.resolve("data").resolve(config.name());
+  }
+
+  public Path getLogFile() {
+    return clusterDirectory.resolve("logs").resolve(config.name() + ".log");
+  }
+
+  /** Returns the node's JVM, if it is running. */
+  public Optional<ProcessHandle> findProcess() {
+    String arguments = String.join(" ", getArguments());
+    try {
+      return ProcessHandle.of(Long.parseLong(Files.readString(getPidFile())))
+          .filter(process -> process.info().commandLine().orElse("").endsWith(arguments));
+    } catch (IOException | NumberFormatException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Starts the node in its own session, unless it is running, and returns its JVM. */
+  public ProcessHandle start() throws IOException {
+    Optional<ProcessHandle> running = findProcess();
+    if (running.isPresent()) {
+      return running.get();
+    }
+    Files.createDirectories(clusterDirectory.resolve("logs"));
+    ProcessBuilder builder =
+        JvmOptions.createProcessBuilder(JvmOptions.getNodeOptions(config.role()), getArguments())
+            .redirectInput(new File("/dev/null"))
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
+            .redirectErrorStream(true);
+    builder.command().addFirst("setsid");
+    Process process = builder.start();
+    Files.writeString(getPidFile(), Long.toString(process.pid()));
+    return process.toHandle();
+  }
+
+  /** Sends SIGTERM to the JVM, and then kills whatever outlives the shutdown timeout. */
+  public void stop() throws IOException, InterruptedException {
+    resume();
+    List<ProcessHandle> jvm = findProcess().stream().toList();
+    jvm.forEach(ProcessHandle::destroy);
+    waitForExit(jvm);
+    kill();
+  }
+
+  /** Sends SIGKILL to every process of the node, waits for their exit and frees shared memory. */
+  public void kill() throws InterruptedException {
+    SharedMemory memory = new SharedMemory();
+    // The second pass covers a process that was forked during the first.
+    for (int pass = 0; pass < 2; pass++) {
+      List<ProcessHandle> processes = listProcesses();
+      memory.killProcesses(processes);
+      waitForExit(processes);
+    }
+    // A backend that was forked just before its postmaster was killed exits by itself.
+    memory.awaitDetachment(SHUTDOWN_TIMEOUT);
+    memory.removeSegments();
+  }
+
+  /** Sends SIGSTOP to every process of the node. */
+  public void pause() throws IOException, InterruptedException {
+    sendSignal("STOP");
+    sendSignal("STOP");
+  }
+
+  /** Sends SIGCONT to every process of the node. */
+  public void resume() throws IOException, InterruptedException {
+    sendSignal("CONT");
+  }
+
+  /** Returns the postmasters that run in this node's data directory, even without their agent. */
+  public List<ProcessHandle> listPostmasters() {
+    List<ProcessHandle> postmasters = new ArrayList<>();
+    collectPostmasters(getDataDirectory().toFile(), postmasters);
+    return postmasters;
+  }
+
+  private static void collectPostmasters(File directory, List<ProcessHandle> postmasters) {
+    if (new File(directory, "PG_VERSION").exists()) {
+      findPostmaster(directory.toPath()).ifPresent(postmasters::add);
+      return;
+    }
+    File[] children = directory.listFiles(File::isDirectory);
+    for (File child : children == null ? new File[0] : children) {
+      collectPostmasters(child, postmasters);
+    }
+  }
+
+  private static Optional<ProcessHandle> findPostmaster(Path directory) {
+    try {
+      String pid =
+          Files.readString(directory.resolve("postmaster.pid")).lines().findFirst().orElse("");
+      // The working directory distinguishes the postmaster from a process that reuses its pid.
+      return Files.isSameFile(Path.of("/proc", pid, "cwd"), directory)
+          ? ProcessHandle.of(Long.parseLong(pid))
+          : Optional.empty();
+    } catch (IOException | InvalidPathException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns the JVM, the postmasters and their descendants. */
+  public List<ProcessHandle> listProcesses() {
+    List<ProcessHandle> processes = new ArrayList<>();
+    for (var root : Stream.concat(findProcess().stream(), listPostmasters().stream()).toList()) {
+      if (!processes.contains(root)) {
+        processes.add(root);
+        root.descendants().forEach(processes::add);
+      }
+    }
+    return processes;
+  }
+
+  private void sendSignal(String signal) throws IOException, InterruptedException {
+    // The shell's builtin requires no procps. Its exit code is nonzero if a process has exited.
+    List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$0\" \"$@\"", signal));
+    listProcesses().forEach(process -> command.add(Long.toString(process.pid())));
+    new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start().waitFor();
+  }
+
+  private static void waitForExit(List<ProcessHandle> processes) throws InterruptedException {
+    Polling.waitUntil(
+        SHUTDOWN_TIMEOUT,
+        Duration.ofMillis(10),
+        () -> processes.stream().noneMatch(ProcessHandle::isAlive));
+  }
+
+  private Path getPidFile() {
+    return getLogFile().resolveSibling(config.name() + ".pid");
+  }
+
+  private List<String> getArguments() {
+    return List.of("node", "run", config.name(), "--cluster", clusterDirectory.toString());
+  }
+}

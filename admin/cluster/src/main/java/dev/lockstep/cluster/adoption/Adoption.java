@@ -1,0 +1,154 @@
+package dev.lockstep.cluster.adoption;
+
+import dev.lockstep.client.CatalogCache;
+import dev.lockstep.client.ShardClient;
+import dev.lockstep.client.ShardMethods;
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.common.Parallel;
+import dev.lockstep.common.Polling;
+import dev.lockstep.core.metadata.CatalogCommand;
+import dev.lockstep.core.metadata.CatalogCommand.NewPartition;
+import dev.lockstep.core.metadata.CommandResult;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.TableSchema;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.external.TableSurvey;
+import dev.lockstep.rpc.RpcException;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/**
+ * Adopts and releases tables. Each takes effect through one metadata record, which the agents then
+ * follow, so a crash of any process leaves it either complete or without effect.
+ */
+public record Adoption(ClusterConnection cluster) {
+  private static final Duration SHARD_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Adopts the checked table, or registers the new partitions of one that is already adopted. */
+  public void adoptTable(FleetCheck check) throws IOException, InterruptedException {
+    TableSurvey reference = check.surveys().getFirst();
+    awaitCondition(
+        () -> !cluster.metadata().query(new Query.GetTopology(), SHARD_TIMEOUT).shards().isEmpty(),
+        "no coordinator has initialized the cluster");
+    Table existing = readCatalog().findTable(reference.definition().name()).orElse(null);
+    String requestId = UUID.randomUUID().toString();
+    executeCommand(
+        existing == null
+            ? new CatalogCommand.AdoptTable(
+                requestId, reference.definition(), reference.schema(), check.getPartitions())
+            : new CatalogCommand.CreatePartitions(
+                requestId, existing.tableId(), findNewPartitions(existing, check)));
+    long catalogVersion = readCatalog().version();
+    ShardClient shards = new ShardClient(cluster.rpcClient(), new CatalogCache(cluster.metadata()));
+    Parallel.forEach(
+        getShardIds(),
+        shardId -> {
+          try {
+            shards.call(
+                shardId,
+                ShardMethods.SYNC_CATALOG,
+                new ShardMethods.SyncRequest(shardId, catalogVersion),
+                SHARD_TIMEOUT);
+          } catch (RpcException failure) {
+            throw new IOException(
+                "the table is adopted, but shard %d does not serve it yet; see cluster status"
+                    .formatted(shardId),
+                failure);
+          }
+        });
+  }
+
+  /** The replicas of a cluster that has just started can exceed the default query timeout. */
+  private Catalog readCatalog() {
+    return cluster.metadata().query(new Query.GetCatalog(), SHARD_TIMEOUT);
+  }
+
+  private static List<NewPartition> findNewPartitions(Table table, FleetCheck check) {
+    TableSurvey reference = check.surveys().getFirst();
+    if (!table.definition().equals(reference.definition())
+        || !describeColumns(table.schema()).equals(describeColumns(reference.schema()))) {
+      throw new IllegalStateException(
+          "a table named \""
+              + table.name()
+              + "\" is adopted with another definition; release it first");
+    }
+    Set<NewPartition> partitions = new LinkedHashSet<>(check.getPartitions());
+    for (Partition known : table.partitions()) {
+      if (!partitions.remove(
+          new NewPartition(
+              known.name(), known.lowerBound(), known.upperBound(), known.shardId()))) {
+        throw new IllegalStateException(
+            "partition \"%s\" of shard %d was removed or modified outside Lockstep; release the table and adopt it again"
+                .formatted(known.name(), known.shardId()));
+      }
+    }
+    return List.copyOf(partitions);
+  }
+
+  private static List<String> describeColumns(TableSchema schema) {
+    return schema.columns().stream().map(TableSchema.Column::name).toList();
+  }
+
+  /** Stops managing a table. After the last one, waits until no server has Lockstep state. */
+  public void releaseTable(String tableName) throws IOException, InterruptedException {
+    Table table =
+        cluster
+            .metadata()
+            .query(new Query.GetCatalog())
+            .findTable(tableName)
+            .filter(Table::isAdopted)
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "no adopted table is named \"" + tableName + "\""));
+    executeCommand(new CatalogCommand.DropTable(UUID.randomUUID().toString(), table.tableId()));
+    if (cluster.metadata().query(new Query.GetCatalog()).tables().isEmpty()) {
+      Parallel.forEach(getShardIds(), this::awaitStateRemoval);
+    }
+  }
+
+  private void awaitStateRemoval(int shardId) throws IOException, InterruptedException {
+    String message =
+        "the table is released, but the agent of shard %d has not removed its state yet"
+            .formatted(shardId);
+    try (Connection connection = cluster.connectToPrimary(shardId)) {
+      awaitCondition(
+          () ->
+              Jdbc.queryOne(
+                  connection,
+                  "SELECT to_regnamespace('lockstep') IS NULL",
+                  row -> row.getBoolean(1)),
+          message);
+    } catch (SQLException failure) {
+      throw new IOException(message + ": " + failure.getMessage(), failure);
+    }
+  }
+
+  private static <E extends Exception> void awaitCondition(
+      Polling.Condition<E> condition, String timeoutMessage)
+      throws E, IOException, InterruptedException {
+    if (!Polling.waitUntil(SHARD_TIMEOUT, Duration.ofMillis(200), condition)) {
+      throw new IOException(timeoutMessage);
+    }
+  }
+
+  private void executeCommand(CatalogCommand command) {
+    if (cluster.metadata().execute(command) instanceof CommandResult.Rejected rejection) {
+      throw new IllegalStateException(rejection.message());
+    }
+  }
+
+  private List<Integer> getShardIds() {
+    return IntStream.range(0, cluster.config().shardCount()).boxed().toList();
+  }
+}

@@ -1,0 +1,99 @@
+package dev.lockstep.cluster.backup;
+
+import dev.lockstep.common.DurableFiles;
+import dev.lockstep.common.Json;
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.postgres.table.TableDdl;
+import dev.lockstep.postgres.table.TableInspector;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The description of a backup. It is written last, so a directory without it is incomplete.
+ *
+ * @param snapshotTime the instant whose committed state the backup contains, in ISO 8601
+ * @param unshardedObjects the pg_dump archive of the tables and routines that only shard 0 stores
+ * @param partitionFiles the rows of each partition, by partition id
+ */
+public record BackupManifest(
+    int formatVersion,
+    String snapshotTime,
+    List<TableEntry> tables,
+    BackupFile unshardedObjects,
+    Map<Long, PartitionFile> partitionFiles) {
+  static final int FORMAT_VERSION = 1;
+  private static final String FILE_NAME = "manifest.json";
+
+  /**
+   * A sharded table.
+   *
+   * @param definition the columns, constraints and indexes that a restore must reproduce
+   * @param unvalidatedConstraints the definitions of the NOT VALID constraints, by name
+   * @param sequencePositions the most advanced value that any shard has drawn, by sequence name
+   */
+  public record TableEntry(
+      Table table,
+      List<String> definition,
+      Map<String, String> unvalidatedConstraints,
+      Map<String, Long> sequencePositions) {}
+
+  /** Rows in the text format of COPY, compressed with gzip. */
+  public record PartitionFile(BackupFile file, long rowCount) {}
+
+  /** Returns the number of rows in sharded tables. */
+  public long getRowCount() {
+    return partitionFiles.values().stream().mapToLong(PartitionFile::rowCount).sum();
+  }
+
+  public List<BackupFile> getFiles() {
+    return Stream.concat(
+            Stream.of(unshardedObjects), partitionFiles.values().stream().map(PartitionFile::file))
+        .toList();
+  }
+
+  /** Returns the column list of a table's partition files. */
+  static String formatColumnList(Table table) {
+    return table.schema().columns().stream()
+        .filter(column -> !column.generated())
+        .map(column -> Sql.quoteIdentifier(column.name()))
+        .collect(Collectors.joining(", ", "(", ")"));
+  }
+
+  /** Reads {@link TableEntry#definition}, without the namespace, which depends on the cluster. */
+  static List<String> readDefinition(Connection shard, Table table) throws SQLException {
+    return TableInspector.readRelations(shard, new TableDdl(table.getNamespace(), table.name()))
+        .getFirst()
+        .definition()
+        .stream()
+        .map(line -> line.replace(table.getNamespace() + ".", ""))
+        .toList();
+  }
+
+  void writeFile(Path directory) throws IOException {
+    DurableFiles.writeAtomically(
+        directory.resolve(FILE_NAME),
+        Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
+  }
+
+  static BackupManifest readFile(Path directory) throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    if (!Files.exists(file)) {
+      throw new IOException(directory + " is not a complete backup: it has no " + FILE_NAME);
+    }
+    byte[] content = Files.readAllBytes(file);
+    int version = Json.MAPPER.readTree(content).path("formatVersion").asInt();
+    if (version != FORMAT_VERSION) {
+      throw new IOException(
+          "%s has format version %d; expected %d".formatted(file, version, FORMAT_VERSION));
+    }
+    return Json.fromBytes(content, BackupManifest.class);
+  }
+}

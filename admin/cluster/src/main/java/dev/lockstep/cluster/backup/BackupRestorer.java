@@ -1,0 +1,51 @@
+package dev.lockstep.cluster.backup;
+
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.backup.BackupManifest.TableEntry;
+import dev.lockstep.common.Parallel;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.postgres.server.PostgresInstallation;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Loads a verified backup into an empty cluster of any shard count, through its gateways. */
+public record BackupRestorer(Path directory, BackupManifest manifest) {
+  /** Reads the manifest in {@code directory}, and verifies the checksum of every file. */
+  public static BackupRestorer verifyBackup(Path directory)
+      throws IOException, InterruptedException {
+    BackupManifest manifest = BackupManifest.readFile(directory);
+    Parallel.forEach(manifest.getFiles(), file -> file.verifyChecksum(directory));
+    return new BackupRestorer(directory, manifest);
+  }
+
+  /** Restores all objects, and passes a description of each step to {@code progress}. */
+  public void restoreInto(ClusterConnection cluster, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    BackupWriter.checkSupervised(cluster);
+    List<Table> existing = cluster.metadata().query(new Query.GetCatalog()).tables();
+    if (!existing.isEmpty()) {
+      throw new IllegalStateException(
+          "a restore requires an empty cluster, but table \"%s\" exists"
+              .formatted(existing.getFirst().name()));
+    }
+    progress.accept("restoring unsharded objects");
+    new UnshardedObjects(PostgresInstallation.findInstallation(), directory)
+        .restoreObjects(cluster.getOperatorEndpoints().getFirst());
+    for (TableEntry entry : manifest.tables()) {
+      String name = entry.table().name();
+      progress.accept("restoring table " + name);
+      try {
+        new TableRestorer(cluster, this, entry).restoreTable();
+      } catch (SQLException | IOException failure) {
+        throw new IOException(
+            "the restore is incomplete at table \"%s\"; repeat it on an empty cluster: %s"
+                .formatted(name, failure.getMessage()),
+            failure);
+      }
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package dev.lockstep.cluster.backup;
+
+import dev.lockstep.client.BackupMethods;
+import dev.lockstep.client.ShardMethods;
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.SqlEndpoint;
+import dev.lockstep.common.Parallel;
+import dev.lockstep.common.Polling;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.rpc.RpcMethod;
+import dev.lockstep.wire.link.GlobalTransactionId;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt to take snapshots of all shards that show the same instant. Commits pause on every
+ * shard, decided cross-shard transactions finish, and only then are the snapshots taken. Not
+ * thread-safe.
+ */
+final class ClusterSnapshot implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterSnapshot.class);
+  private static final Duration RPC_TIMEOUT = Duration.ofSeconds(10);
+
+  /** {@code connection} is in autocommit mode, so it reads the current state. */
+  private record Primary(
+      int shardId, String nodeName, Connection connection, ShardSnapshot snapshot) {}
+
+  private final ClusterConnection cluster;
+  private final Catalog catalog;
+  private final String pauseId = UUID.randomUUID().toString();
+  private final Queue<AutoCloseable> resources = new ConcurrentLinkedQueue<>();
+  private List<Primary> primaries = List.of();
+  private Instant time = Instant.EPOCH;
+  private Duration pauseDuration = Duration.ZERO;
+
+  ClusterSnapshot(ClusterConnection cluster) {
+    this.cluster = cluster;
+    this.catalog = cluster.metadata().query(new Query.GetCatalog());
+  }
+
+  Catalog getCatalog() {
+    return catalog;
+  }
+
+  Instant getTime() {
+    return time;
+  }
+
+  /** Returns an upper bound of the time for which commits were paused. */
+  Duration getPauseDuration() {
+    return pauseDuration;
+  }
+
+  /** Returns the snapshots in the order of their shard ids. */
+  List<ShardSnapshot> getShards() {
+    return primaries.stream().map(Primary::snapshot).toList();
+  }
+
+  /** Returns an autocommit connection to each shard, in the order of their ids. */
+  List<Connection> getConnections() {
+    return primaries.stream().map(Primary::connection).toList();
+  }
+
+  /** Throws if DDL, a failover or {@code pauseTimeout} interrupts the attempt. */
+  void takeSnapshots(Duration pauseTimeout) throws IOException, InterruptedException {
+    primaries =
+        Parallel.map(cluster.metadata().query(new Query.GetTopology()).shards(), this::openPrimary);
+    // A first execution loads classes, which would lengthen the pause.
+    hasPartialCommit();
+    resumeCommits();
+    long startNanos = System.nanoTime();
+    boolean paused;
+    try {
+      paused =
+          pauseCommits(pauseTimeout)
+              && Polling.waitUntil(pauseTimeout, Duration.ofMillis(1), () -> !hasPartialCommit());
+      if (paused) {
+        time = Instant.now();
+        Parallel.forEach(getShards(), ShardSnapshot::takeSnapshot);
+      }
+    } catch (IOException failure) {
+      resumeCommits();
+      throw failure;
+    }
+    if (!resumeCommits() || !paused) {
+      throw new IOException(
+          "the shards did not pause their commits together within "
+              + pauseTimeout.toMillis()
+              + " ms");
+    }
+    pauseDuration = Duration.ofNanos(System.nanoTime() - startNanos);
+    Parallel.forEach(getShards(), shard -> shard.checkCatalog(catalog));
+  }
+
+  private Primary openPrimary(ShardPlacement placement) throws SQLException, IOException {
+    int shardId = placement.shardId();
+    String nodeName = placement.primary();
+    if (nodeName == null) {
+      throw new IOException("shard " + shardId + " has no primary");
+    }
+    var request = new ShardMethods.SyncRequest(shardId, catalog.version());
+    cluster.rpcClient().call(nodeName, ShardMethods.SYNC_CATALOG, request, RPC_TIMEOUT);
+    SqlEndpoint endpoint = cluster.getReplicaEndpoint(nodeName, shardId);
+    Connection connection = ShardSnapshot.openConnection(endpoint);
+    resources.add(connection);
+    ShardSnapshot snapshot = new ShardSnapshot(shardId, endpoint);
+    resources.add(snapshot);
+    snapshot.lockTables(catalog);
+    return new Primary(shardId, nodeName, connection, snapshot);
+  }
+
+  private boolean pauseCommits(Duration timeout) throws IOException, InterruptedException {
+    return callAll(
+        BackupMethods.PAUSE_COMMITS,
+        shardId -> new BackupMethods.PauseRequest(shardId, pauseId, timeout.toMillis()));
+  }
+
+  private boolean resumeCommits() throws IOException, InterruptedException {
+    return callAll(
+        BackupMethods.RESUME_COMMITS, shardId -> new BackupMethods.ResumeRequest(shardId, pauseId));
+  }
+
+  private <Q> boolean callAll(RpcMethod<Q, Boolean> method, IntFunction<Q> requests)
+      throws IOException, InterruptedException {
+    return !Parallel.map(
+            primaries,
+            primary ->
+                cluster
+                    .rpcClient()
+                    .call(
+                        primary.nodeName(), method, requests.apply(primary.shardId()), RPC_TIMEOUT))
+        .contains(false);
+  }
+
+  /** Returns whether a transaction has a commit record and is still prepared on some shard. */
+  private boolean hasPartialCommit() throws IOException, InterruptedException {
+    Map<Integer, List<GlobalTransactionId>> idsByDecider =
+        Parallel.map(getConnections(), ClusterSnapshot::readPreparedIds).stream()
+            .flatMap(List::stream)
+            .flatMap(Optional::stream)
+            .collect(Collectors.groupingBy(GlobalTransactionId::decisionShardId));
+    return Parallel.map(idsByDecider.values(), this::hasCommitRecord).contains(true);
+  }
+
+  private static List<Optional<GlobalTransactionId>> readPreparedIds(Connection connection)
+      throws SQLException {
+    return Jdbc.queryList(
+        connection,
+        "SELECT gid FROM pg_prepared_xacts",
+        row -> GlobalTransactionId.parse(row.getString(1)));
+  }
+
+  /** All {@code globalIds} have the same deciding shard. */
+  private boolean hasCommitRecord(List<GlobalTransactionId> globalIds) throws SQLException {
+    return Jdbc.queryOne(
+        primaries.get(globalIds.getFirst().decisionShardId()).connection(),
+        """
+        SELECT EXISTS (SELECT FROM lockstep_transaction.decision_v1
+          WHERE committed AND token_hash = ANY (?::text[]))
+        """,
+        row -> row.getBoolean(1),
+        (Object) globalIds.stream().map(GlobalTransactionId::tokenHash).toArray(String[]::new));
+  }
+
+  @Override
+  public void close() {
+    for (AutoCloseable resource : resources) {
+      try {
+        resource.close();
+      } catch (Exception failure) {
+        LOG.debug("closing a backup connection failed", failure);
+      }
+    }
+  }
+}

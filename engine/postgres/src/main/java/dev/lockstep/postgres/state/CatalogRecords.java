@@ -1,0 +1,81 @@
+package dev.lockstep.postgres.state;
+
+import dev.lockstep.common.Json;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.postgres.Jdbc;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** A shard's record of its tables and partitions, written in the transaction of their DDL. */
+public final class CatalogRecords {
+  private CatalogRecords() {}
+
+  /** Returns the names of the local partitions of a table, by partition id. */
+  public static Map<Long, String> readPartitions(Connection connection, long tableId)
+      throws SQLException {
+    return Jdbc.queryList(
+            connection,
+            "SELECT partition_id, partition_name FROM lockstep.managed_partition WHERE table_id ="
+                + " ?",
+            row -> Map.entry(row.getLong(1), row.getString(2)),
+            tableId)
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  public static void insertTable(Connection connection, Table table) throws SQLException {
+    Jdbc.update(
+        connection,
+        "INSERT INTO lockstep.managed_table VALUES (?, ?, ?, ?::text)",
+        table.tableId(),
+        table.name(),
+        Table.INITIAL_VERSION,
+        table.definition().adoptedNamespace());
+  }
+
+  public static void deleteTable(Connection connection, long tableId) throws SQLException {
+    Jdbc.update(connection, "DELETE FROM lockstep.managed_table WHERE table_id = ?", tableId);
+  }
+
+  public static void insertPartition(Connection connection, long tableId, Partition partition)
+      throws SQLException {
+    Jdbc.update(
+        connection,
+        "INSERT INTO lockstep.managed_partition VALUES (?, ?, ?)",
+        partition.partitionId(),
+        tableId,
+        partition.name());
+  }
+
+  public static void deletePartition(Connection connection, long partitionId) throws SQLException {
+    Jdbc.update(
+        connection, "DELETE FROM lockstep.managed_partition WHERE partition_id = ?", partitionId);
+  }
+
+  /** Makes statements stale that were routed by a catalog older than {@code catalogVersion}. */
+  public static void raiseMinimumVersion(Connection connection, long catalogVersion)
+      throws SQLException {
+    Jdbc.update(
+        connection, "UPDATE lockstep.shard_state SET minimum_catalog_version = ?", catalogVersion);
+  }
+
+  /** Records {@code catalog} for a recovery of the metadata, although it is only partly applied. */
+  public static void storePendingCatalog(Connection connection, Catalog catalog)
+      throws SQLException {
+    Jdbc.update(
+        connection, "UPDATE lockstep.shard_state SET catalog = ?::json", Json.toText(catalog));
+  }
+
+  /** Records that the local tables and partitions match {@code catalog}. */
+  public static void storeCatalog(Connection connection, Catalog catalog) throws SQLException {
+    Jdbc.update(
+        connection,
+        "UPDATE lockstep.shard_state SET catalog_version = ?, catalog = ?::json",
+        catalog.version(),
+        Json.toText(catalog));
+  }
+}

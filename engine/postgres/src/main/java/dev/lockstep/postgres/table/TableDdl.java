@@ -1,0 +1,185 @@
+package dev.lockstep.postgres.table;
+
+import static dev.lockstep.core.Sql.qualifyName;
+import static dev.lockstep.core.Sql.quoteIdentifier;
+
+import dev.lockstep.core.Namespaces;
+import dev.lockstep.core.SqlState;
+import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.WriterLocks;
+import dev.lockstep.postgres.change.plan.ReservedNames;
+import dev.lockstep.postgres.server.PostgresRole;
+import dev.lockstep.sql.Analyzer;
+import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.key.KeyCodec;
+import java.sql.Connection;
+import java.sql.SQLException;
+
+/** Creates and drops one managed table and its partitions, in the caller's transaction. */
+public record TableDdl(String namespace, String tableName) {
+  private static final String APPLICATION_ROLE = PostgresRole.APPLICATION.getRoleName();
+  private static final String GRANT_TABLE =
+      "GRANT SELECT, INSERT, UPDATE, DELETE, TRUNCATE ON %s TO " + APPLICATION_ROLE;
+
+  private static final String QUERY_HAS_LONG_READER =
+      """
+      SELECT EXISTS (
+        SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
+        WHERE granted AND mode = 'AccessShareLock' AND relation IN (?::regclass, ?::regclass)
+          AND datname = current_database() AND pid <> pg_backend_pid()
+          AND xact_start < clock_timestamp() - interval '1 s')
+      """;
+
+  public static TableDdl ofManagedTable(long tableId, String tableName) {
+    return new TableDdl(Namespaces.getLive(tableId), tableName);
+  }
+
+  /** Returns the quoted, qualified name of the parent table. */
+  public String getTable() {
+    return qualifyName(namespace, tableName);
+  }
+
+  static Statement.CreatePartitionedTable parseStatement(String sql) throws SQLException {
+    if (Analyzer.analyzeStatement(sql) instanceof Statement.CreatePartitionedTable statement) {
+      return statement;
+    }
+    throw SqlFailures.createRefusal("expected CREATE TABLE ... PARTITION BY RANGE (column)");
+  }
+
+  /** Creates the namespace and in it the parent table of a client's {@code createStatement}. */
+  public void createTable(
+      Connection connection,
+      String createStatement,
+      SequenceStride stride,
+      ReservedNames reservedNames)
+      throws SQLException {
+    String schema = quoteIdentifier(namespace);
+    Jdbc.execute(connection, "CREATE SCHEMA " + schema);
+    VerbatimSql.executeAll(connection, reservedNames.buildCreateStatements(namespace));
+    Jdbc.execute(
+        connection, parseStatement(createStatement).table().replaceIn(createStatement, getTable()));
+    VerbatimSql.executeAll(connection, reservedNames.buildDropStatements(namespace));
+    Jdbc.execute(connection, GRANT_TABLE.formatted(getTable()));
+    Jdbc.execute(connection, "GRANT USAGE ON SCHEMA " + schema + " TO " + APPLICATION_ROLE);
+    for (String sequence :
+        Jdbc.queryList(
+            connection,
+            "SELECT relname FROM pg_class WHERE relkind = 'S' AND relnamespace = ?::regnamespace",
+            row -> row.getString(1),
+            schema)) {
+      stride.restrictSequence(connection, qualifyName(namespace, sequence));
+      grantSequence(connection, qualifyName(namespace, sequence));
+    }
+  }
+
+  /** Lets clients use the sequence with the quoted, qualified name {@code sequence}. */
+  public static void grantSequence(Connection connection, String sequence) throws SQLException {
+    Jdbc.execute(
+        connection, "GRANT USAGE, SELECT ON SEQUENCE " + sequence + " TO " + APPLICATION_ROLE);
+  }
+
+  /** Creates a table and then attaches it, which unlike PARTITION OF waits for no reader. */
+  public void createPartition(Connection connection, Partition partition, KeyType keyType)
+      throws SQLException {
+    attachNewPartition(
+        connection,
+        partition,
+        keyType,
+        GRANT_TABLE.formatted(qualifyName(namespace, partition.name())));
+  }
+
+  /** Creates a partition of an adopted table, with the parent's owner, unless it exists. */
+  public void ensureAdoptedPartition(Connection connection, Partition partition, KeyType keyType)
+      throws SQLException {
+    if (!hasPartition(connection, partition.name())) {
+      AttachLock.lockParent(connection, getTable());
+      String owner =
+          Jdbc.queryOne(
+              connection,
+              "SELECT relowner::regrole FROM pg_class WHERE oid = ?::regclass",
+              row -> row.getString(1),
+              getTable());
+      attachNewPartition(
+          connection,
+          partition,
+          keyType,
+          "ALTER TABLE " + qualifyName(namespace, partition.name()) + " OWNER TO " + owner);
+    }
+  }
+
+  public boolean hasPartition(Connection connection, String partitionName) throws SQLException {
+    return Jdbc.queryOne(
+        connection,
+        "SELECT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = to_regclass(?) AND inhparent ="
+            + " to_regclass(?))",
+        row -> row.getBoolean(1),
+        qualifyName(namespace, partitionName),
+        getTable());
+  }
+
+  private void attachNewPartition(
+      Connection connection, Partition partition, KeyType keyType, String privilegeStatement)
+      throws SQLException {
+    String name = qualifyName(namespace, partition.name());
+    Jdbc.execute(
+        connection,
+        """
+        %1$s;
+        CREATE TABLE %2$s (LIKE %3$s INCLUDING DEFAULTS INCLUDING CONSTRAINTS INCLUDING GENERATED
+                           INCLUDING STORAGE INCLUDING COMPRESSION);
+        ALTER TABLE %3$s ATTACH PARTITION %2$s %4$s; %5$s
+        """
+            .formatted(
+                WriterLocks.SET_LONG_LOCK_TIMEOUT,
+                name,
+                getTable(),
+                formatBounds(partition, keyType),
+                privilegeStatement));
+  }
+
+  /** Drops a partition, or fails with 55P03 rather than hold up clients behind a long query. */
+  public void dropPartition(Connection connection, String partitionName) throws SQLException {
+    dropRelation(connection, qualifyName(namespace, partitionName));
+  }
+
+  /** Drops the table and its namespace, with the lock behavior of {@link #dropPartition}. */
+  public void dropTable(Connection connection) throws SQLException {
+    dropRelation(connection, getTable());
+    Jdbc.execute(connection, "DROP SCHEMA " + quoteIdentifier(namespace));
+  }
+
+  private void dropRelation(Connection connection, String relation) throws SQLException {
+    if (Jdbc.queryOne(
+        connection, QUERY_HAS_LONG_READER, row -> row.getBoolean(1), getTable(), relation)) {
+      // Each request for the lock would delay every client of the table until its timeout.
+      throw new SQLException(
+          "a long transaction delays the drop of " + relation, SqlState.LOCK_NOT_AVAILABLE);
+    }
+    Jdbc.execute(
+        connection,
+        """
+        %1$s; LOCK TABLE ONLY %2$s, %3$s IN SHARE UPDATE EXCLUSIVE MODE;
+        SET LOCAL lock_timeout = '40ms'; DROP TABLE %3$s
+        """
+            .formatted(WriterLocks.SET_LONG_LOCK_TIMEOUT, getTable(), relation));
+  }
+
+  /** Returns the FOR VALUES clause of {@code partition}. */
+  public static String formatBounds(Partition partition, KeyType keyType) {
+    return "FOR VALUES FROM (%s) TO (%s)"
+        .formatted(
+            formatBound(keyType, partition.lowerBound()),
+            formatBound(keyType, partition.upperBound()));
+  }
+
+  private static String formatBound(KeyType keyType, long bound) {
+    if (bound == Long.MIN_VALUE) {
+      return "MINVALUE";
+    }
+    return bound == Long.MAX_VALUE ? "MAXVALUE" : KeyCodec.formatConstant(keyType, bound);
+  }
+}

@@ -1,0 +1,115 @@
+package dev.lockstep.client;
+
+import dev.lockstep.client.ChangePreview.NodeDisk;
+import dev.lockstep.common.Parallel;
+import dev.lockstep.core.SqlState;
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.ShardEstimate;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.Topology;
+import dev.lockstep.rpc.RpcException;
+import dev.lockstep.sql.SqlException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Has one shard plan a change and all shards check it. Nothing is modified. Thread-safe. */
+record ChangePreflight(CatalogCache cache, ShardClient shards) {
+  private static final Duration PLAN_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration ESTIMATE_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_PLANNING_SHARD_COUNT = 4;
+
+  ChangePreview previewChange(Table table, ChangeRequest request) throws InterruptedException {
+    Topology topology = cache.refreshTopology();
+    ChangePlan plan = planChange(table, request, topology.shards().size());
+    List<Integer> shardIds = IntStream.range(0, topology.shards().size()).boxed().toList();
+    List<Optional<ShardMethods.EstimateResult>> results;
+    try {
+      results = Parallel.map(shardIds, shardId -> requestEstimate(shardId, table, plan));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    List<ShardEstimate> estimates = new ArrayList<>();
+    List<Integer> unreachableShardIds = new ArrayList<>();
+    Map<String, Long> freeBytes = new HashMap<>();
+    for (int shardId : shardIds) {
+      switch (results.get(shardId).orElse(null)) {
+        case ShardMethods.Estimated(ShardEstimate estimate, Map<String, Long> standbyFreeBytes) -> {
+          estimates.add(estimate);
+          Optional.ofNullable(topology.getShard(shardId).primary())
+              .ifPresent(primary -> freeBytes.merge(primary, estimate.freeDiskBytes(), Math::min));
+          standbyFreeBytes.forEach((node, bytes) -> freeBytes.merge(node, bytes, Math::min));
+        }
+        case ShardMethods.Refusal refusal -> throw createException(refusal);
+        case null -> unreachableShardIds.add(shardId);
+      }
+    }
+    return new ChangePreview(
+        table, plan, estimates, unreachableShardIds, sumDiskByNode(topology, estimates, freeBytes));
+  }
+
+  /** The candidates are spread over the shard ids, because adjacent shards share their nodes. */
+  private ChangePlan planChange(Table table, ChangeRequest request, int shardCount) {
+    String lastFailure = "the cluster is not initialized";
+    int stride = Math.ceilDiv(shardCount, MAX_PLANNING_SHARD_COUNT);
+    for (int shardId = 0; shardId < shardCount; shardId += stride) {
+      var planRequest =
+          new ShardMethods.PlanRequest(
+              shardId,
+              table.tableId(),
+              table.schemaVersion(),
+              request.statements(),
+              request.settings(),
+              request.options().strategy());
+      try {
+        return switch (shards.call(shardId, ShardMethods.PLAN_CHANGE, planRequest, PLAN_TIMEOUT)) {
+          case ShardMethods.Planned(ChangePlan plan) -> plan;
+          case ShardMethods.Refusal refusal -> throw createException(refusal);
+        };
+      } catch (RpcException failure) {
+        lastFailure = String.valueOf(failure.getMessage());
+      }
+    }
+    throw new SqlException(
+        SqlState.CANNOT_CONNECT_NOW, "no shard could validate the change: " + lastFailure, null);
+  }
+
+  private Optional<ShardMethods.EstimateResult> requestEstimate(
+      int shardId, Table table, ChangePlan plan) {
+    var request = new ShardMethods.EstimateRequest(shardId, table.tableId(), plan);
+    try {
+      return Optional.of(
+          shards.call(shardId, ShardMethods.ESTIMATE_CHANGE, request, ESTIMATE_TIMEOUT));
+    } catch (RpcException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static List<NodeDisk> sumDiskByNode(
+      Topology topology, List<ShardEstimate> estimates, Map<String, Long> freeBytes) {
+    Map<String, Long> extraBytes = new LinkedHashMap<>();
+    for (ShardEstimate estimate : estimates) {
+      for (String node : topology.getShard(estimate.shardId()).replicas()) {
+        extraBytes.merge(node, estimate.extraBytes(), Long::sum);
+      }
+    }
+    return extraBytes.entrySet().stream()
+        .flatMap(
+            extra ->
+                Optional.ofNullable(freeBytes.get(extra.getKey()))
+                    .map(free -> new NodeDisk(extra.getKey(), extra.getValue(), free))
+                    .stream())
+        .toList();
+  }
+
+  private static SqlException createException(ShardMethods.Refusal refusal) {
+    return new SqlException(refusal.sqlState(), refusal.message(), null);
+  }
+}

@@ -1,0 +1,147 @@
+package dev.lockstep.client;
+
+import dev.lockstep.common.ClusterConfig;
+import dev.lockstep.common.Json;
+import dev.lockstep.common.NodeConfig;
+import dev.lockstep.common.NodeRole;
+import dev.lockstep.core.metadata.Command;
+import dev.lockstep.core.metadata.CommandResult;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.metadata.ShardView;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.RpcClient;
+import dev.lockstep.rpc.RpcException;
+import dev.lockstep.rpc.RpcMethod;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends commands and linearizable queries to the metadata group. Commands are idempotent, so a call
+ * rotates through the replicas until one answers. It throws {@link MetadataUnavailableException}
+ * after its timeout or an interrupt. Thread-safe.
+ */
+public final class MetadataClient {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Close to the election timeout, so that a paused leader costs one attempt. */
+  private static final long FIRST_ATTEMPT_NANOS = Duration.ofMillis(700).toNanos();
+
+  private static final long MAX_ATTEMPT_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long MIN_ROTATION_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MAX_ROTATION_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long NO_OUTAGE = Long.MIN_VALUE;
+
+  private final RpcClient rpc;
+  private final List<NodeConfig> replicas;
+  private final AtomicInteger preferredIndex = new AtomicInteger();
+
+  private final AtomicLong outageStartNanos = new AtomicLong(NO_OUTAGE);
+  private final @Nullable MetadataWitness witness;
+
+  public MetadataClient(ClusterConfig cluster, RpcClient rpc) {
+    this(cluster, rpc, null);
+  }
+
+  private MetadataClient(ClusterConfig cluster, RpcClient rpc, @Nullable MetadataWitness witness) {
+    this.witness = witness;
+    this.rpc = rpc;
+    this.replicas = cluster.getNodes(NodeRole.METADATA);
+  }
+
+  /** Creates the client of a shard node, whose views pass through its {@link MetadataWitness}. */
+  public static MetadataClient createWithWitness(NodeContext context) throws IOException {
+    MetadataClient client =
+        new MetadataClient(context.cluster(), context.rpcClient(), new MetadataWitness(context));
+    // Shards send most of the queries, so they start at different replicas.
+    client.preferredIndex.set(
+        context.cluster().nodes().indexOf(context.node()) % client.replicas.size());
+    return client;
+  }
+
+  public CommandResult execute(Command command) {
+    return execute(command, DEFAULT_TIMEOUT);
+  }
+
+  public CommandResult execute(Command command, Duration timeout) {
+    return callGroup(MetadataMethods.EXECUTE, command, timeout);
+  }
+
+  public <R> R query(Query<R> query) {
+    return query(query, DEFAULT_TIMEOUT);
+  }
+
+  public <R> R query(Query<R> query, Duration timeout) {
+    long minimumPosition = witness == null ? 0 : witness.getPosition();
+    R result =
+        Json.MAPPER.convertValue(
+            callGroup(MetadataMethods.QUERY, new MetadataMethods.QueryRequest(query), timeout),
+            query.resultType());
+    if (witness != null
+        && query instanceof Query.GetShardView request
+        && result instanceof ShardView view) {
+      if (view.position() < minimumPosition) {
+        throw new MetadataUnavailableException(view.position(), minimumPosition);
+      }
+      witness.recordView(request.shardId(), view);
+    }
+    return result;
+  }
+
+  /**
+   * Returns a lower bound of the time since a primary of {@code shardId} last requested a serving
+   * lease. Any replica can grant one, so the future fails unless all of them answer.
+   */
+  public CompletableFuture<Duration> readLeaseAge(int shardId) {
+    return replicas.stream()
+        .map(
+            replica ->
+                rpc.callAsync(
+                    replica.name(), MetadataMethods.GET_LEASE_AGE, shardId, DEFAULT_TIMEOUT))
+        .reduce((first, second) -> first.thenCombine(second, Math::min))
+        .orElseThrow()
+        .thenApply(Duration::ofMillis);
+  }
+
+  /** Grows with the outage, because the retries of every node can saturate a restarting replica. */
+  private long computeRotationDelayNanos() {
+    long nowNanos = System.nanoTime();
+    long startNanos = outageStartNanos.updateAndGet(start -> start == NO_OUTAGE ? nowNanos : start);
+    return Math.clamp(
+        (nowNanos - startNanos) / 8, MIN_ROTATION_DELAY_NANOS, MAX_ROTATION_DELAY_NANOS);
+  }
+
+  private <Q, R> R callGroup(RpcMethod<Q, R> method, Q request, Duration timeout) {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    int firstIndex = preferredIndex.get();
+    for (int attempt = 0; ; attempt++) {
+      int index = (firstIndex + attempt) % replicas.size();
+      long remainingNanos = deadline - System.nanoTime();
+      // Attempts lengthen as the call ages, so that an overloaded group can answer.
+      long attemptNanos =
+          Math.clamp(
+              (timeout.toNanos() - remainingNanos) / 2, FIRST_ATTEMPT_NANOS, MAX_ATTEMPT_NANOS);
+      try {
+        Duration attemptTimeout = Duration.ofNanos(Math.min(attemptNanos, remainingNanos));
+        R response = rpc.call(replicas.get(index).name(), method, request, attemptTimeout);
+        preferredIndex.set(index);
+        outageStartNanos.set(NO_OUTAGE);
+        return response;
+      } catch (RpcException failure) {
+        if ((attempt + 1) % replicas.size() == 0) {
+          LockSupport.parkNanos(
+              Math.min(computeRotationDelayNanos(), deadline - System.nanoTime()));
+        }
+        if (System.nanoTime() - deadline >= 0 || Thread.currentThread().isInterrupted()) {
+          preferredIndex.compareAndSet(index, (index + 1) % replicas.size());
+          throw new MetadataUnavailableException(timeout, failure);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** JSON, durable files, tasks and the cluster configuration. */
+@NullMarked
+package dev.lockstep.common;
+
+import org.jspecify.annotations.NullMarked;

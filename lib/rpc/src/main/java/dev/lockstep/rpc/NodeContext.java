@@ -1,0 +1,44 @@
+package dev.lockstep.rpc;
+
+import dev.lockstep.common.ClusterConfig;
+import dev.lockstep.common.NodeConfig;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The configuration and shared services of one running node. */
+public record NodeContext(
+    NodeConfig node,
+    Path dataDirectory,
+    Credentials credentials,
+    RpcServer rpcServer,
+    RpcClient rpcClient,
+    PrometheusRegistry metrics)
+    implements AutoCloseable {
+  /** Reads the cluster file at or in {@code clusterPath} and opens the node's RPC port. */
+  public static NodeContext open(Path clusterPath, String nodeName, Path dataDirectory)
+      throws IOException {
+    ClusterConfig cluster = ClusterConfig.readFile(clusterPath);
+    NodeConfig node = cluster.getNode(nodeName);
+    Credentials credentials = new Credentials(ClusterConfig.resolveFile(clusterPath), nodeName);
+    return new NodeContext(
+        node,
+        Files.createDirectories(dataDirectory.toAbsolutePath()),
+        credentials,
+        new RpcServer(node.getBindAddress(node.getRpcPort()), credentials),
+        new RpcClient(cluster, credentials),
+        new PrometheusRegistry());
+  }
+
+  /** Returns the cluster configuration with the current address of every node. */
+  public ClusterConfig cluster() {
+    return rpcClient.getCluster();
+  }
+
+  @Override
+  public void close() {
+    rpcServer.close();
+    rpcClient.close();
+  }
+}

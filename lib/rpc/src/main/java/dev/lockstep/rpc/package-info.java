@@ -1,0 +1,5 @@
+/** Authenticated calls between nodes. */
+@NullMarked
+package dev.lockstep.rpc;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Cluster configuration and authenticated calls between nodes. */
-@NullMarked
-package dev.lockstep.rpc;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,123 @@
+package dev.lockstep.dashboard;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.lockstep.client.CatalogCache;
+import dev.lockstep.client.ChangeClient;
+import dev.lockstep.client.ChangeStatus;
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.ClusterStatus;
+import dev.lockstep.common.NodeRole;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.CoordinatorLease;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/**
+ * The resources under {@code /api}. None writes to the metadata. Each is read on demand and at most
+ * once a second, however many browsers are open. Thread-safe.
+ */
+final class DashboardApi {
+  private static final Duration CACHE_LIFETIME = Duration.ofSeconds(1);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+  private static final int MAX_CACHED_RESOURCE_COUNT = 32;
+  private static final int HISTORY_LIMIT = 50;
+  private static final String CHANGE_PREFIX = "changes/";
+
+  private final ClusterConnection connection;
+  private final CatalogCache catalog;
+  private final ChangeClient changes;
+  private final Cache<String, CompletableFuture<Object>> resources =
+      Caffeine.newBuilder()
+          .expireAfterWrite(CACHE_LIFETIME)
+          .maximumSize(MAX_CACHED_RESOURCE_COUNT)
+          .build();
+
+  /** The newest changes, newest first and without their progress. */
+  record History(CoordinatorLease lease, List<ChangeStatus> changes) {}
+
+  DashboardApi(ClusterConnection connection) {
+    this.connection = connection;
+    catalog = new CatalogCache(connection.metadata());
+    changes = new ChangeClient(connection.metadata(), connection.rpcClient(), catalog);
+  }
+
+  /** Returns a future that fails with {@link NoSuchElementException} for an unknown path. */
+  CompletableFuture<Object> getResource(String path) {
+    return resources.get(
+        path,
+        _ -> CompletableFuture.supplyAsync(() -> readResource(path), Thread::startVirtualThread));
+  }
+
+  private Object readResource(String path) {
+    if (path.startsWith(CHANGE_PREFIX)) {
+      return readChange(path.substring(CHANGE_PREFIX.length()));
+    }
+    return switch (path) {
+      case "changes" -> readHistory();
+      case "cluster" -> readClusterStatus();
+      case "writes" -> readWrites();
+      default -> throw new NoSuchElementException("resource " + path + " does not exist");
+    };
+  }
+
+  private History readHistory() {
+    return new History(
+        queryMetadata(new Query.GetSummary()).lease(),
+        queryMetadata(new Query.ListChanges(HISTORY_LIMIT)).changes().stream()
+            .map(change -> ChangeStatus.of(change, null))
+            .toList());
+  }
+
+  /** Unlike a status request, this writes no tombstone for an unknown {@code changeId}. */
+  private ChangeView readChange(String changeId) {
+    Change change =
+        queryMetadata(new Query.GetChange(changeId))
+            .findFirst()
+            .orElseThrow(
+                () -> new NoSuchElementException("change " + changeId + " is not recorded"));
+    return ChangeView.of(
+        change,
+        change.state() == ChangeState.RUNNING ? changes.readProgress(changeId, true) : null,
+        catalog.refreshCatalog(),
+        queryMetadata(new Query.GetTimeline()).events(),
+        System.currentTimeMillis());
+  }
+
+  private <R> R queryMetadata(Query<R> query) {
+    return connection.metadata().query(query, CALL_TIMEOUT);
+  }
+
+  private ClusterStatus readClusterStatus() {
+    try {
+      return ClusterStatus.readStatus(connection, false);
+    } catch (IOException | InterruptedException failure) {
+      throw new CompletionException(failure);
+    }
+  }
+
+  private WriteSeries readWrites() {
+    List<CompletableFuture<WriteSampler.Samples>> calls =
+        connection.config().getNodes(NodeRole.GATEWAY).stream()
+            .map(
+                node ->
+                    connection
+                        .rpcClient()
+                        .callAsync(
+                            node.name(), WriteSampler.GET_SAMPLES, node.name(), CALL_TIMEOUT))
+            .toList();
+    return WriteSeries.mergeSamples(
+        calls.stream()
+            .map(call -> call.exceptionally(_ -> null).join())
+            .filter(Objects::nonNull)
+            .toList(),
+        calls.size());
+  }
+}

@@ -1,0 +1,61 @@
+package dev.lockstep.gateway;
+
+import dev.lockstep.client.CatalogCache;
+import dev.lockstep.client.ChangeClient;
+import dev.lockstep.client.MetadataClient;
+import dev.lockstep.client.ShardClient;
+import dev.lockstep.gateway.frontend.ClientServer;
+import dev.lockstep.gateway.query.CrossShardExecutor;
+import dev.lockstep.gateway.routing.ShardDirectory;
+import dev.lockstep.gateway.routing.StatementCache;
+import dev.lockstep.gateway.session.EmptyCopyCache;
+import dev.lockstep.gateway.session.GatewayServices;
+import dev.lockstep.gateway.session.MemoryBudget;
+import dev.lockstep.gateway.session.RequestMetrics;
+import dev.lockstep.gateway.session.SettingValidator;
+import dev.lockstep.rpc.Metrics;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.wire.SocketListener;
+import java.io.IOException;
+
+/** A gateway process. It stores nothing: all state is in the metadata and on the shards. */
+public final class GatewayNode implements AutoCloseable {
+  private final ShardDirectory shards;
+  private final SocketListener listener;
+
+  private GatewayNode(NodeContext context) throws IOException {
+    MetadataClient metadata = new MetadataClient(context.cluster(), context.rpcClient());
+    CatalogCache catalogs = new CatalogCache(metadata);
+    shards = new ShardDirectory(context, catalogs);
+    GatewayServices services =
+        new GatewayServices(
+            metadata,
+            new ShardClient(context.rpcClient(), catalogs),
+            new ChangeClient(metadata, context.rpcClient(), catalogs),
+            new StatementCache(catalogs),
+            shards,
+            new CrossShardExecutor(),
+            new EmptyCopyCache(),
+            new SettingValidator(),
+            new RequestMetrics(context.metrics()),
+            new MemoryBudget(Runtime.getRuntime().maxMemory() / 3));
+    ClientServer clients = new ClientServer(services, context.credentials());
+    Metrics.registerGauge(
+        context.metrics(),
+        "lockstep_gateway_connections",
+        "Authenticated client connections",
+        clients::getConnectionCount);
+    listener =
+        new SocketListener(context.node().getBindAddress(context.node().getSqlPort()), clients);
+  }
+
+  public static GatewayNode start(NodeContext context) throws IOException {
+    return new GatewayNode(context);
+  }
+
+  @Override
+  public void close() {
+    listener.close();
+    shards.close();
+  }
+}

@@ -1,0 +1,21 @@
+package dev.lockstep.gateway.session;
+
+import dev.lockstep.client.ChangeClient;
+import dev.lockstep.client.MetadataClient;
+import dev.lockstep.client.ShardClient;
+import dev.lockstep.gateway.query.CrossShardExecutor;
+import dev.lockstep.gateway.routing.ShardDirectory;
+import dev.lockstep.gateway.routing.StatementCache;
+
+/** The thread-safe services that all client sessions of a gateway share. */
+public record GatewayServices(
+    MetadataClient metadata,
+    ShardClient shardClient,
+    ChangeClient changes,
+    StatementCache statements,
+    ShardDirectory shards,
+    CrossShardExecutor crossShard,
+    EmptyCopyCache emptyCopies,
+    SettingValidator settingValidator,
+    RequestMetrics metrics,
+    MemoryBudget memory) {}

@@ -1,0 +1,128 @@
+package dev.lockstep.metadata;
+
+import dev.lockstep.client.MetadataMethods;
+import dev.lockstep.common.Json;
+import dev.lockstep.common.NodeRole;
+import dev.lockstep.common.PeriodicTask;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.rpc.LeaderCandidate;
+import dev.lockstep.rpc.Metrics;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.NodeRelocation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A metadata process: serves {@link MetadataMethods} from its {@link RaftReplica}. Thread-safe. */
+public final class MetadataNode implements LeaderCandidate, NodeRelocation.Listener, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataNode.class);
+  private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(2);
+
+  private final NodeContext context;
+  private final ServingLeaseTracker servingLeases = new ServingLeaseTracker();
+  private final PeriodicTask supervisor =
+      new PeriodicTask("raft-supervisor", SUPERVISION_INTERVAL, this::restartClosedReplica);
+  private final ShardLossDriver shardLoss;
+  private volatile RaftReplica replica;
+  private boolean closed;
+
+  private MetadataNode(NodeContext context) throws IOException {
+    this.context = context;
+    this.replica = new RaftReplica(context, null);
+    this.shardLoss = new ShardLossDriver(context, () -> replica);
+  }
+
+  /** Starts the replica and registers its methods. */
+  public static MetadataNode start(NodeContext context) throws IOException {
+    MetadataNode node = new MetadataNode(context);
+    context
+        .rpcServer()
+        .register(MetadataMethods.EXECUTE, command -> node.replica.executeCommand(command));
+    context
+        .rpcServer()
+        .register(
+            MetadataMethods.QUERY,
+            request -> Json.MAPPER.valueToTree(node.executeQuery(request.query())));
+    context
+        .rpcServer()
+        .register(MetadataMethods.GET_LEASE_AGE, node.servingLeases::getLeaseAgeMillis);
+    context.rpcServer().register(RestoreRequest.METHOD, node::restoreReplica);
+    node.registerGauges();
+    node.supervisor.start();
+    node.shardLoss.start();
+    return node;
+  }
+
+  private <R> R executeQuery(Query<R> query) {
+    servingLeases.recordArrival(query);
+    shardLoss.recordQuery();
+    return replica.executeQuery(query);
+  }
+
+  private void registerGauges() {
+    Metrics.registerGauge(
+        context.metrics(),
+        "lockstep_metadata_caught_up",
+        "1 if the replica has caught up since it started",
+        () -> replica.isCaughtUp() ? 1 : 0);
+    Metrics.registerGauge(
+        context.metrics(),
+        "lockstep_metadata_term",
+        "The current Raft term",
+        () -> (double) replica.getInfo().getCurrentTerm());
+    Metrics.registerGauge(
+        context.metrics(),
+        "lockstep_metadata_applied_index",
+        "The index of the last applied Raft log entry",
+        () -> (double) replica.getInfo().getLastAppliedIndex());
+  }
+
+  @Override
+  public boolean isLeader() {
+    return replica.isLeader();
+  }
+
+  /** Restarts the Raft server if a peer moved, because Ratis never changes a peer's address. */
+  @Override
+  public synchronized void handleRelocation(NodeRelocation relocation) throws IOException {
+    if (relocation.nodes().stream().anyMatch(node -> node.role() == NodeRole.METADATA)) {
+      replica.close();
+      replica = new RaftReplica(context, null);
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    closed = true;
+    supervisor.close();
+    shardLoss.close();
+    replica.close();
+  }
+
+  /** Ratis closes its server after a failure of its log worker or its state machine updater. */
+  private synchronized void restartClosedReplica() throws IOException {
+    if (!closed && !replica.getInfo().isAlive()) {
+      LOG.warn("the Raft server has closed; restarting it");
+      replica.close();
+      replica = new RaftReplica(context, null);
+    }
+  }
+
+  private synchronized String restoreReplica(RestoreRequest request) throws IOException {
+    replica.close();
+    Path directory = RaftSettings.getStorageDirectory(context);
+    Path backup =
+        Files.move(
+            directory,
+            directory.resolveSibling("raft-before-recovery-" + System.currentTimeMillis()));
+    replica = new RaftReplica(context, request);
+    LOG.warn(
+        "index={} restored from the shards; the previous log is in {}",
+        request.snapshot().position(),
+        backup);
+    return backup.toString();
+  }
+}

@@ -1,0 +1,168 @@
+package dev.lockstep.metadata;
+
+import dev.lockstep.client.MetadataClient;
+import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.client.MetadataWitness;
+import dev.lockstep.client.ReplicaMethods;
+import dev.lockstep.client.ReplicaMethods.OfflineExport;
+import dev.lockstep.client.ShardMethods;
+import dev.lockstep.client.ShardMethods.ExportedState;
+import dev.lockstep.client.WitnessedPosition;
+import dev.lockstep.common.ClusterConfig;
+import dev.lockstep.common.NodeConfig;
+import dev.lockstep.common.NodeRole;
+import dev.lockstep.common.Parallel;
+import dev.lockstep.core.metadata.MetadataSnapshot;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.rpc.Credentials;
+import dev.lockstep.rpc.RpcClient;
+import dev.lockstep.rpc.RpcException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Rebuilds a metadata group that has lost a majority of its disks. */
+public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration REPLAY_TIMEOUT = Duration.ofHours(1);
+
+  /** The summary of a recovery; {@code backupDirectories} hold the replicas' previous logs. */
+  public record Result(
+      long epoch, int tableCount, int changeCount, List<String> backupDirectories) {}
+
+  /**
+   * Replaces the log of every replica. It requires every replica to be running, and of each shard
+   * the primary or all nodes, and can be repeated after a failure.
+   *
+   * @throws IllegalStateException before any modification, if a node does not answer or the group
+   *     has a quorum
+   */
+  public Result recoverGroup() throws InterruptedException {
+    List<NodeConfig> replicas = cluster.getNodes(NodeRole.METADATA);
+    checkNoQuorum();
+    List<ReplicaSurvey.Status> statuses = replicas.stream().map(this::readStatus).toList();
+    List<ExportedState> shards = exportShards();
+    List<WitnessedPosition> witnessed =
+        rpc.collectReplies(
+            cluster.getNodes(NodeRole.SHARD),
+            MetadataWitness.GET_POSITION,
+            Credentials.CLIENT_IDENTITY,
+            TIMEOUT);
+    long position =
+        SnapshotRebuilder.skipCounter(
+            LongStream.concat(
+                witnessed.stream().mapToLong(WitnessedPosition::index),
+                statuses.stream().mapToLong(ReplicaSurvey.Status::lastIndex)));
+    MetadataSnapshot snapshot =
+        new SnapshotRebuilder(shards, System.currentTimeMillis())
+            .buildSnapshot(
+                position,
+                IntStream.range(0, cluster.shardCount())
+                    .mapToObj(
+                        shardId ->
+                            ShardPlacement.createRecovered(
+                                shardId,
+                                cluster.getReplicas(shardId).stream()
+                                    .map(NodeConfig::name)
+                                    .toList()))
+                    .toList());
+    RestoreRequest request =
+        new RestoreRequest(
+            SnapshotRebuilder.skipCounter(
+                statuses.stream().mapToLong(ReplicaSurvey.Status::currentTerm)),
+            snapshot);
+    List<String> backups =
+        replicas.stream()
+            .map(node -> rpc.call(node.name(), RestoreRequest.METHOD, request, TIMEOUT))
+            .toList();
+    return new Result(
+        new MetadataClient(cluster, rpc)
+            .query(new Query.GetSummary(), TIMEOUT.multipliedBy(2))
+            .lease()
+            .epoch(),
+        snapshot.catalog().tables().size(),
+        snapshot.changes().size(),
+        backups);
+  }
+
+  private void checkNoQuorum() {
+    try {
+      new MetadataClient(cluster, rpc).query(new Query.GetSummary());
+    } catch (MetadataUnavailableException _) {
+      return;
+    }
+    throw new IllegalStateException("the metadata group has a quorum, so it requires no recovery");
+  }
+
+  private ReplicaSurvey.Status readStatus(NodeConfig replica) {
+    try {
+      return rpc.call(
+          replica.name(), DiskVerifier.GET_STATUS, Credentials.CLIENT_IDENTITY, TIMEOUT);
+    } catch (RpcException failure) {
+      throw new IllegalStateException(
+          "start "
+              + replica.name()
+              + " first, with an empty data directory if necessary: "
+              + failure.getMessage(),
+          failure);
+    }
+  }
+
+  /** Any shard may be the only one that has applied a COMMIT, so none can be skipped. */
+  private List<ExportedState> exportShards() throws InterruptedException {
+    try {
+      return Parallel.map(
+          IntStream.range(0, cluster.shardCount()).boxed().toList(), this::exportState);
+    } catch (IOException failure) {
+      throw new IllegalStateException(failure.getMessage(), failure);
+    }
+  }
+
+  private ExportedState exportState(int shardId) throws IOException, InterruptedException {
+    List<ExportedState> replies =
+        rpc.collectReplies(
+            cluster.getReplicas(shardId),
+            ShardMethods.EXPORT_STATE,
+            new ShardMethods.ExportRequest(shardId),
+            TIMEOUT);
+    if (replies.size() > 1) {
+      throw new IllegalStateException(
+          "%d nodes answered as the primary of shard %d; restart the nodes of that shard"
+              .formatted(replies.size(), shardId));
+    }
+    return replies.isEmpty() ? exportWithoutPrimary(shardId) : replies.getFirst();
+  }
+
+  /** Any replica may win the next election, so the state is that of the most advanced of all. */
+  private ExportedState exportWithoutPrimary(int shardId) throws IOException, InterruptedException {
+    OfflineExport newest =
+        Collections.max(
+            Parallel.map(cluster.getReplicas(shardId), node -> exportReplica(node, shardId)),
+            Comparator.comparing(OfflineExport::position)
+                .thenComparing(export -> export.state() != null));
+    if (newest.state() == null) {
+      throw new IllegalStateException("cannot read shard " + shardId + ": " + newest.problem());
+    }
+    return newest.state();
+  }
+
+  private OfflineExport exportReplica(NodeConfig node, int shardId) {
+    try {
+      return rpc.call(
+          node.name(),
+          ReplicaMethods.EXPORT_OFFLINE,
+          new ShardMethods.ExportRequest(shardId),
+          REPLAY_TIMEOUT);
+    } catch (RpcException failure) {
+      throw new IllegalStateException(
+          "shard %d has no primary; start %s first, with an empty data directory if necessary: %s"
+              .formatted(shardId, node.name(), failure.getMessage()),
+          failure);
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.lockstep.metadata;
+
+import dev.lockstep.common.Json;
+import dev.lockstep.core.metadata.Command;
+import dev.lockstep.core.metadata.CommandResult;
+import dev.lockstep.core.metadata.LeaseCommand;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.metadata.RejectionCode;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.RequestDeclinedException;
+import java.io.IOException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Ratis server on one storage directory. The leader executes commands; every replica that has
+ * caught up serves linearizable queries. Thread-safe.
+ */
+final class RaftReplica implements AutoCloseable {
+  private static final long COMMIT_TIMEOUT_SECONDS = 5;
+
+  private final VoteGate gate = new VoteGate();
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicLong callCount = new AtomicLong();
+  private final RaftStateMachine stateMachine;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final ReadBarrier readBarrier;
+  private final RedundancyBarrier redundancyBarrier;
+  private final DiskVerifier diskVerifier;
+
+  /**
+   * Starts the server. A non-null {@code seed} becomes the first snapshot of an empty directory.
+   */
+  RaftReplica(NodeContext context, @Nullable RestoreRequest seed) throws IOException {
+    RaftGroup group = RaftSettings.createGroup(context.cluster());
+    RaftDisk disk = new RaftDisk(context);
+    stateMachine = new RaftStateMachine(seed);
+    FollowerRegistry followers = new FollowerRegistry();
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(context.node().name()))
+            .setGroup(group)
+            .setStateMachine(stateMachine)
+            .setProperties(RaftSettings.createProperties(context))
+            .setParameters(RaftSettings.createParameters(context.credentials(), gate, followers))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .build();
+    // Ratis keeps the first address of a peer, so those of the cluster file override the log's.
+    server.getServerRpc().addRaftPeers(group.getPeers());
+    try {
+      server.start();
+      division = server.getDivision(group.getGroupId());
+    } catch (IOException | RuntimeException failure) {
+      // The next attempt needs the port and the storage lock.
+      server.close();
+      throw failure;
+    }
+    readBarrier = new ReadBarrier(context, division, gate, followers);
+    redundancyBarrier = new RedundancyBarrier(context, division, followers);
+    diskVerifier = new DiskVerifier(context, division, disk, gate, readBarrier);
+    if (seed != null) {
+      disk.markAsCurrent();
+    }
+    diskVerifier.start();
+  }
+
+  DivisionInfo getInfo() {
+    return division.getInfo();
+  }
+
+  boolean isCaughtUp() {
+    return gate.isOpen();
+  }
+
+  boolean isLeader() {
+    return gate.isOpen() && division.getInfo().isLeaderReady();
+  }
+
+  <R> R executeQuery(Query<R> query) {
+    if (!gate.isOpen()) {
+      throw new RequestDeclinedException(
+          "this replica has not caught up since it started; see its log");
+    }
+    readBarrier.waitUntilCurrent();
+    R result = stateMachine.queryLocalState(query);
+    redundancyBarrier.waitUntilRedundant(stateMachine.getLastCriticalEntry());
+    return result;
+  }
+
+  CommandResult executeCommand(Command command)
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    if (!isLeader()) {
+      throw new RequestDeclinedException("this replica is not the leader");
+    }
+    Message entry = RaftStateMachine.encodeCommand(command);
+    if (entry.size() > RaftSettings.MAX_COMMAND_BYTES) {
+      return new CommandResult.Rejected(
+          RejectionCode.INVALID_ARGUMENT,
+          "the command has %d bytes; the limit is %d"
+              .formatted(entry.size(), RaftSettings.MAX_COMMAND_BYTES));
+    }
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setCallId(callCount.incrementAndGet())
+            .setServerId(server.getId())
+            .setGroupId(division.getMemberId().getGroupId())
+            .setType(RaftClientRequest.writeRequestType())
+            .setMessage(entry)
+            .build();
+    RaftClientReply reply =
+        server.submitClientRequestAsync(request).get(COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    if (!reply.isSuccess()) {
+      throw reply.getException();
+    }
+    if (!(command instanceof LeaseCommand.RenewLease)) {
+      redundancyBarrier.waitUntilRedundant(stateMachine.getLastCriticalEntry());
+    }
+    return Json.fromBytes(reply.getMessage().getContent().toByteArray(), CommandResult.class);
+  }
+
+  @Override
+  public void close() throws IOException {
+    diskVerifier.close();
+    server.close();
+  }
+}

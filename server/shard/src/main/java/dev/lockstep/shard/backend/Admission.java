@@ -1,0 +1,101 @@
+package dev.lockstep.shard.backend;
+
+import dev.lockstep.shard.primary.PrimaryContext;
+import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.Versions;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The conditions, other than the gate, under which a primary serves statements. Thread-safe. */
+public final class Admission {
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(2);
+
+  private final PrimaryContext primary;
+  private final ServingAuthority authority;
+  private final CommitBarrier commitBarrier = new CommitBarrier();
+  private final AtomicLong unreplicatedCommitCount = new AtomicLong();
+  private final AtomicLong confirmedCommitCount = new AtomicLong();
+
+  public Admission(PrimaryContext primary, ServingAuthority authority) {
+    this.primary = primary;
+    this.authority = authority;
+  }
+
+  public List<String> getLiveNamespaces() {
+    return authority.getLiveNamespaces();
+  }
+
+  /** Throws ABORTED unless this replica is the primary and all that it shows has replicated. */
+  public void checkServing() {
+    if (!confirmReplication() || !authority.confirmPrimary()) {
+      throw new LinkException(
+          LinkException.Kind.ABORTED, "shard " + primary.shardId() + " has no confirmed primary");
+    }
+  }
+
+  public ServingAuthority.Verdict checkVersions(Versions versions) {
+    return versions.dependsOnCatalog()
+        ? authority.checkVersions(versions)
+        : ServingAuthority.Verdict.CURRENT;
+  }
+
+  /** Waits while the shard is behind {@code versions}; throws STALE, or ABORTED on a timeout. */
+  public void awaitVersions(Versions versions) throws InterruptedException {
+    ServingAuthority.Verdict verdict = checkVersions(versions);
+    if (verdict == ServingAuthority.Verdict.BEHIND) {
+      authority.awaitVersions(versions, CATCH_UP_TIMEOUT);
+      verdict = checkVersions(versions);
+    }
+    if (verdict == ServingAuthority.Verdict.STALE) {
+      throw new LinkException(
+          LinkException.Kind.STALE,
+          "the schema on shard %d is newer than catalog version %d"
+              .formatted(primary.shardId(), versions.catalogVersion()));
+    } else if (verdict == ServingAuthority.Verdict.BEHIND) {
+      throw new LinkException(
+          LinkException.Kind.ABORTED,
+          "shard %d cannot confirm catalog version %d with the metadata"
+              .formatted(primary.shardId(), versions.catalogVersion()));
+    }
+  }
+
+  public CommitBarrier getCommitBarrier() {
+    return commitBarrier;
+  }
+
+  /** Returns whether the pause lasted until now, and every earlier commit has replicated. */
+  public boolean resumeCommits(String pauseId) {
+    return commitBarrier.resumeCommits(pauseId)
+        && primary.replication().confirmReplication(REPLICATION_TIMEOUT);
+  }
+
+  /** Stops admission until a later write has replicated. */
+  public void recordUnreplicatedCommit() {
+    unreplicatedCommitCount.incrementAndGet();
+  }
+
+  /** Throws OUTCOME_UNKNOWN if the last commit of {@code connection} has not replicated. */
+  public void checkReplicated(BackendConnection connection) {
+    if (connection.pollUnreplicatedCommit()) {
+      recordUnreplicatedCommit();
+      if (!confirmReplication()) {
+        throw new LinkException(
+            LinkException.Kind.OUTCOME_UNKNOWN,
+            "a commit on shard " + primary.shardId() + " has not replicated");
+      }
+    }
+  }
+
+  private boolean confirmReplication() {
+    long commitCount = unreplicatedCommitCount.get();
+    if (commitCount > confirmedCommitCount.get()) {
+      if (!primary.replication().confirmReplication(REPLICATION_TIMEOUT)) {
+        return false;
+      }
+      confirmedCommitCount.accumulateAndGet(commitCount, Math::max);
+    }
+    return true;
+  }
+}

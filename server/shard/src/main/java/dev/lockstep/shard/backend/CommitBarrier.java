@@ -1,0 +1,70 @@
+package dev.lockstep.shard.backend;
+
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delays the commits of a shard's clients while a backup takes its snapshots. A pause ends by
+ * itself, so a backup process that fails cannot block the shard. Thread-safe.
+ */
+public final class CommitBarrier {
+  private int runningCommitCount;
+  private @Nullable String pauseId;
+  private long deadlineNanos;
+
+  /** Waits for the end of a pause. The caller then commits and calls {@link #exitCommit}. */
+  synchronized void enterCommit() throws InterruptedIOException {
+    try {
+      while (isPaused()) {
+        awaitNotification();
+      }
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while commits were paused");
+    }
+    runningCommitCount++;
+  }
+
+  synchronized void exitCommit() {
+    if (--runningCommitCount == 0 && pauseId != null) {
+      notifyAll();
+    }
+  }
+
+  /** Starts a pause of at most {@code timeout}; returns whether all running commits ended in it. */
+  public synchronized boolean pauseCommits(String id, Duration timeout)
+      throws InterruptedException {
+    if (!isPaused()) {
+      pauseId = id;
+      deadlineNanos = System.nanoTime() + timeout.toNanos();
+    }
+    while (isPausedBy(id) && runningCommitCount > 0) {
+      awaitNotification();
+    }
+    return isPausedBy(id);
+  }
+
+  /** Ends the pause {@code id}, and returns whether it has lasted until now. */
+  synchronized boolean resumeCommits(String id) {
+    if (!isPausedBy(id)) {
+      return false;
+    }
+    pauseId = null;
+    notifyAll();
+    return true;
+  }
+
+  private boolean isPausedBy(String id) {
+    return id.equals(pauseId) && isPaused();
+  }
+
+  private boolean isPaused() {
+    return pauseId != null && deadlineNanos - System.nanoTime() > 0;
+  }
+
+  private void awaitNotification() throws InterruptedException {
+    TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+  }
+}

@@ -1,0 +1,125 @@
+package dev.lockstep.shard.backend;
+
+import dev.lockstep.postgres.server.PostgresLogin;
+import dev.lockstep.wire.link.LinkException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** A bounded LIFO pool of connections to the local PostgreSQL. Thread-safe. */
+public final class ConnectionPool implements AutoCloseable {
+  private static final Duration ACQUIRE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+
+  private record IdleConnection(BackendConnection connection, long releaseNanos) {}
+
+  /** Uses a connection without keeping it. */
+  @FunctionalInterface
+  public interface ConnectionAction<T> {
+    T apply(BackendConnection connection) throws IOException;
+  }
+
+  private final int shardId;
+  private final PostgresLogin login;
+  private final TableGate gate;
+  private final int capacity;
+  private final Semaphore permits;
+  private final Set<BackendConnection> connections = ConcurrentHashMap.newKeySet();
+  private final Deque<IdleConnection> idleConnections = new ConcurrentLinkedDeque<>();
+  private volatile long retirementNanos = System.nanoTime();
+  private volatile boolean closed;
+
+  public ConnectionPool(int shardId, PostgresLogin login, TableGate gate, int capacity) {
+    this.gate = gate;
+    this.shardId = shardId;
+    this.login = login;
+    this.capacity = capacity;
+    this.permits = new Semaphore(capacity, true);
+  }
+
+  public int getCapacity() {
+    return capacity;
+  }
+
+  BackendConnection acquireConnection() throws IOException, InterruptedException {
+    if (!permits.tryAcquire(ACQUIRE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+      throw new LinkException(
+          LinkException.Kind.OVERLOADED,
+          "all %d sessions of shard %d have been in use for %d s"
+              .formatted(capacity, shardId, ACQUIRE_TIMEOUT.toSeconds()));
+    }
+    IdleConnection idle = idleConnections.pollFirst();
+    if (idle != null) {
+      return idle.connection();
+    }
+    try {
+      BackendConnection connection = new BackendConnection(login, gate);
+      connections.add(connection);
+      if (closed) {
+        connection.close();
+      }
+      return connection;
+    } catch (IOException | RuntimeException failure) {
+      permits.release();
+      throw failure;
+    }
+  }
+
+  public <T> T callWithConnection(ConnectionAction<T> action)
+      throws IOException, InterruptedException {
+    BackendConnection connection = acquireConnection();
+    try {
+      return action.apply(connection);
+    } catch (IOException failure) {
+      connection.close();
+      throw failure;
+    } finally {
+      releaseConnection(connection);
+    }
+  }
+
+  /** Returns {@code connection} to the pool, or discards it if it is closed or in a transaction. */
+  void releaseConnection(BackendConnection connection) {
+    if (connection.isClosed() || connection.isInTransaction()) {
+      discardConnection(connection);
+    } else {
+      idleConnections.addFirst(new IdleConnection(connection, System.nanoTime()));
+    }
+    permits.release();
+  }
+
+  /** Makes each connection that has been in use since before {@code nanos} close on release. */
+  public void retireLeasesBefore(long nanos) {
+    retirementNanos = nanos;
+  }
+
+  boolean isLeaseRetired(long acquiredNanos) {
+    return acquiredNanos - retirementNanos < 0;
+  }
+
+  public void closeIdleConnections() {
+    long now = System.nanoTime();
+    for (IdleConnection idle : List.copyOf(idleConnections)) {
+      if (now - idle.releaseNanos() > IDLE_TIMEOUT.toNanos() && idleConnections.remove(idle)) {
+        discardConnection(idle.connection());
+      }
+    }
+  }
+
+  private void discardConnection(BackendConnection connection) {
+    connections.remove(connection);
+    connection.close();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    connections.forEach(BackendConnection::close);
+  }
+}

@@ -1,0 +1,38 @@
+package dev.lockstep.shard.backend;
+
+import dev.lockstep.wire.link.Versions;
+import java.time.Duration;
+import java.util.List;
+
+/** Decides whether a primary may serve a statement. Thread-safe. */
+public interface ServingAuthority {
+  /** The relation of a statement's versions to the shard's. */
+  enum Verdict {
+    CURRENT,
+    /** The gateway must refresh its catalog. */
+    STALE,
+    /** The shard must first apply a newer catalog, swap, or renew its serving lease. */
+    BEHIND
+  }
+
+  /**
+   * Does not block; called for every statement, inside the gate. The result must reflect a swap
+   * before the gate reopens.
+   */
+  Verdict checkVersions(Versions versions);
+
+  /** Waits, outside the gate, until the verdict is not BEHIND or {@code timeout} has elapsed. */
+  void awaitVersions(Versions versions, Duration timeout) throws InterruptedException;
+
+  /**
+   * Returns whether this replica was the primary at some instant during the call. Does not block
+   * while the serving lease is valid.
+   */
+  boolean confirmPrimary();
+
+  /** Returns the live namespaces of all tables. Called for every statement. */
+  List<String> getLiveNamespaces();
+
+  /** Returns the quoted, qualified names of all tables. */
+  List<String> getTableNames();
+}

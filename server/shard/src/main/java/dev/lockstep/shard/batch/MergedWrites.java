@@ -1,0 +1,73 @@
+package dev.lockstep.shard.batch;
+
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.link.BoundStatement;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The statements of a batch after adjacent executions of the same INSERT have been merged. */
+final class MergedWrites {
+  /** {@code merger} is null for a write that runs unchanged. */
+  private record Group(BoundStatement statement, int writeCount, @Nullable InsertMerger merger) {}
+
+  private final List<Group> groups = new ArrayList<>();
+
+  MergedWrites(List<WriteRequest> writes) {
+    for (int start = 0; start < writes.size(); start += groups.getLast().writeCount()) {
+      groups.add(mergePrefix(writes.subList(start, writes.size())));
+    }
+  }
+
+  /** Makes mergeable writes adjacent. The writes of a batch are concurrent: any order is valid. */
+  static List<WriteRequest> sortByStatement(List<WriteRequest> writes) {
+    Map<@Nullable InsertMerger, List<WriteRequest>> groups = new LinkedHashMap<>();
+    writes.forEach(
+        write -> groups.computeIfAbsent(write.merger(), _ -> new ArrayList<>()).add(write));
+    List<WriteRequest> sorted = new ArrayList<>(writes.size());
+    groups.values().forEach(sorted::addAll);
+    return sorted;
+  }
+
+  private static Group mergePrefix(List<WriteRequest> writes) {
+    InsertMerger merger = writes.getFirst().merger();
+    if (merger != null) {
+      int availableCount = 1;
+      while (availableCount < writes.size() && merger.equals(writes.get(availableCount).merger())) {
+        availableCount++;
+      }
+      int writeCount = merger.selectWriteCount(availableCount);
+      if (writeCount > 1) {
+        return new Group(merger.mergeWrites(writes.subList(0, writeCount)), writeCount, merger);
+      }
+    }
+    return new Group(writes.getFirst().statement(), 1, null);
+  }
+
+  List<BoundStatement> getStatements() {
+    return groups.stream().map(Group::statement).toList();
+  }
+
+  /** Returns the responses per write, or null if a merged statement's cannot be attributed. */
+  WritePipeline.@Nullable Responses splitResponses(WritePipeline.Responses responses) {
+    List<List<Message>> results = new ArrayList<>();
+    int statementCount = responses.results().size();
+    for (int index = 0; index < statementCount; index++) {
+      Group group = groups.get(index);
+      List<Message> result = responses.results().get(index);
+      List<List<Message>> parts =
+          group.merger() == null
+              ? List.of(result)
+              : group.merger().splitResult(result, group.writeCount());
+      if (parts == null) {
+        return null;
+      }
+      results.addAll(parts);
+    }
+    return responses.failure() != null && groups.get(statementCount).merger() != null
+        ? null
+        : new WritePipeline.Responses(results, responses.failure());
+  }
+}

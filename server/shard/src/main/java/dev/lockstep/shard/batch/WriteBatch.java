@@ -1,0 +1,266 @@
+package dev.lockstep.shard.batch;
+
+import dev.lockstep.shard.backend.BackendConnection;
+import dev.lockstep.shard.backend.ConnectionLease;
+import dev.lockstep.shard.backend.ConnectionPool;
+import dev.lockstep.shard.backend.ServingAuthority;
+import dev.lockstep.shard.batch.WritePipeline.Failure;
+import dev.lockstep.shard.resources.ShardResources;
+import dev.lockstep.shard.routine.IndirectAccessGuard;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.StatementTemplate;
+import dev.lockstep.wire.link.Versions;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Commits the writes of different clients in one transaction, and gives each the result that it
+ * would have had alone. After an error the transaction is rolled back and the writes before the
+ * failed one are committed first, so an error is reported only if it occurs against committed data.
+ * A write that waits for a row lock is returned to the gateway, which repeats it in a session.
+ * Replies are buffered, not flushed. Not thread-safe.
+ */
+final class WriteBatch {
+  /** A batched write addresses rows by a unique key, so a plan for each execution gains nothing. */
+  private static final Map<String, String> BATCH_SETTINGS =
+      Map.of(
+          "lock_timeout",
+          "20ms",
+          "statement_timeout",
+          "500ms",
+          "plan_cache_mode",
+          "force_generic_plan",
+          // A plan that is cached while the partition is empty must not scan it later.
+          "enable_seqscan",
+          "off");
+
+  /** Applies after one row lock has timed out, because later writes may wait for the same row. */
+  private static final String REDUCED_LOCK_TIMEOUT = "1ms";
+
+  private static final int MAX_TABLE_LOCK_TIMEOUTS = 25;
+  private static final Message REQUIRES_SESSION =
+      new LinkException(LinkException.Kind.REQUIRES_SESSION, "the write exceeds a limit of batches")
+          .toMessage();
+
+  private static final Message SWAP_STARTED =
+      new LinkException(
+              LinkException.Kind.STALE, "the swap of a committed schema change has started")
+          .toMessage();
+
+  private final ShardResources resources;
+  private final ConnectionPool pool;
+  private final List<WriteRequest> unanswered;
+  private final Consumer<WriteRequest> versionMismatchHandler;
+  private final Map<String, String> settings;
+  private int tableLockTimeoutCount;
+  private boolean rowLockTimedOut;
+  private boolean mergesInserts = true;
+
+  WriteBatch(
+      ShardResources resources,
+      ConnectionPool pool,
+      List<WriteRequest> requests,
+      Consumer<WriteRequest> versionMismatchHandler) {
+    this.resources = resources;
+    this.pool = pool;
+    this.unanswered = MergedWrites.sortByStatement(requests);
+    this.versionMismatchHandler = versionMismatchHandler;
+    settings = new HashMap<>(requests.getFirst().settings());
+    settings.putAll(BATCH_SETTINGS);
+  }
+
+  /** Answers every write or passes it to the version mismatch handler. */
+  void commitWrites() {
+    Set<Long> tableIds = new HashSet<>();
+    unanswered.forEach(
+        request -> request.getVersions().tables().forEach(table -> tableIds.add(table.tableId())));
+    try (ConnectionLease lease = new ConnectionLease(pool, resources.getAdmission())) {
+      resources.getAdmission().checkServing();
+      returnUncheckedWrites();
+      if (tableIds.stream().anyMatch(resources.getGate()::isClosed)) {
+        refuseOutdatedWrites();
+      }
+      if (unanswered.isEmpty()) {
+        return;
+      }
+      resources.getGate().enterTables(lease, tableIds);
+      try {
+        unanswered.removeIf(this::deferUnlessCurrent);
+        for (int writeCount = unanswered.size(); writeCount > 0; ) {
+          writeCount = runTransaction(lease, writeCount);
+        }
+      } catch (IOException | RuntimeException failure) {
+        lease.getConnection().close();
+        throw failure;
+      } finally {
+        resources.getGate().exitTables(lease, tableIds);
+      }
+    } catch (IOException | InterruptedException | RuntimeException failure) {
+      answerWrites(
+          unanswered.size(),
+          new LinkException(
+                  LinkException.Kind.ABORTED,
+                  "shard %d did not execute the write: %s"
+                      .formatted(resources.getShardId(), failure.getMessage()))
+              .toMessage());
+    }
+  }
+
+  boolean hasRowLockTimedOut() {
+    return rowLockTimedOut;
+  }
+
+  /** On an external server, a write that can run a routine is checked in a session. */
+  private void returnUncheckedWrites() throws IOException {
+    IndirectAccessGuard guard = resources.getAccessGuard();
+    if (guard == null) {
+      return;
+    }
+    Set<String> acceptedSql = new HashSet<>();
+    for (int index = unanswered.size() - 1; index >= 0; index--) {
+      StatementTemplate template = unanswered.get(index).statement().template();
+      if (acceptedSql.contains(template.sql()) || guard.isSelfContained(template)) {
+        acceptedSql.add(template.sql());
+      } else {
+        returnToGateway(index);
+      }
+    }
+  }
+
+  /**
+   * A gate closes only for a committed change, so the version that is still current here is about
+   * to be refused. Refusing it now lets the gateways read the new catalog during the swap.
+   */
+  private void refuseOutdatedWrites() {
+    for (int index = unanswered.size() - 1; index >= 0; index--) {
+      Versions versions = unanswered.get(index).getVersions();
+      if (versions.tables().stream()
+              .anyMatch(table -> resources.getGate().isClosed(table.tableId()))
+          && resources.getAdmission().checkVersions(versions) == ServingAuthority.Verdict.CURRENT) {
+        unanswered.remove(index).appendReply(List.of(SWAP_STARTED));
+      }
+    }
+  }
+
+  private boolean deferUnlessCurrent(WriteRequest request) {
+    if (resources.getAdmission().checkVersions(request.getVersions())
+        == ServingAuthority.Verdict.CURRENT) {
+      return false;
+    }
+    versionMismatchHandler.accept(request);
+    return true;
+  }
+
+  /**
+   * Runs the first {@code writeCount} unanswered writes; returns the count for the next attempt.
+   */
+  private int runTransaction(ConnectionLease lease, int writeCount)
+      throws IOException, InterruptedException {
+    BackendConnection connection = lease.getConnection();
+    connection.applySettings(Map.copyOf(settings), resources.getAdmission().getLiveNamespaces());
+    WritePipeline.Responses responses =
+        executeWrites(connection, unanswered.subList(0, writeCount));
+    if (hasFiredRefusedTrigger(unanswered.subList(0, writeCount))) {
+      if (responses.failure() == null) {
+        connection.rollBackPipeline();
+      }
+      answerWrites(writeCount, REQUIRES_SESSION);
+      return unanswered.size();
+    } else if (responses.failure() != null) {
+      return handleFailure(responses.results().size(), responses.failure());
+    }
+    try {
+      lease.runCommit(() -> connection.runScript("COMMIT"));
+      answerWrites(responses.results());
+    } catch (PostgresException rolledBack) {
+      answerWrites(writeCount, REQUIRES_SESSION);
+    } catch (LinkException unknownOutcome) {
+      answerWrites(writeCount, unknownOutcome.toMessage());
+      throw unknownOutcome;
+    }
+    return unanswered.size();
+  }
+
+  private boolean hasFiredRefusedTrigger(List<WriteRequest> writes)
+      throws IOException, InterruptedException {
+    IndirectAccessGuard guard = resources.getAccessGuard();
+    try {
+      if (guard != null) {
+        guard.checkFiredTriggers(
+            writes.stream().map(write -> write.statement().template()).toList());
+      }
+      return false;
+    } catch (SqlException refusal) {
+      return true;
+    }
+  }
+
+  private WritePipeline.Responses executeWrites(
+      BackendConnection connection, List<WriteRequest> writes) throws IOException {
+    long ddlGeneration = resources.getDdlGeneration().get();
+    if (mergesInserts) {
+      MergedWrites merged = new MergedWrites(writes);
+      WritePipeline.Responses mergedResponses =
+          WritePipeline.executeStatements(connection, merged.getStatements(), ddlGeneration);
+      WritePipeline.Responses responses = merged.splitResponses(mergedResponses);
+      if (responses != null) {
+        return responses;
+      }
+      if (mergedResponses.failure() == null) {
+        connection.rollBackPipeline();
+      }
+      mergesInserts = false;
+    }
+    return WritePipeline.executeStatements(
+        connection, writes.stream().map(WriteRequest::statement).toList(), ddlGeneration);
+  }
+
+  /** Returns the write count for the next attempt. */
+  private int handleFailure(int writeIndex, Failure failure) {
+    switch (failure) {
+      case Failure.Rejected _ when writeIndex > 0 -> {
+        return writeIndex;
+      }
+      case Failure.Rejected(Message error) -> {
+        resources.recordError(error);
+        answerWrites(1, error);
+      }
+      case Failure.LimitExceeded _ -> returnToGateway(writeIndex);
+      case Failure.TableLocked _ when tableLockTimeoutCount < MAX_TABLE_LOCK_TIMEOUTS ->
+          tableLockTimeoutCount++;
+      case Failure.TableLocked _, Failure.RowLocked _ -> {
+        rowLockTimedOut |= failure instanceof Failure.RowLocked;
+        settings.put("lock_timeout", REDUCED_LOCK_TIMEOUT);
+        returnToGateway(writeIndex);
+      }
+    }
+    return unanswered.size();
+  }
+
+  private void returnToGateway(int writeIndex) {
+    unanswered.remove(writeIndex).appendReply(List.of(REQUIRES_SESSION));
+  }
+
+  private void answerWrites(int writeCount, Message reply) {
+    answerWrites(Collections.nCopies(writeCount, List.of(reply)));
+  }
+
+  private void answerWrites(List<List<Message>> replies) {
+    long now = System.nanoTime();
+    for (int index = 0; index < replies.size(); index++) {
+      WriteRequest request = unanswered.get(index);
+      request.appendReply(replies.get(index));
+      resources.getLatencyMonitor().recordWrite(now - request.arrivalNanos());
+    }
+    unanswered.subList(0, replies.size()).clear();
+  }
+}

@@ -1,0 +1,141 @@
+package dev.lockstep.shard.batch;
+
+import dev.lockstep.shard.backend.ConnectionPool;
+import dev.lockstep.shard.resources.ShardResources;
+import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.SharedWriter;
+import dev.lockstep.wire.link.StatementTemplate;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Groups concurrent autocommit writes into transactions, which run concurrently as the {@link
+ * WriteQueue} allows. On an idle shard a write starts at once. Inserts share the batches of other
+ * writes, which halves the commits, unless those have recently waited for the row locks of client
+ * transactions. Thread-safe.
+ */
+public final class WriteBatcher {
+  /** One queue cannot occupy all connections. */
+  public static final int MAX_CONCURRENT_BATCHES = WriteQueue.MAX_CONCURRENCY + 3;
+
+  /** How long after a row lock timeout inserts have a queue of their own. */
+  private static final Duration SEPARATION_PERIOD = Duration.ofMinutes(1);
+
+  private static final int MAX_MERGER_COUNT = 64;
+
+  private final ShardResources resources;
+  private final ConnectionPool pool;
+  private final Map<StatementTemplate, InsertMerger> mergers = new ConcurrentHashMap<>();
+
+  private final WriteQueue sharedQueue = new WriteQueue();
+  private final WriteQueue insertQueue = new WriteQueue();
+  private final AtomicBoolean startScheduled = new AtomicBoolean();
+  private volatile long separationEndNanos = System.nanoTime();
+
+  public WriteBatcher(ShardResources resources, ConnectionPool pool) {
+    this.resources = resources;
+    this.pool = pool;
+  }
+
+  /** Returns the same instance for equal templates, so that different gateways' writes merge. */
+  @Nullable InsertMerger findMerger(StatementTemplate template) {
+    if (template.access() != Access.APPEND || !template.reusable()) {
+      return null;
+    }
+    if (mergers.size() >= MAX_MERGER_COUNT) {
+      mergers.clear();
+    }
+    return mergers.computeIfAbsent(template, InsertMerger::analyzeTemplate);
+  }
+
+  /** Queues a write; it runs after the next call of {@link #startBatches}. */
+  void enqueueWrite(WriteRequest request) {
+    boolean separated =
+        !request.locksExistingRows() && request.arrivalNanos() - separationEndNanos < 0;
+    if (!(separated ? insertQueue : sharedQueue).offerWrite(request)) {
+      rejectWrite(
+          request,
+          new LinkException(
+              LinkException.Kind.OVERLOADED,
+              "the queued writes of shard %d exceed %d MiB"
+                  .formatted(resources.getShardId(), WriteQueue.MAX_QUEUED_BYTES >> 20)));
+    }
+  }
+
+  void startBatches() {
+    startDueBatches(sharedQueue);
+    startDueBatches(insertQueue);
+    scheduleStart();
+  }
+
+  private void startDueBatches(WriteQueue queue) {
+    while (true) {
+      List<WriteRequest> requests = queue.beginBatch(System.nanoTime());
+      if (requests.isEmpty()) {
+        return;
+      }
+      Thread.startVirtualThread(() -> runBatch(queue, requests));
+    }
+  }
+
+  private void scheduleStart() {
+    long nowNanos = System.nanoTime();
+    long delayNanos =
+        Math.min(
+            sharedQueue.getStartDelayNanos(nowNanos), insertQueue.getStartDelayNanos(nowNanos));
+    if (delayNanos != WriteQueue.NO_START && startScheduled.compareAndSet(false, true)) {
+      Thread.startVirtualThread(
+          () -> {
+            LockSupport.parkNanos(delayNanos);
+            startScheduled.set(false);
+            startBatches();
+          });
+    }
+  }
+
+  private void runBatch(WriteQueue queue, List<WriteRequest> requests) {
+    try {
+      WriteBatch batch = new WriteBatch(resources, pool, requests, this::deferWrite);
+      batch.commitWrites();
+      if (batch.hasRowLockTimedOut()) {
+        separationEndNanos = System.nanoTime() + SEPARATION_PERIOD.toNanos();
+      }
+    } finally {
+      queue.endBatch(requests);
+      startBatches();
+    }
+    // Each flush has its own thread, so a gateway that does not read delays no other.
+    List<SharedWriter> writers =
+        requests.stream().map(WriteRequest::replyWriter).distinct().toList();
+    writers.stream().skip(1).forEach(writer -> Thread.startVirtualThread(writer::flush));
+    writers.getFirst().flush();
+  }
+
+  /** Queues a write again once the shard has caught up with its versions, or rejects it. */
+  private void deferWrite(WriteRequest request) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            resources.getAdmission().awaitVersions(request.getVersions());
+            enqueueWrite(request);
+            startBatches();
+          } catch (LinkException failure) {
+            rejectWrite(request, failure);
+          } catch (InterruptedException interruption) {
+            rejectWrite(
+                request, new LinkException(LinkException.Kind.ABORTED, "the agent is stopping"));
+          }
+        });
+  }
+
+  private static void rejectWrite(WriteRequest request, LinkException failure) {
+    request.appendReply(List.of(failure.toMessage()));
+    Thread.startVirtualThread(request.replyWriter()::flush);
+  }
+}

@@ -1,0 +1,105 @@
+package dev.lockstep.shard.control;
+
+import dev.lockstep.client.MetadataClient;
+import dev.lockstep.client.ShardMethods;
+import dev.lockstep.postgres.change.WriteLatencyMonitor;
+import dev.lockstep.postgres.external.ExternalDisk;
+import dev.lockstep.postgres.external.Fleet;
+import dev.lockstep.postgres.state.StateStore;
+import dev.lockstep.postgres.table.SequenceStride;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.RequestDeclinedException;
+import dev.lockstep.rpc.RpcServer;
+import dev.lockstep.shard.data.DataServer;
+import dev.lockstep.shard.primary.PrimaryContext;
+import dev.lockstep.shard.primary.PrimaryLifecycle;
+import dev.lockstep.shard.replica.StandbyLagMonitor;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+
+/** Starts the primaries of one node, and routes {@link ShardMethods} calls to them. */
+public final class ControlService implements PrimaryLifecycle {
+  private final NodeContext context;
+  private final MetadataClient metadata;
+  private final DataServer dataServer;
+  private final Map<Integer, ShardPrimary> primaries = new ConcurrentHashMap<>();
+
+  public ControlService(NodeContext context, MetadataClient metadata, DataServer dataServer) {
+    this.context = context;
+    this.metadata = metadata;
+    this.dataServer = dataServer;
+    RpcServer server = context.rpcServer();
+    server.register(
+        ShardMethods.APPLY_STEP,
+        request -> getPrimary(request.shardId()).getSteps().applyStep(request.step()));
+    server.register(
+        ShardMethods.GET_REPORT,
+        request -> getPrimary(request.shardId()).getSteps().getReport(request.changeId()));
+    server.register(
+        ShardMethods.PLAN_CHANGE,
+        request -> getPrimary(request.shardId()).getPreflight().planChange(request));
+    server.register(
+        ShardMethods.ESTIMATE_CHANGE,
+        request -> getPrimary(request.shardId()).getPreflight().estimateChange(request));
+    server.register(
+        ShardMethods.VALIDATE_TABLE,
+        request -> getPrimary(request.shardId()).getPreflight().validateTable(request));
+    server.register(
+        ShardMethods.SYNC_CATALOG,
+        request ->
+            getPrimary(request.shardId())
+                .syncCatalog(request.catalogVersion(), request.ignoresDrops()));
+    server.register(
+        ShardMethods.EXPORT_STATE, request -> getPrimary(request.shardId()).exportState());
+  }
+
+  @Override
+  public AutoCloseable start(PrimaryContext primaryContext) throws SQLException, IOException {
+    int shardId = primaryContext.shardId();
+    PrimaryEnvironment environment =
+        new PrimaryEnvironment(
+            primaryContext,
+            new SequenceStride(shardId, context.cluster().shardCount()),
+            new WriteLatencyMonitor(),
+            new StandbyLagMonitor(),
+            createDiskSampler(primaryContext));
+    StateStore store = new StateStore(environment);
+    try {
+      ShardPrimary primary = new ShardPrimary(environment, store, metadata, dataServer);
+      primaries.put(shardId, primary);
+      return () -> {
+        primaries.remove(shardId, primary);
+        primary.close();
+      };
+    } catch (SQLException | IOException | RuntimeException failure) {
+      store.close();
+      throw failure;
+    }
+  }
+
+  private LongSupplier createDiskSampler(PrimaryContext primary) {
+    Path directory = primary.dataDirectory();
+    if (directory != null) {
+      return directory.toFile()::getUsableSpace;
+    }
+    Path credentials = context.credentials().getDirectory();
+    return new ExternalDisk(
+            primary.agentLogin(),
+            () ->
+                Fleet.readStored(credentials).servers().get(primary.shardId()).diskCapacityBytes())
+        ::getFreeBytes;
+  }
+
+  private ShardPrimary getPrimary(int shardId) {
+    ShardPrimary primary = primaries.get(shardId);
+    if (primary == null) {
+      throw new RequestDeclinedException(
+          context.node().name() + " is not the primary of shard " + shardId);
+    }
+    return primary;
+  }
+}

@@ -1,0 +1,152 @@
+package dev.lockstep.shard.control;
+
+import dev.lockstep.core.metadata.ShardChange;
+import dev.lockstep.core.model.AbortReasons;
+import dev.lockstep.core.model.ChangePhase;
+import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.PartitionPhase;
+import dev.lockstep.core.model.PartitionProgress;
+import dev.lockstep.core.model.ProtocolTimeouts;
+import dev.lockstep.core.model.ShardPhase;
+import dev.lockstep.core.model.ShardReport;
+import dev.lockstep.core.participant.Participant;
+import dev.lockstep.postgres.change.BuildProgress;
+import dev.lockstep.postgres.change.ChangeExecution;
+import dev.lockstep.postgres.change.engine.ChangeEngine;
+import dev.lockstep.postgres.state.StoredState;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The in-memory state of a change from its Begin to the end of its cleanup. Thread-safe. */
+final class LocalChange {
+  private static final BuildProgress.PartitionState PENDING =
+      new BuildProgress.PartitionState(PartitionPhase.PENDING, 0, 0);
+
+  /** A coordinator, if one runs, ends the vote first. */
+  private static final Duration MAX_OPEN_VOTE_TIME =
+      Duration.ofMillis(ProtocolTimeouts.VOTE_TIMEOUT_MILLIS).plusSeconds(10);
+
+  /** Of a longer gap between two views, the rest counts as time without a quorum. */
+  private static final Duration MAX_VIEW_GAP =
+      Duration.ofMillis(ProtocolTimeouts.MAX_VIEW_GAP_MILLIS);
+
+  private final ChangeExecution execution;
+  private volatile ShardChange record;
+  private volatile ShardPhase storedPhase = ShardPhase.IDLE;
+  private volatile @Nullable LeasedView sourceVersionLease;
+  private volatile @Nullable OpenVote openVote;
+
+  /** The time with a quorum for which the vote had been open at a metadata read. */
+  private record OpenVote(long ageNanos, long readNanos) {
+    OpenVote advanceTo(long nowNanos) {
+      return new OpenVote(
+          ageNanos + Math.min(nowNanos - readNanos, MAX_VIEW_GAP.toNanos()), nowNanos);
+    }
+  }
+
+  LocalChange(ShardChange record, ChangeEngine engine, StoredState stored) {
+    this.record = record;
+    Intent intent = Objects.requireNonNull(record.intent());
+    StoredState.StoredTable table = stored.tables().get(intent.tableId());
+    this.execution = engine.openChange(intent, table == null ? null : table.adoptedNamespace());
+  }
+
+  ChangeExecution getExecution() {
+    return execution;
+  }
+
+  ShardChange getRecord() {
+    return record;
+  }
+
+  Intent getIntent() {
+    return Objects.requireNonNull(record.intent());
+  }
+
+  void setStoredPhase(ShardPhase phase) {
+    storedPhase = phase;
+  }
+
+  /** Returns the stored phase, or READY while a COPYING change could prepare. */
+  ShardPhase getPhase() {
+    ShardPhase phase = storedPhase;
+    return phase == ShardPhase.COPYING && execution.getProgress().ready()
+        ? ShardPhase.READY
+        : phase;
+  }
+
+  boolean isPrepared() {
+    return storedPhase == ShardPhase.PREPARED;
+  }
+
+  boolean isRunning() {
+    ShardPhase phase = storedPhase;
+    return phase == ShardPhase.COPYING || phase == ShardPhase.PREPARED;
+  }
+
+  /** Adopts the controls and the lease that a metadata read grants. Reads arrive in order. */
+  void observeView(LeasedView leased) {
+    ShardChange latest = leased.view().findChange(record.changeId()).orElse(null);
+    if (latest != null && latest.intent() != null) {
+      record = latest;
+      execution.setControls(latest.controls());
+      if (latest.phase() == ChangePhase.VOTING) {
+        execution.observeOpenVote();
+        OpenVote previous = openVote;
+        openVote =
+            previous == null
+                ? new OpenVote(0, System.nanoTime())
+                : previous.advanceTo(System.nanoTime());
+      } else {
+        openVote = null;
+      }
+    }
+    if (Participant.renewsSourceVersionLease(record.changeId(), leased.view())) {
+      sourceVersionLease = leased;
+    }
+  }
+
+  /** Returns whether the vote has outlasted its timeout without a coordinator's decision. */
+  boolean isVoteAbandoned() {
+    OpenVote vote = openVote;
+    return vote != null && vote.ageNanos() >= MAX_OPEN_VOTE_TIME.toNanos();
+  }
+
+  boolean holdsSourceVersionLease() {
+    LeasedView lease = sourceVersionLease;
+    return lease != null && lease.isValid();
+  }
+
+  /** Ends the lease after a swap attempt, whose outcome may be unknown. */
+  void revokeSourceVersionLease() {
+    sourceVersionLease = null;
+  }
+
+  ShardReport buildReport(ShardPhase phase) {
+    BuildProgress progress = execution.getProgress();
+    BuildProgress.Failure failure = progress.failure();
+    // A yes vote is final.
+    boolean votesNo = phase != ShardPhase.PREPARED && phase != ShardPhase.COMMITTED;
+    Intent intent = getIntent();
+    return new ShardReport(
+        intent.shardId(),
+        intent.changeId(),
+        phase,
+        failure != null && votesNo
+            ? AbortReasons.formatReason(failure.message(), failure.sqlState())
+            : null,
+        progress.waitingFor(),
+        intent.partitions().stream()
+            .map(partition -> describePartition(partition, progress))
+            .toList(),
+        execution.requiresDrain());
+  }
+
+  private static PartitionProgress describePartition(Partition partition, BuildProgress progress) {
+    var state = progress.partitions().getOrDefault(partition.name(), PENDING);
+    return new PartitionProgress(
+        partition.partitionId(), state.phase(), state.copiedRows(), state.totalRows());
+  }
+}

@@ -1,0 +1,107 @@
+package dev.lockstep.shard.control;
+
+import dev.lockstep.client.ShardMethods.EstimateRequest;
+import dev.lockstep.client.ShardMethods.EstimateResult;
+import dev.lockstep.client.ShardMethods.Estimated;
+import dev.lockstep.client.ShardMethods.PlanRequest;
+import dev.lockstep.client.ShardMethods.PlanResult;
+import dev.lockstep.client.ShardMethods.Planned;
+import dev.lockstep.client.ShardMethods.Refusal;
+import dev.lockstep.client.ShardMethods.ValidateRequest;
+import dev.lockstep.client.ShardMethods.ValidateResult;
+import dev.lockstep.client.ShardMethods.Validated;
+import dev.lockstep.core.SqlState;
+import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.engine.ChangeEngine;
+import dev.lockstep.postgres.state.StoredState.StoredTable;
+import dev.lockstep.postgres.table.TableValidator;
+import dev.lockstep.sql.SqlException;
+import java.sql.SQLException;
+
+/** Answers the requests that validate DDL without effect. Thread-safe. */
+record PreflightHandler(
+    PrimaryEnvironment environment,
+    ChangeEngine engine,
+    LocalState state,
+    ViewReader views,
+    StepHandler steps) {
+  PlanResult planChange(PlanRequest request) throws SQLException, InterruptedException {
+    StoredTable table = resolveTable(request.tableId(), request.sourceVersion());
+    if (table.schemaVersion() != request.sourceVersion()) {
+      return new Refusal(
+          SqlState.SERIALIZATION_FAILURE,
+          "table \"%s\" is at version %d, not %d"
+              .formatted(table.name(), table.schemaVersion(), request.sourceVersion()));
+    }
+    try {
+      return new Planned(
+          engine.planChange(
+              getLayout(table), request.statements(), request.settings(), request.strategy()));
+    } catch (SqlException failure) {
+      return new Refusal(failure.getSqlState(), String.valueOf(failure.getMessage()));
+    } catch (SQLException failure) {
+      return convertToRefusal(failure);
+    }
+  }
+
+  EstimateResult estimateChange(EstimateRequest request) throws SQLException, InterruptedException {
+    try {
+      TableLayout layout = getLayout(resolveTable(request.tableId(), 0));
+      return new Estimated(
+          engine
+              .estimateChange(request.shardId(), layout, request.plan())
+              .withFreeDiskBytes(environment.getLocalFreeBytes()),
+          environment.primary().replication().readStandbyFreeBytes());
+    } catch (SQLException failure) {
+      return convertToRefusal(failure);
+    }
+  }
+
+  ValidateResult validateTable(ValidateRequest request) throws SQLException {
+    if (environment.primary().isExternal()) {
+      return new Refusal(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "on external servers, create a partitioned table on each server and then adopt it");
+    }
+    try {
+      TableValidator.ValidTable table =
+          TableValidator.validateTable(
+              environment,
+              request.createStatement(),
+              request.settings(),
+              environment.stride().shardCount());
+      return new Validated(table.definition(), table.schema());
+    } catch (SQLException failure) {
+      return convertToRefusal(failure);
+    }
+  }
+
+  /** Returns the local table, after catching up if it is missing or below {@code minVersion}. */
+  private StoredTable resolveTable(long tableId, long minVersion)
+      throws SQLException, InterruptedException {
+    StoredTable table = state.getStored().tables().get(tableId);
+    if (table == null || table.schemaVersion() < minVersion) {
+      views.refreshView();
+      steps.followMetadata();
+      table = state.getStored().tables().get(tableId);
+    }
+    if (table == null) {
+      throw new SQLException(
+          "the table with id " + tableId + " does not exist", SqlState.UNDEFINED_TABLE);
+    }
+    return table;
+  }
+
+  private static TableLayout getLayout(StoredTable table) {
+    return TableLayout.ofManagedTable(table.tableId(), table.name(), table.schemaVersion())
+        .withLiveNamespace(table.getNamespace());
+  }
+
+  static Refusal convertToRefusal(SQLException failure) throws SQLException {
+    if (SqlFailures.isTransient(failure)) {
+      throw failure;
+    }
+    return new Refusal(SqlFailures.getState(failure), SqlFailures.describeFailure(failure));
+  }
+}

@@ -1,0 +1,67 @@
+package dev.lockstep.shard.control;
+
+import dev.lockstep.postgres.change.ShardEnvironment;
+import dev.lockstep.postgres.change.WriteLatencyMonitor;
+import dev.lockstep.postgres.table.SequenceStride;
+import dev.lockstep.postgres.table.TableDdl;
+import dev.lockstep.shard.primary.PrimaryContext;
+import dev.lockstep.shard.replica.StandbyLagMonitor;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+
+/** The services of a local primary that a change requires. */
+record PrimaryEnvironment(
+    PrimaryContext primary,
+    SequenceStride stride,
+    WriteLatencyMonitor latencyMonitor,
+    StandbyLagMonitor lagMonitor,
+    LongSupplier localFreeBytes)
+    implements ShardEnvironment {
+  @Override
+  public Connection openConnection() throws SQLException {
+    return primary.agentLogin().openConnection();
+  }
+
+  @Override
+  public Optional<String> findReplicationDelay(Connection connection) throws SQLException {
+    return lagMonitor.findDelay(connection);
+  }
+
+  @Override
+  public long getFreeDiskBytes() {
+    return findFullerStandby().map(Map.Entry::getValue).orElseGet(this::getLocalFreeBytes);
+  }
+
+  @Override
+  public String getFullestNodeName() {
+    return findFullerStandby()
+        .map(Map.Entry::getKey)
+        .orElseGet(ShardEnvironment.super::getFullestNodeName);
+  }
+
+  private Optional<Map.Entry<String, Long>> findFullerStandby() {
+    return primary.replication().readStandbyFreeBytes().entrySet().stream()
+        .min(Map.Entry.comparingByValue())
+        .filter(standby -> standby.getValue() < getLocalFreeBytes());
+  }
+
+  long getLocalFreeBytes() {
+    return localFreeBytes.getAsLong();
+  }
+
+  @Override
+  public WriteLatencyMonitor getWriteLatencyMonitor() {
+    return latencyMonitor;
+  }
+
+  @Override
+  public void restrictSequence(Connection connection, String sequence) throws SQLException {
+    stride.restrictSequence(connection, sequence);
+    if (!primary.isExternal()) {
+      TableDdl.grantSequence(connection, sequence);
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package dev.lockstep.shard.control;
+
+import dev.lockstep.client.MetadataClient;
+import dev.lockstep.client.ShardMethods;
+import dev.lockstep.common.PeriodicTask;
+import dev.lockstep.core.metadata.ChangeCommand;
+import dev.lockstep.core.model.ProtocolTimeouts;
+import dev.lockstep.core.model.ShardPhase;
+import dev.lockstep.postgres.change.engine.ChangeEngine;
+import dev.lockstep.postgres.state.StateStore;
+import dev.lockstep.rpc.RequestDeclinedException;
+import dev.lockstep.shard.data.DataServer;
+import dev.lockstep.shard.data.DataService;
+import dev.lockstep.shard.primary.PrimaryContext;
+import dev.lockstep.shard.primary.StateExporter;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+
+/** The services that run while a replica is the primary of its shard in one term. */
+final class ShardPrimary implements AutoCloseable {
+  private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(5);
+
+  private final StateStore store;
+  private final LocalState state;
+  private final VersionAuthority authority;
+  private final DataService dataService;
+  private final StepHandler steps;
+  private final PreflightHandler preflight;
+  private final PeriodicTask leaseRenewal;
+  private final PeriodicTask follower;
+  private final PeriodicTask cleanup;
+
+  ShardPrimary(
+      PrimaryEnvironment environment,
+      StateStore store,
+      MetadataClient metadata,
+      DataServer dataServer)
+      throws SQLException, IOException {
+    PrimaryContext primary = environment.primary();
+    String name = "shard=" + primary.shardId();
+    ChangeEngine engine = new ChangeEngine(environment);
+    this.store = store;
+    state = new LocalState(store, engine);
+    ViewReader views = new ViewReader(metadata, primary, state);
+    leaseRenewal =
+        new PeriodicTask(
+            name + " lease renewal", RENEWAL_INTERVAL, () -> renewLease(views, metadata));
+    authority = new VersionAuthority(state, views, primary.replication(), leaseRenewal::trigger);
+    dataService = dataServer.startService(primary, authority, environment.latencyMonitor());
+    steps =
+        new StepHandler(
+            primary,
+            state,
+            store,
+            views,
+            new TransitionRunner(primary.shardId(), state, store, dataService::getSwapGate),
+            new CatalogReconciler(state, store, environment, dataService));
+    preflight = new PreflightHandler(environment, engine, state, views, steps);
+    follower =
+        new PeriodicTask(name + " metadata follower", Duration.ofMinutes(1), steps::followMetadata);
+    cleanup = new PeriodicTask(name + " cleanup", CLEANUP_INTERVAL, this::cleanUpEndedChanges);
+    List.of(leaseRenewal, follower, cleanup).forEach(PeriodicTask::start);
+  }
+
+  StepHandler getSteps() {
+    return steps;
+  }
+
+  PreflightHandler getPreflight() {
+    return preflight;
+  }
+
+  /** Waits until the shard has applied {@code catalogVersion}. */
+  ShardMethods.SyncResult syncCatalog(long catalogVersion, boolean ignoresDrops)
+      throws SQLException, InterruptedException {
+    leaseRenewal.trigger();
+    if (!state.awaitCondition(
+            () ->
+                state.getStored().catalogVersion() >= catalogVersion
+                    || (state.getServableCatalogVersion() >= catalogVersion
+                        && (ignoresDrops || state.getCreationFailure() != null)),
+            SYNC_TIMEOUT)
+        || !authority.confirmPrimary()) {
+      throw new RequestDeclinedException("the shard does not serve catalog " + catalogVersion);
+    }
+    SQLException failure = state.getCreationFailure();
+    return new ShardMethods.SyncResult(
+        failure == null ? null : PreflightHandler.convertToRefusal(failure));
+  }
+
+  ShardMethods.ExportedState exportState() throws SQLException, InterruptedException {
+    steps.followMetadata();
+    return StateExporter.exportState(store);
+  }
+
+  /** The follower has its own thread, so that a slow transition cannot delay a renewal. */
+  private void renewLease(ViewReader views, MetadataClient metadata) {
+    views.refreshView();
+    follower.trigger();
+    abortAbandonedVotes(metadata);
+  }
+
+  /** The decision slot is write-once, so this has no effect if a coordinator decides first. */
+  private void abortAbandonedVotes(MetadataClient metadata) {
+    for (LocalChange change : state.getChanges()) {
+      if (change.isVoteAbandoned()) {
+        String reason =
+            "no coordinator was running, or the shards did not vote within %d ms"
+                .formatted(ProtocolTimeouts.VOTE_TIMEOUT_MILLIS);
+        metadata.execute(
+            new ChangeCommand.Cancel(
+                change.getRecord().changeId(), reason, System.currentTimeMillis()),
+            ABORT_TIMEOUT);
+      }
+    }
+  }
+
+  private void cleanUpEndedChanges() throws SQLException, InterruptedException {
+    SQLException lastFailure = null;
+    for (LocalChange change : state.getChanges()) {
+      ShardPhase phase = change.getPhase();
+      try {
+        if (phase == ShardPhase.COMMITTED || phase == ShardPhase.ABORTED) {
+          change.getExecution().cleanUp();
+          state.applyWrite(() -> store.clearMarker(change.getRecord().changeId()));
+          state.closeChange(change);
+        }
+      } catch (SQLException failure) {
+        lastFailure = failure;
+      }
+    }
+    if (lastFailure != null) {
+      throw lastFailure;
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    try (store) {
+      dataService.close();
+      List.of(leaseRenewal, follower, cleanup).forEach(PeriodicTask::close);
+    } finally {
+      state.getChanges().forEach(change -> change.getExecution().close());
+    }
+  }
+}

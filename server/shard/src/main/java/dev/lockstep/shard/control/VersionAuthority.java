@@ -1,0 +1,100 @@
+package dev.lockstep.shard.control;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.participant.VersionGate;
+import dev.lockstep.postgres.state.StoredState.StoredTable;
+import dev.lockstep.shard.backend.ServingAuthority;
+import dev.lockstep.shard.primary.Replication;
+import dev.lockstep.wire.link.Versions;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Answers the data path from the local state and the leases.
+ *
+ * @param catchUpTrigger starts a metadata read without waiting for it
+ */
+record VersionAuthority(
+    LocalState state, ViewReader views, Replication replication, Runnable catchUpTrigger)
+    implements ServingAuthority {
+  private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(2);
+
+  @Override
+  public Verdict checkVersions(Versions versions) {
+    if (versions.dependsOnCatalog()
+        && versions.catalogVersion() < state.getStored().minimumCatalogVersion()) {
+      return Verdict.STALE;
+    }
+    if (versions.catalogVersion() > state.getServableCatalogVersion()) {
+      return Verdict.BEHIND;
+    }
+    for (Versions.TableVersion table : versions.tables()) {
+      Verdict verdict = checkTable(table);
+      if (verdict != Verdict.CURRENT) {
+        return verdict;
+      }
+    }
+    return Verdict.CURRENT;
+  }
+
+  private Verdict checkTable(Versions.TableVersion requested) {
+    boolean prepared = false;
+    boolean leaseValid = false;
+    for (LocalChange change : state.getChanges()) {
+      if (change.isPrepared() && change.getIntent().tableId() == requested.tableId()) {
+        prepared = true;
+        leaseValid = change.holdsSourceVersionLease();
+      }
+    }
+    StoredTable table = state.getStored().tables().get(requested.tableId());
+    if (table == null) {
+      return Verdict.STALE;
+    }
+    if (table.isAdopted()) {
+      // An external server can lose its vote, so only the metadata proves that a version is
+      // current.
+      LeasedView leased = views.findLatest().orElse(null);
+      if (leased == null) {
+        return Verdict.BEHIND;
+      }
+      Catalog newerCatalog = leased.view().catalog();
+      if (newerCatalog != null
+          && newerCatalog
+              .findTable(table.tableId())
+              .filter(committed -> committed.schemaVersion() > requested.schemaVersion())
+              .isPresent()) {
+        return Verdict.STALE;
+      }
+    }
+    return switch (VersionGate.checkVersion(
+        requested.schemaVersion(), table.schemaVersion(), prepared, leaseValid)) {
+      case SERVE -> Verdict.CURRENT;
+      case CATCH_UP -> Verdict.BEHIND;
+      case STALE -> Verdict.STALE;
+    };
+  }
+
+  @Override
+  public void awaitVersions(Versions versions, Duration timeout) throws InterruptedException {
+    catchUpTrigger.run();
+    state.awaitCondition(() -> checkVersions(versions) != Verdict.BEHIND, timeout);
+  }
+
+  @Override
+  public boolean confirmPrimary() {
+    return views.holdsServingLease() || replication.confirmReplication(REPLICATION_TIMEOUT);
+  }
+
+  @Override
+  public List<String> getTableNames() {
+    return state.getStored().tables().values().stream()
+        .map(table -> Sql.qualifyName(table.getNamespace(), table.name()))
+        .toList();
+  }
+
+  @Override
+  public List<String> getLiveNamespaces() {
+    return state.getLiveNamespaces();
+  }
+}

@@ -1,0 +1,84 @@
+package dev.lockstep.shard.control;
+
+import dev.lockstep.client.MetadataClient;
+import dev.lockstep.client.SharedRead;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.metadata.ShardView;
+import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.rpc.RequestDeclinedException;
+import dev.lockstep.shard.primary.PrimaryContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a primary's view of the metadata, one read at a time. Each read renews its leases. */
+final class ViewReader {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private final MetadataClient metadata;
+  private final PrimaryContext primary;
+  private final LocalState state;
+  private final SharedRead<LeasedView> sharedRead = new SharedRead<>(this::queryView);
+  private final Queue<String> subscribedChangeIds = new ConcurrentLinkedQueue<>();
+  private volatile @Nullable LeasedView latest;
+
+  ViewReader(MetadataClient metadata, PrimaryContext primary, LocalState state) {
+    this.metadata = metadata;
+    this.primary = primary;
+    this.state = state;
+  }
+
+  /** Completes a read that starts after this call. */
+  void refreshView() {
+    sharedRead.read();
+  }
+
+  /** Returns the newest view, unless there is none or it deposed this primary. */
+  Optional<LeasedView> findLatest() {
+    return Optional.ofNullable(latest);
+  }
+
+  boolean holdsServingLease() {
+    LeasedView view = latest;
+    return view != null && view.isValid();
+  }
+
+  /** Makes later reads request {@code changeId}, until a matching {@link #unsubscribe}. */
+  void subscribe(String changeId) {
+    subscribedChangeIds.add(changeId);
+  }
+
+  void unsubscribe(String changeId) {
+    subscribedChangeIds.remove(changeId);
+  }
+
+  private LeasedView queryView() {
+    List<String> changeIds =
+        Stream.concat(
+                subscribedChangeIds.stream(),
+                state.getChanges().stream().map(change -> change.getRecord().changeId()))
+            .distinct()
+            .toList();
+    long sentNanos = System.nanoTime();
+    ShardView view =
+        metadata.query(
+            new Query.GetShardView(
+                primary.shardId(), changeIds, state.getStored().catalogVersion()),
+            TIMEOUT);
+    ShardPlacement placement = view.placement();
+    if (placement == null || placement.term() != primary.term()) {
+      latest = null;
+      throw new RequestDeclinedException(
+          "term %d of shard %d has ended".formatted(primary.term(), primary.shardId()));
+    }
+    LeasedView leased = new LeasedView(view, changeIds, sentNanos);
+    state.getChanges().forEach(change -> change.observeView(leased));
+    latest = leased;
+    state.signalProgress();
+    return leased;
+  }
+}

@@ -1,0 +1,154 @@
+package dev.lockstep.shard.data;
+
+import dev.lockstep.client.BackupMethods;
+import dev.lockstep.postgres.change.WriteLatencyMonitor;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.RequestDeclinedException;
+import dev.lockstep.rpc.RpcServer;
+import dev.lockstep.shard.backend.ServingAuthority;
+import dev.lockstep.shard.primary.PrimaryContext;
+import dev.lockstep.shard.resources.RequestMemory;
+import dev.lockstep.shard.transaction.DecisionCollector;
+import dev.lockstep.shard.transaction.PreparedTransactionResolver;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.MessageReader;
+import dev.lockstep.wire.MessageWriter;
+import dev.lockstep.wire.PayloadReader;
+import dev.lockstep.wire.SocketListener;
+import dev.lockstep.wire.Sockets;
+import dev.lockstep.wire.link.GlobalTransactionId;
+import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.LinkProtocol;
+import java.io.IOException;
+import java.net.Socket;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import javax.net.ssl.SSLSocket;
+
+/** A node's data port. It passes each gateway's link to the service of its shard. Thread-safe. */
+public final class DataServer implements AutoCloseable {
+  private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+
+  private final NodeContext node;
+  private final Map<Integer, DataService> services = new ConcurrentHashMap<>();
+  private final RequestMemory requestMemory = new RequestMemory();
+  private final DeadlockDetector deadlockDetector;
+  private final SocketListener listener;
+  private volatile IntFunction<Optional<String>> problems = _ -> Optional.empty();
+
+  public DataServer(NodeContext node) throws IOException {
+    this.node = node;
+    registerMethods(node.rpcServer());
+    listener =
+        new SocketListener(
+            node.node().getBindAddress(node.node().getDataPort()), this::serveConnection);
+    deadlockDetector = new DeadlockDetector(node, services.values());
+  }
+
+  private void registerMethods(RpcServer server) {
+    server.register(PreparedTransactionResolver.RESOLVE_TRANSACTION, this::resolveTransaction);
+    server.register(
+        DecisionCollector.LIST_PREPARED,
+        request ->
+            new DecisionCollector.PreparedTransactions(
+                getService(request.shardId()).getResources().getDecisions().confirmPreparedIds()));
+    server.register(
+        BackupMethods.PAUSE_COMMITS,
+        request ->
+            getService(request.shardId())
+                .getResources()
+                .getAdmission()
+                .getCommitBarrier()
+                .pauseCommits(request.pauseId(), Duration.ofMillis(request.timeoutMillis())));
+    server.register(
+        BackupMethods.RESUME_COMMITS,
+        request ->
+            getService(request.shardId())
+                .getResources()
+                .getAdmission()
+                .resumeCommits(request.pauseId()));
+  }
+
+  /** Sets the source of the reason that a refusal gives for a shard that is not served. */
+  public void setProblemSource(IntFunction<Optional<String>> source) {
+    problems = source;
+  }
+
+  /** Serves the shard of {@code primary} until the returned service is closed. */
+  public DataService startService(
+      PrimaryContext primary, ServingAuthority authority, WriteLatencyMonitor latencyMonitor)
+      throws SQLException {
+    DataService service = new DataService(node, primary, authority, latencyMonitor, requestMemory);
+    services.put(primary.shardId(), service);
+    return service;
+  }
+
+  private PreparedTransactionResolver.Resolution resolveTransaction(GlobalTransactionId globalId)
+      throws SQLException {
+    return new PreparedTransactionResolver.Resolution(
+        getService(globalId.decisionShardId())
+            .getResources()
+            .getDecisions()
+            .resolveOutcome(globalId.tokenHash()));
+  }
+
+  private DataService getService(int shardId) {
+    DataService service = services.get(shardId);
+    if (service == null || service.getResources().isClosed()) {
+      throw new RequestDeclinedException(
+          "node "
+              + node.node().name()
+              + " is not the primary of shard "
+              + shardId
+              + problems.apply(shardId).map(problem -> ": " + problem).orElse(""));
+    }
+    return service;
+  }
+
+  private void serveConnection(Socket socket) throws IOException {
+    socket.setSoTimeout(HANDSHAKE_TIMEOUT_MILLIS);
+    SSLSocket tls = Sockets.acceptTls(socket, node.credentials().getSslContext(), true);
+    MessageReader reader = new MessageReader(tls.getInputStream());
+    MessageWriter writer = new MessageWriter(tls.getOutputStream());
+    Message opening = reader.readMessage();
+    socket.setSoTimeout(0);
+    PayloadReader payload = opening.openPayload();
+    try {
+      int version = payload.readInt();
+      if (version < LinkProtocol.OLDEST_VERSION || version > LinkProtocol.VERSION) {
+        throw new RequestDeclinedException(
+            "link protocol version %d is not supported; expected %d to %d"
+                .formatted(version, LinkProtocol.OLDEST_VERSION, LinkProtocol.VERSION));
+      }
+      DataService service = getService(payload.readInt());
+      writer
+          .beginMessage(LinkProtocol.LINK_ACCEPTED)
+          .writeInt(service.getResources().getSessionPool().getCapacity())
+          .endMessage();
+      writer.flush();
+      service.serveLink(
+          new DataService.LinkHeader(opening.type(), version, payload.readLong()),
+          socket,
+          reader,
+          tls.getOutputStream());
+    } catch (RequestDeclinedException refusal) {
+      writer.writeMessage(
+          new LinkException(LinkException.Kind.ABORTED, String.valueOf(refusal.getMessage()))
+              .toMessage());
+      writer.flush();
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  @Override
+  public void close() {
+    listener.close();
+    deadlockDetector.close();
+    services.values().forEach(DataService::close);
+  }
+}

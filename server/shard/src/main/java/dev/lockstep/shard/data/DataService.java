@@ -1,0 +1,165 @@
+package dev.lockstep.shard.data;
+
+import dev.lockstep.common.PeriodicTask;
+import dev.lockstep.postgres.change.SwapGate;
+import dev.lockstep.postgres.change.WriteLatencyMonitor;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.shard.backend.ServingAuthority;
+import dev.lockstep.shard.backend.TableGate;
+import dev.lockstep.shard.batch.WriteBatcher;
+import dev.lockstep.shard.batch.WriteLinkHandler;
+import dev.lockstep.shard.primary.PrimaryContext;
+import dev.lockstep.shard.resources.RequestMemory;
+import dev.lockstep.shard.resources.ShardResources;
+import dev.lockstep.shard.session.GatedSession;
+import dev.lockstep.shard.session.PartitionCacheRefresh;
+import dev.lockstep.shard.session.SessionLinkHandler;
+import dev.lockstep.shard.session.SessionRegistry;
+import dev.lockstep.wire.MessageReader;
+import dev.lockstep.wire.MessageWriter;
+import dev.lockstep.wire.Sockets;
+import dev.lockstep.wire.link.LinkProtocol;
+import dev.lockstep.wire.link.SharedWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.ProtocolException;
+import java.net.Socket;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+
+/** Serves client statements while a local replica is the primary of its shard. Thread-safe. */
+public final class DataService implements AutoCloseable {
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
+
+  /** How long a swap waits for admitted write transactions before it aborts them. */
+  private static final Duration SWAP_GRACE = Duration.ofMillis(50);
+
+  /** The first message of a link. */
+  record LinkHeader(byte type, int version, long linkId) {}
+
+  private final ShardResources resources;
+  private final TableGate gate;
+  private final WriteBatcher batcher;
+  private final PeriodicTask maintenance;
+  private final SessionRegistry sessions = new SessionRegistry();
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+
+  DataService(
+      NodeContext node,
+      PrimaryContext primary,
+      ServingAuthority authority,
+      WriteLatencyMonitor latencyMonitor,
+      RequestMemory requestMemory)
+      throws SQLException {
+    resources =
+        new ShardResources(
+            node,
+            primary,
+            authority,
+            latencyMonitor,
+            requestMemory,
+            WriteBatcher.MAX_CONCURRENT_BATCHES);
+    gate = resources.getGate();
+    batcher = new WriteBatcher(resources, resources.getBatchPool());
+    maintenance =
+        new PeriodicTask(
+            "shard=" + primary.shardId() + " data path maintenance",
+            MAINTENANCE_INTERVAL,
+            this::runMaintenance);
+    maintenance.start();
+  }
+
+  /** Returns the gate that a swap of the table must close. */
+  public SwapGate getSwapGate(long tableId) {
+    return new SwapGate() {
+      @Override
+      public void closeGate() throws InterruptedException {
+        gate.closeTable(tableId, SWAP_GRACE);
+        Thread.startVirtualThread(() -> expirePreparedBlockers(tableId));
+      }
+
+      @Override
+      public void abortRestartableReads() throws InterruptedException {
+        gate.abortRestartableReads(tableId);
+      }
+
+      @Override
+      public void reopenGate() {
+        gate.reopenTable(tableId);
+      }
+    };
+  }
+
+  /** A prepared transaction has left the gate, but holds table locks until it is resolved. */
+  private void expirePreparedBlockers(long tableId) {
+    LockSupport.parkNanos(SWAP_GRACE.toNanos());
+    if (gate.isClosed(tableId)) {
+      resources.getResolver().expireAllTransactions();
+    }
+  }
+
+  /** Serves one link until it closes. {@code socket} is the TCP socket below {@code output}. */
+  void serveLink(LinkHeader header, Socket socket, MessageReader reader, OutputStream output)
+      throws IOException, InterruptedException {
+    sockets.add(socket);
+    try {
+      if (resources.isClosed()) {
+        return;
+      }
+      switch (header.type()) {
+        case LinkProtocol.OPEN_SESSION -> serveSessionLink(header, socket, reader, output);
+        case LinkProtocol.OPEN_HEARTBEATS ->
+            sessions.serveHeartbeats(reader, new MessageWriter(output));
+        case LinkProtocol.OPEN_WRITES ->
+            WriteLinkHandler.serveRequests(batcher, reader, new SharedWriter(output, socket));
+        case LinkProtocol.CANCEL ->
+            sessions.findSession(header.linkId()).ifPresent(GatedSession::cancelStatement);
+        default -> throw new ProtocolException("unknown link type " + header.type());
+      }
+    } finally {
+      sockets.remove(socket);
+    }
+  }
+
+  private void serveSessionLink(
+      LinkHeader header, Socket socket, MessageReader reader, OutputStream output)
+      throws IOException, InterruptedException {
+    try (GatedSession session = new GatedSession(resources)) {
+      sessions.addSession(
+          header.linkId(), new SessionRegistry.Registration(session, socket, header.version() > 1));
+      new SessionLinkHandler(resources, session, reader, new MessageWriter(output)).serveRequests();
+    } finally {
+      sessions.removeSession(header.linkId());
+    }
+  }
+
+  private void runMaintenance() throws SQLException {
+    sessions.expireSilentSessions(MAINTENANCE_INTERVAL);
+    resources.runMaintenance();
+  }
+
+  Collection<GatedSession> getSessions() {
+    return sessions.getSessions();
+  }
+
+  /** Returns the refresh for {@code table}, a quoted and qualified name. */
+  public PartitionCacheRefresh createCacheRefresh(String table) {
+    return new PartitionCacheRefresh(resources, sessions, table);
+  }
+
+  ShardResources getResources() {
+    return resources;
+  }
+
+  /** Closes all links and PostgreSQL connections without waiting. */
+  @Override
+  public void close() {
+    maintenance.close();
+    resources.close();
+    sockets.forEach(Sockets::closeQuietly);
+  }
+}

@@ -1,0 +1,137 @@
+package dev.lockstep.shard.data;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.common.NodeRole;
+import dev.lockstep.common.PeriodicTask;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.RpcMethod;
+import dev.lockstep.shard.session.GatedSession;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Breaks the deadlocks that span shards, which no PostgreSQL can see. While one of its clients
+ * waits for a lock, a node collects the waits of all nodes. Every node selects the same victim of a
+ * cycle, and the node on which the victim waits cancels its statement. Thread-safe.
+ */
+final class DeadlockDetector implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DeadlockDetector.class);
+  private static final RpcMethod<WaitsRequest, WaitGraph> GET_LOCK_WAITS =
+      new RpcMethod<>("GetLockWaits", WaitsRequest.class, WaitGraph.class);
+  private static final Duration SCAN_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RPC_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Above deadlock_timeout, so that PostgreSQL breaks a local deadlock first. */
+  private static final Duration MIN_REQUEST_AGE = Duration.ofMillis(1500);
+
+  record WaitsRequest() {}
+
+  private final NodeContext node;
+  private final Collection<DataService> services;
+  private final PeriodicTask task =
+      new PeriodicTask("deadlock detection", SCAN_INTERVAL, this::breakDeadlocks);
+
+  /** {@code services} is a live view of the node's services. */
+  DeadlockDetector(NodeContext node, Collection<DataService> services) {
+    this.node = node;
+    this.services = services;
+    node.rpcServer()
+        .register(GET_LOCK_WAITS, _ -> new WaitGraph(List.copyOf(readLocalWaits().keySet())));
+    task.start();
+  }
+
+  private void breakDeadlocks() throws SQLException {
+    Map<WaitGraph.Edge, GatedSession> localWaits = readLocalWaits();
+    if (localWaits.isEmpty()) {
+      return;
+    }
+    WaitGraph graph = collectWaits();
+    if (localWaits.keySet().stream().noneMatch(graph::isVictim)) {
+      return;
+    }
+    // Nodes answer at different times. Edges that two rounds report existed simultaneously.
+    WaitGraph confirmed = graph.intersectWith(collectWaits());
+    localWaits.forEach(
+        (edge, session) -> {
+          if (confirmed.isVictim(edge)) {
+            LOG.info("cancelling a statement to break a deadlock across shards");
+            session.cancelDeadlockedRequest(edge.requestStartNanos());
+          }
+        });
+  }
+
+  /** Omits the nodes that do not answer. */
+  private WaitGraph collectWaits() {
+    List<CompletableFuture<WaitGraph>> calls =
+        node.cluster().getNodes(NodeRole.SHARD).stream()
+            .map(
+                peer ->
+                    node.rpcClient()
+                        .callAsync(peer.name(), GET_LOCK_WAITS, new WaitsRequest(), RPC_TIMEOUT)
+                        .exceptionally(_ -> new WaitGraph(List.of())))
+            .toList();
+    return new WaitGraph(calls.stream().flatMap(call -> call.join().edges().stream()).toList());
+  }
+
+  /** Maps each edge to the session of its waiter. */
+  private Map<WaitGraph.Edge, GatedSession> readLocalWaits() throws SQLException {
+    Map<WaitGraph.Edge, GatedSession> waits = new HashMap<>();
+    for (DataService service : services) {
+      if (!service.getResources().isClosed()) {
+        readShardWaits(service, waits);
+      }
+    }
+    return waits;
+  }
+
+  private static void readShardWaits(DataService service, Map<WaitGraph.Edge, GatedSession> waits)
+      throws SQLException {
+    Map<Integer, GatedSession.Activity> activities = new HashMap<>();
+    service
+        .getSessions()
+        .forEach(
+            session ->
+                session
+                    .findActivity()
+                    .ifPresent(activity -> activities.put(activity.backendPid(), activity)));
+    Object[] waiterPids =
+        activities.values().stream()
+            .filter(activity -> activity.hasRunFor(MIN_REQUEST_AGE))
+            .map(GatedSession.Activity::backendPid)
+            .toArray();
+    if (waiterPids.length == 0) {
+      return;
+    }
+    try (Connection connection = service.getResources().getAgentLogin().openConnection()) {
+      for (Map.Entry<Integer, Integer> pids :
+          Jdbc.queryList(
+              connection,
+              "SELECT pid, unnest(pg_blocking_pids(pid)) FROM unnest(?) pid",
+              row -> Map.entry(row.getInt(1), row.getInt(2)),
+              connection.createArrayOf("int4", waiterPids))) {
+        GatedSession.Activity waiter = requireNonNull(activities.get(pids.getKey()));
+        GatedSession.Activity blocker = activities.get(pids.getValue());
+        if (blocker != null) {
+          waits.put(
+              new WaitGraph.Edge(waiter.clientId(), waiter.requestStartNanos(), blocker.clientId()),
+              waiter.session());
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    task.close();
+  }
+}

@@ -1,0 +1,196 @@
+package dev.lockstep.shard.external;
+
+import dev.lockstep.client.MetadataClient;
+import dev.lockstep.client.ReplicaMethods;
+import dev.lockstep.common.PeriodicTask;
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.failover.ReplicaProbe;
+import dev.lockstep.core.failover.ReplicaState;
+import dev.lockstep.core.failover.ReplicaStatus;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.external.Attachment;
+import dev.lockstep.postgres.external.ExternalServer;
+import dev.lockstep.postgres.external.Fleet;
+import dev.lockstep.postgres.server.PostgresLogin;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.shard.primary.PrimaryContext;
+import dev.lockstep.shard.primary.PrimaryLifecycle;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a shard's services against a PostgreSQL that someone else operates. The server holds
+ * Lockstep state only while the catalog has a table. After a restart or failover of the server the
+ * services start again from the state that it then has.
+ */
+public final class ExternalShard implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ExternalShard.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** Lockstep holds no election for an external server. */
+  private static final long TERM = 1;
+
+  private final NodeContext context;
+  private final MetadataClient metadata;
+  private final PrimaryLifecycle lifecycle;
+  private final Attachment attachment;
+  private final PeriodicTask supervision;
+  private @Nullable Connection monitor;
+  private volatile @Nullable AutoCloseable services;
+  private volatile @Nullable String problem;
+  private boolean closed;
+
+  /** Starts supervising the only shard of the node. */
+  public ExternalShard(NodeContext context, MetadataClient metadata, PrimaryLifecycle lifecycle) {
+    this.context = context;
+    this.metadata = metadata;
+    this.lifecycle = lifecycle;
+    this.attachment =
+        new Attachment(context.cluster().clusterId(), context.node().shardIds().getFirst());
+    this.supervision =
+        new PeriodicTask(
+            "shard=" + attachment.shardId() + " attachment", POLL_INTERVAL, this::superviseServer);
+    context
+        .rpcServer()
+        .register(ReplicaMethods.PROBE, _ -> new ReplicaProbe.Response(List.of(getStatus())));
+    supervision.start();
+  }
+
+  private ReplicaStatus getStatus() {
+    return new ReplicaStatus(
+        attachment.shardId(),
+        TERM,
+        services == null ? ReplicaState.STARTING : ReplicaState.PRIMARY,
+        true,
+        null,
+        true,
+        0,
+        0,
+        problem,
+        null);
+  }
+
+  private synchronized void superviseServer() throws Exception {
+    try {
+      if (closed) {
+        return;
+      } else if (monitor == null) {
+        attachServer();
+      } else if (isReleased(monitor)) {
+        stopServices();
+        Attachment.removeState(monitor);
+        LOG.info("shard={} removed its state from the server", attachment.shardId());
+        detachServer();
+      }
+      problem = services == null ? "no table is adopted" : null;
+    } catch (SQLException | IOException | RuntimeException failure) {
+      problem = failure.getMessage();
+      detachServer();
+      throw failure;
+    }
+  }
+
+  private void attachServer() throws Exception {
+    ExternalServer server = readFleet().servers().get(attachment.shardId());
+    PostgresLogin primary = server.findPrimary();
+    Connection connection = primary.openConnection(Map.of("socketTimeout", "10"));
+    monitor = connection;
+    if (!attachment.isInstalled(connection)) {
+      if (isCatalogEmpty()) {
+        detachServer();
+        return;
+      }
+      attachment.install(connection);
+    }
+    String instanceCheck = buildInstanceCheck(connection);
+    PostgresLogin login = primary.withConnectScript(primary.connectScript() + instanceCheck);
+    services =
+        lifecycle.start(
+            new PrimaryContext(
+                attachment.shardId(),
+                TERM,
+                login,
+                server.getApplicationLogin(login).withConnectScript(instanceCheck),
+                null,
+                new ExternalReplication(login)));
+    LOG.info("shard={} attached to {}", attachment.shardId(), login);
+  }
+
+  /**
+   * An address can pass to a standby that lacks recent commits before the monitor connection fails.
+   * The services must not reach it with the state that they hold in memory.
+   */
+  private static String buildInstanceCheck(Connection connection) throws SQLException {
+    String startTime =
+        Jdbc.queryOne(
+            connection,
+            "SELECT extract(epoch FROM pg_postmaster_start_time())",
+            row -> row.getString(1));
+    return """
+    DO $$ BEGIN IF extract(epoch FROM pg_catalog.pg_postmaster_start_time()) <> %s THEN
+      RAISE 'the server has restarted or failed over' USING ERRCODE = '08006';
+    END IF; END $$
+    """
+        .formatted(Sql.quoteLiteral(startTime));
+  }
+
+  private boolean isReleased(Connection connection) throws SQLException, IOException {
+    if (Attachment.isStateInUse(connection)
+        || Attachment.hasPreparedTransactions(connection)
+        || !isCatalogEmpty()) {
+      return false;
+    }
+    // Another shard may still have to ask for a commit decision.
+    for (ExternalServer server :
+        Attachment.hasCommitDecisions(connection)
+            ? readFleet().servers()
+            : List.<ExternalServer>of()) {
+      try (Connection other = server.findPrimary().openConnection()) {
+        if (Attachment.hasPreparedTransactions(other)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private boolean isCatalogEmpty() {
+    return metadata.query(new Query.GetCatalog()).tables().isEmpty();
+  }
+
+  private Fleet readFleet() throws IOException {
+    return Fleet.readStored(context.credentials().getDirectory());
+  }
+
+  private void stopServices() throws Exception {
+    AutoCloseable running = services;
+    services = null;
+    if (running != null) {
+      running.close();
+    }
+  }
+
+  private void detachServer() throws Exception {
+    try (Connection _ = monitor) {
+      monitor = null;
+      stopServices();
+    }
+  }
+
+  @Override
+  public void close() throws Exception {
+    supervision.close();
+    synchronized (this) {
+      closed = true;
+      detachServer();
+    }
+  }
+}

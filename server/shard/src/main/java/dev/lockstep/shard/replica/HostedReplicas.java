@@ -1,0 +1,136 @@
+package dev.lockstep.shard.replica;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.lockstep.client.MetadataClient;
+import dev.lockstep.client.ReplicaMethods;
+import dev.lockstep.common.DiskFingerprint;
+import dev.lockstep.common.NodeConfig;
+import dev.lockstep.common.Parallel;
+import dev.lockstep.core.failover.ReplicaProbe;
+import dev.lockstep.core.failover.ReplicaStatus;
+import dev.lockstep.postgres.server.PostgresInstallation;
+import dev.lockstep.postgres.server.PostgresServer;
+import dev.lockstep.rpc.Credentials;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.Passwords;
+import dev.lockstep.rpc.RequestDeclinedException;
+import dev.lockstep.shard.primary.PrimaryLifecycle;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The replicas of one shard node, each in the directory {@code shard-ID}. Thread-safe. */
+public final class HostedReplicas implements AutoCloseable {
+  private final Map<Integer, ShardReplica> replicas;
+
+  private HostedReplicas(Map<Integer, ShardReplica> replicas) {
+    this.replicas = replicas;
+  }
+
+  /** Starts supervising every replica that the cluster file assigns to this node. */
+  public static HostedReplicas start(
+      NodeContext context, MetadataClient metadata, PrimaryLifecycle lifecycle) throws IOException {
+    NodeConfig node = context.node();
+    PostgresTuning tuning =
+        PostgresTuning.computeTuning(
+            measureMachine(context), context.cluster().shardCount(), node.listenAddress());
+    ClusterAccess cluster = new RpcClusterAccess(context.rpcClient(), metadata);
+    Map<Integer, ShardReplica> replicas = new TreeMap<>();
+    for (int shardId : node.shardIds()) {
+      PostgresServer server = createServer(context, shardId);
+      DiskFingerprint fingerprint =
+          new DiskFingerprint(
+              context.cluster().clusterId(), node.name() + "-" + shardId, server.getVersionFile());
+      replicas.put(
+          shardId,
+          ShardReplica.start(
+              new ReplicaEnvironment(
+                  node.name(),
+                  node.host(),
+                  shardId,
+                  server,
+                  fingerprint,
+                  tuning,
+                  cluster,
+                  lifecycle)));
+    }
+    HostedReplicas hosted = new HostedReplicas(replicas);
+    context.rpcServer().register(ReplicaMethods.PROBE, hosted::handleProbe);
+    context
+        .rpcServer()
+        .register(
+            RpcClusterAccess.PREPARE_STANDBY,
+            request -> hosted.getReplica(request.shardId()).prepareStandby(request));
+    context
+        .rpcServer()
+        .register(
+            ReplicaMethods.EXPORT_OFFLINE,
+            request -> hosted.getReplica(request.shardId()).exportOffline());
+    return hosted;
+  }
+
+  public ReplicaStatus getStatus(int shardId) {
+    return getReplica(shardId).getStatus();
+  }
+
+  /** Returns why the local replica of {@code shardId} makes no progress. */
+  public Optional<String> findProblem(int shardId) {
+    return Optional.ofNullable(getStatus(shardId).problem());
+  }
+
+  @Override
+  public void close() throws IOException, InterruptedException {
+    Parallel.forEach(List.copyOf(replicas.values()), ShardReplica::close);
+  }
+
+  private ReplicaProbe.Response handleProbe(ReplicaProbe probe) {
+    return new ReplicaProbe.Response(
+        replicas.values().stream().map(replica -> replica.handleProbe(probe)).toList());
+  }
+
+  private ShardReplica getReplica(int shardId) {
+    ShardReplica replica = replicas.get(shardId);
+    if (replica == null) {
+      throw new RequestDeclinedException("this node hosts no replica of shard " + shardId);
+    }
+    return replica;
+  }
+
+  private static PostgresServer createServer(NodeContext context, int shardId) throws IOException {
+    Credentials credentials = context.credentials();
+    Passwords passwords = credentials.getPasswords();
+    PostgresServer server =
+        new PostgresServer(
+            PostgresInstallation.findInstallation(),
+            context.dataDirectory().resolve("shard-" + shardId),
+            context.node().getPostgresPort(shardId),
+            role ->
+                switch (role) {
+                  case ADMIN -> passwords.postgresSuperuser();
+                  case AGENT -> passwords.postgresAgent();
+                  case APPLICATION -> passwords.postgresApplication();
+                  case REPLICATION -> passwords.postgresReplication();
+                });
+    server.installCredentials(
+        credentials.getCaCertificateFile(),
+        credentials.getCertificateFile(),
+        credentials.getPrivateKeyFile());
+    return server;
+  }
+
+  private static PostgresTuning.Machine measureMachine(NodeContext context) throws IOException {
+    int serverCount =
+        context.cluster().nodes().stream()
+            .filter(node -> node.host().equals(context.node().host()))
+            .mapToInt(node -> node.shardIds().size())
+            .sum();
+    return new PostgresTuning.Machine(
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
+        Files.getFileStore(context.dataDirectory()).getUsableSpace(),
+        serverCount);
+  }
+}

@@ -1,0 +1,198 @@
+package dev.lockstep.shard.resources;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.WriteLatencyMonitor;
+import dev.lockstep.postgres.server.PostgresLogin;
+import dev.lockstep.postgres.table.RoutineRole;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.shard.backend.Admission;
+import dev.lockstep.shard.backend.ConnectionPool;
+import dev.lockstep.shard.backend.ServingAuthority;
+import dev.lockstep.shard.backend.TableGate;
+import dev.lockstep.shard.primary.PrimaryContext;
+import dev.lockstep.shard.routine.IndirectAccessGuard;
+import dev.lockstep.shard.transaction.DecisionCollector;
+import dev.lockstep.shard.transaction.DecisionStore;
+import dev.lockstep.shard.transaction.PeerShards;
+import dev.lockstep.shard.transaction.PreparedTransactionResolver;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.PostgresException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The pools, gate and transaction state that all requests to one primary share. Thread-safe. */
+public final class ShardResources implements AutoCloseable {
+  /** The part of max_connections that is left to batches, schema changes and supervision. */
+  private static final int RESERVED_CONNECTIONS = 50;
+
+  private static final int CATALOG_CONNECTIONS = 4;
+  private static final int ROUTINE_CONNECTIONS = 8;
+
+  private final int shardId;
+  private final PostgresLogin agentLogin;
+  private final WriteLatencyMonitor latencyMonitor;
+  private final Admission admission;
+  private final TableGate gate = new TableGate();
+  private final ConnectionPool sessionPool;
+  private final ConnectionPool batchPool;
+  private final RequestMemory requestMemory;
+  private final DecisionStore decisions;
+  private final PreparedTransactionResolver resolver;
+  private final AtomicLong ddlGeneration = new AtomicLong();
+  private final DecisionCollector collector;
+  private final boolean hostsUserObjects;
+  private final ConnectionPool catalogPool;
+  private final ConnectionPool routinePool;
+  private final @Nullable IndirectAccessGuard accessGuard;
+  private volatile boolean closed;
+
+  public ShardResources(
+      NodeContext node,
+      PrimaryContext primary,
+      ServingAuthority authority,
+      WriteLatencyMonitor latencyMonitor,
+      RequestMemory requestMemory,
+      int batchConnectionCount)
+      throws SQLException {
+    int maxConnections;
+    try (Connection connection = primary.agentLogin().openConnection()) {
+      DecisionStore.createSchema(connection);
+      maxConnections = Jdbc.queryOne(connection, "SHOW max_connections", row -> row.getInt(1));
+    }
+    this.shardId = primary.shardId();
+    this.hostsUserObjects = shardId == 0 || primary.isExternal();
+    this.agentLogin = primary.agentLogin();
+    this.latencyMonitor = latencyMonitor;
+    this.requestMemory = requestMemory;
+    admission = new Admission(primary, authority);
+    PostgresLogin login = primary.applicationLogin();
+    sessionPool =
+        new ConnectionPool(
+            shardId,
+            login,
+            gate,
+            primary.isExternal()
+                ? maxConnections / 4
+                : Math.max(maxConnections / 4, maxConnections - RESERVED_CONNECTIONS));
+    batchPool = new ConnectionPool(shardId, login, gate, batchConnectionCount);
+    catalogPool = new ConnectionPool(shardId, login, gate, CATALOG_CONNECTIONS);
+    routinePool =
+        new ConnectionPool(shardId, login.withUser(RoutineRole.NAME), gate, ROUTINE_CONNECTIONS);
+    accessGuard = primary.isExternal() ? new IndirectAccessGuard(catalogPool, authority) : null;
+    decisions = new DecisionStore(primary);
+    PeerShards peers = new PeerShards(node);
+    resolver = new PreparedTransactionResolver(peers, primary);
+    collector = new DecisionCollector(shardId, decisions, peers);
+    resolver.start();
+    collector.start();
+  }
+
+  public void runMaintenance() throws SQLException {
+    sessionPool.closeIdleConnections();
+    batchPool.closeIdleConnections();
+    catalogPool.closeIdleConnections();
+    decisions.deleteObsoleteRecords();
+  }
+
+  public void retireLeasesBefore(long nanos) {
+    sessionPool.retireLeasesBefore(nanos);
+    batchPool.retireLeasesBefore(nanos);
+  }
+
+  public RequestMemory getRequestMemory() {
+    return requestMemory;
+  }
+
+  public PostgresLogin getAgentLogin() {
+    return agentLogin;
+  }
+
+  /** Returns whether clients' routines and tables can exist on this shard. */
+  public boolean hostsUserObjects() {
+    return hostsUserObjects;
+  }
+
+  /** Returns null on a server of Lockstep's own, where privileges isolate the routines. */
+  public @Nullable IndirectAccessGuard getAccessGuard() {
+    return accessGuard;
+  }
+
+  /** Retires what was derived from the definitions of unpartitioned objects. */
+  public void recordDdl() {
+    ddlGeneration.incrementAndGet();
+    if (accessGuard != null) {
+      accessGuard.invalidateCache();
+    }
+  }
+
+  /** Records the ErrorResponse of a client's statement. */
+  public void recordError(Message error) {
+    // After an error of class 42, a direct client may create the object that was missing.
+    if (accessGuard != null && PostgresException.decode(error).getSqlState().startsWith("42")) {
+      accessGuard.invalidateCache();
+    }
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  public int getShardId() {
+    return shardId;
+  }
+
+  public Admission getAdmission() {
+    return admission;
+  }
+
+  public TableGate getGate() {
+    return gate;
+  }
+
+  public ConnectionPool getSessionPool() {
+    return sessionPool;
+  }
+
+  public ConnectionPool getCatalogPool() {
+    return catalogPool;
+  }
+
+  /** Returns the connections that log in as the {@link RoutineRole}. */
+  public ConnectionPool getRoutinePool() {
+    return routinePool;
+  }
+
+  public DecisionStore getDecisions() {
+    return decisions;
+  }
+
+  public PreparedTransactionResolver getResolver() {
+    return resolver;
+  }
+
+  public WriteLatencyMonitor getLatencyMonitor() {
+    return latencyMonitor;
+  }
+
+  /** Returns the counter that DDL on unpartitioned tables raises to retire prepared statements. */
+  public AtomicLong getDdlGeneration() {
+    return ddlGeneration;
+  }
+
+  public ConnectionPool getBatchPool() {
+    return batchPool;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    resolver.close();
+    collector.close();
+    sessionPool.close();
+    batchPool.close();
+    catalogPool.close();
+    routinePool.close();
+  }
+}

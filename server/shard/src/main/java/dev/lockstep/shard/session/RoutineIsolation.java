@@ -1,0 +1,193 @@
+package dev.lockstep.shard.session;
+
+import dev.lockstep.postgres.table.RoutineRole;
+import dev.lockstep.shard.backend.BackendConnection;
+import dev.lockstep.shard.resources.ShardResources;
+import dev.lockstep.shard.routine.IndirectAccessGuard;
+import dev.lockstep.shard.routine.RoutineInvocation;
+import dev.lockstep.sql.Lexer;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Token;
+import dev.lockstep.sql.query.ParsedQuery;
+import dev.lockstep.wire.DataRows;
+import dev.lockstep.wire.Formats;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.StatementTemplate;
+import dev.lockstep.wire.link.Versions;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the routines of one session from seeing only this shard's partitions, and detects their
+ * writes. Functions switch to the {@link RoutineRole} by themselves; this class selects it for DO,
+ * CALL and pass-through DDL, which therefore cannot depend on a sharded table either. Code could
+ * reset that role, so DO and CALL also run either as SECURITY DEFINER or under that role's own
+ * login. Not thread-safe.
+ */
+final class RoutineIsolation {
+  private static final String ROLE = "role";
+  private static final StatementTemplate WRITE_PROBE =
+      new StatementTemplate(
+          "SELECT pg_catalog.pg_current_xact_id_if_assigned()",
+          List.of(),
+          Versions.NONE,
+          Access.READ,
+          true);
+  private static final byte[] NO_BINDINGS = BoundStatement.encodeBindings(List.of(), Formats.TEXT);
+
+  private static final String INVALID_TRANSACTION_TERMINATION = "2D000";
+
+  private final ShardResources resources;
+  private @Nullable RoutineInvocation invocation;
+  private @Nullable StatementTemplate uncheckedWrite;
+  private boolean probeRequired;
+  private boolean transactionIdAssigned;
+
+  RoutineIsolation(ShardResources resources) {
+    this.resources = resources;
+  }
+
+  /**
+   * Applies {@code settings}, the role and the search path for {@code template}.
+   *
+   * @throws dev.lockstep.sql.SqlException 0A000 from {@link IndirectAccessGuard}
+   */
+  void prepareConnection(
+      BackendConnection connection,
+      StatementTemplate template,
+      Map<String, String> settings,
+      boolean ddlExecuted)
+      throws IOException, InterruptedException {
+    probeRequired = false;
+    invocation = null;
+    uncheckedWrite = null;
+    if (resources.hostsUserObjects()
+        && template.versions().dependsOnCatalog()
+        && !connection.isTransactionFailed()) {
+      Token command = Lexer.readFirstToken(template.sql());
+      boolean isQuery = ParsedQuery.startsQuery(command);
+      IndirectAccessGuard guard = resources.getAccessGuard();
+      if (guard != null) {
+        guard.checkStatement(template, connection, ddlExecuted);
+        if (template.access() != Access.READ && !template.versions().tables().isEmpty()) {
+          uncheckedWrite = template;
+        }
+      } else if (!isQuery && !command.isWord("copy") && template.versions().tables().isEmpty()) {
+        Map<String, String> routineSettings = new HashMap<>(settings);
+        routineSettings.put(ROLE, RoutineRole.NAME);
+        connection.applySettings(routineSettings, List.of());
+        if (command.isWord("do") || command.isWord("call")) {
+          invocation = RoutineInvocation.parseTemplate(template);
+        }
+        return;
+      }
+      // A gateway commits every shard on which it has appended rows.
+      probeRequired = isQuery && template.access() != Access.APPEND && mayWriteUnseen(connection);
+    }
+    connection.applySettings(settings, resources.getAdmission().getLiveNamespaces());
+  }
+
+  /**
+   * Returns whether the prepared statement may commit, which SECURITY DEFINER would forbid.
+   *
+   * @throws SqlException 2D000 if it may, and {@code connection} is in a transaction
+   */
+  boolean requiresRoutineLogin(BackendConnection connection)
+      throws IOException, InterruptedException {
+    if (invocation == null) {
+      return false;
+    } else if (!connection.isInTransaction() || invocation.isBlock()) {
+      return invocation.mayCommit(connection);
+    }
+    // CALL also finds a procedure that is newer than the transaction's snapshot.
+    if (invocation.mayCommit(connection)
+        || resources.getCatalogPool().callWithConnection(invocation::mayCommit)) {
+      throw new SqlException(
+          INVALID_TRANSACTION_TERMINATION,
+          "procedure \"%s\" can run COMMIT or ROLLBACK, so it cannot be called in a transaction block"
+              .formatted(invocation.getProcedureName()),
+          "Send the CALL by itself in autocommit mode.");
+    }
+    return false;
+  }
+
+  /** Returns the form of the prepared {@code template} in which it cannot change the role. */
+  StatementTemplate restrictTemplate(StatementTemplate template) {
+    return invocation == null ? template : invocation.restrictTemplate();
+  }
+
+  /**
+   * Must follow the response of each statement.
+   *
+   * @throws SqlException 0A000 from {@link IndirectAccessGuard#checkFiredTriggers}, after failing
+   *     the transaction so that the write cannot commit
+   */
+  void checkFiredTriggers(BackendConnection connection) throws IOException, InterruptedException {
+    IndirectAccessGuard guard = resources.getAccessGuard();
+    StatementTemplate write = uncheckedWrite;
+    uncheckedWrite = null;
+    if (guard != null && write != null) {
+      try {
+        guard.checkFiredTriggers(List.of(write));
+      } catch (SqlException refusal) {
+        connection.failTransaction();
+        throw refusal;
+      }
+    }
+  }
+
+  /** Must precede a fetch from a suspended portal. */
+  void prepareFetch(BackendConnection connection, Map<String, String> settings) throws IOException {
+    restoreRole(connection, settings);
+    probeRequired = resources.hostsUserObjects() && mayWriteUnseen(connection);
+  }
+
+  /** Must precede a commit, because the routine role cannot take part in a two-phase commit. */
+  void restoreRole(BackendConnection connection, Map<String, String> settings) throws IOException {
+    if (connection.hasSetting(ROLE)) {
+      connection.applySettings(settings, resources.getAdmission().getLiveNamespaces());
+    }
+  }
+
+  private boolean mayWriteUnseen(BackendConnection connection) {
+    return connection.isInTransaction() && !transactionIdAssigned;
+  }
+
+  /** Pipelines a test for a transaction id behind the Sync of a request, if that needs one. */
+  void sendWriteProbe(BackendConnection connection) {
+    if (probeRequired) {
+      connection.sendBind(WRITE_PROBE, 0, "", NO_BINDINGS);
+      connection.sendExecute("", 0);
+      connection.sendSync();
+    }
+  }
+
+  /** Must follow the response of each request for which {@link #sendWriteProbe} was called. */
+  void readWriteProbe(BackendConnection connection) throws IOException {
+    if (!probeRequired) {
+      return;
+    }
+    probeRequired = false;
+    boolean requestFailed = connection.isTransactionFailed();
+    try {
+      connection.readResponse(row -> transactionIdAssigned = DataRows.decodeText(row, 0) != null);
+    } catch (PostgresException error) {
+      if (!requestFailed) {
+        throw error;
+      }
+    }
+  }
+
+  boolean hasTransactionId() {
+    return transactionIdAssigned;
+  }
+
+  void endTransaction() {
+    transactionIdAssigned = false;
+  }
+}

@@ -1,0 +1,390 @@
+package dev.lockstep.shard.session;
+
+import dev.lockstep.core.SqlState;
+import dev.lockstep.shard.backend.BackendConnection;
+import dev.lockstep.shard.backend.ConnectionLease;
+import dev.lockstep.shard.resources.RequestMemory;
+import dev.lockstep.shard.resources.ShardResources;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.wire.BackendType;
+import dev.lockstep.wire.FrontendType;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.MessageReader;
+import dev.lockstep.wire.MessageWriter;
+import dev.lockstep.wire.PayloadReader;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.GlobalTransactionId;
+import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.LinkProtocol;
+import dev.lockstep.wire.link.StatementTemplate;
+import dev.lockstep.wire.link.TransactionAction;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the requests of one session link, one at a time, on the calling thread. Within a request
+ * an IOException concerns PostgreSQL, and an UncheckedIOException the gateway.
+ */
+public final class SessionLinkHandler {
+  /** CREATE TABLE AS, which cross-shard reads run, invalidates no statement and adds no routine. */
+  private static final Pattern DDL_TAG =
+      Pattern.compile("(ALTER|CREATE(?! TABLE AS)|DROP|DO|CALL)\\b.*");
+
+  private static final int MAX_COPY_NOTICE_BYTES = 32 << 10;
+  private static final Message DEADLOCK_ERROR =
+      new PostgresException("40P01", "deadlock detected across shards")
+          .toMessage(BackendType.ERROR_RESPONSE);
+
+  private static final Message SKIPPED_ERROR =
+      new PostgresException(
+              SqlState.IN_FAILED_SQL_TRANSACTION,
+              "current transaction is aborted, commands ignored until end of transaction block")
+          .toMessage(BackendType.ERROR_RESPONSE);
+
+  private final ShardResources resources;
+  private final GatedSession session;
+  private final TransactionFinisher finisher;
+  private final MessageReader reader;
+  private final MessageWriter writer;
+  private Map<String, String> settings = Map.of();
+  private @Nullable LinkException terminalFailure;
+  private boolean ddlExecuted;
+  private boolean beginPending;
+
+  /** The requests that PostgreSQL has received behind the one whose response is being relayed. */
+  private int pipelinedRequestCount;
+
+  public SessionLinkHandler(
+      ShardResources resources, GatedSession session, MessageReader reader, MessageWriter writer) {
+    this.resources = resources;
+    this.session = session;
+    this.finisher = new TransactionFinisher(resources, session);
+    this.reader = reader;
+    this.writer = writer;
+  }
+
+  /** Runs until the link fails or closes. */
+  public void serveRequests() throws IOException, InterruptedException {
+    try (finisher) {
+      while (true) {
+        receiveRequest();
+        if (!reader.hasBufferedInput()) {
+          writer.flush();
+        }
+        // A prepared transaction keeps the connection: statements that wait for its locks could
+        // otherwise occupy the whole pool and block its second phase.
+        if (!finisher.hasPreparedTransaction()) {
+          session.releaseIdleConnection();
+        }
+      }
+    }
+  }
+
+  private void receiveRequest() throws IOException, InterruptedException {
+    int length = reader.peekBodyLength();
+    session.recordHeartbeat();
+    if (reader.peekType() == FrontendType.COPY_DATA) {
+      // The remainder of a COPY that has already failed.
+      reader.skipMessage();
+    } else if (resources.getRequestMemory().tryReserve(length)) {
+      try {
+        dispatchRequest(reader.readMessage());
+      } finally {
+        resources.getRequestMemory().releaseReservation(length);
+      }
+    } else {
+      reader.skipMessage();
+      sendFailure(RequestMemory.createExhaustedFailure());
+    }
+  }
+
+  private void dispatchRequest(Message request) throws InterruptedException {
+    switch (request.type()) {
+      case LinkProtocol.SETTINGS -> settings = LinkProtocol.decodeSettings(request.openPayload());
+      case LinkProtocol.CLIENT_ID -> session.setClientId(request.openPayload().readLong());
+      case LinkProtocol.PIN -> session.pinConnection();
+      case LinkProtocol.DELETE_DECISION ->
+          GlobalTransactionId.parse(request.openPayload().readString())
+              .ifPresent(resources.getDecisions()::scheduleDeletion);
+      case FrontendType.COPY_DONE, FrontendType.COPY_FAIL -> {}
+      default -> answerRequest(request);
+    }
+  }
+
+  private void sendFailure(LinkException failure) {
+    writer.writeMessage(failure.toMessage());
+    if (failure.getKind() != LinkException.Kind.STALE) {
+      terminalFailure = failure;
+      session.close();
+    }
+  }
+
+  private void answerRequest(Message request) throws InterruptedException {
+    LinkException failure = terminalFailure;
+    if (failure == null) {
+      try {
+        executeOrRefuse(request);
+        sendReadyForQuery();
+      } catch (IOException cause) {
+        failure = session.translateFailure(cause);
+      } catch (PostgresException cause) {
+        failure =
+            new LinkException(
+                LinkException.Kind.ABORTED,
+                "applying the session settings failed: " + cause.getMessage());
+      } catch (LinkException cause) {
+        failure = cause;
+      }
+    }
+    if (failure != null) {
+      sendFailure(failure);
+    }
+    answerSkippedRequests(failure);
+    session.exitAfterResponse();
+    if (ddlExecuted) {
+      resources.recordDdl();
+      ddlExecuted = session.isInTransaction() || finisher.hasPreparedTransaction();
+    }
+  }
+
+  private void executeOrRefuse(Message request) throws IOException, InterruptedException {
+    try {
+      executeRequest(request);
+    } catch (SqlException refusal) {
+      writer.writeMessage(
+          new PostgresException(refusal.getSqlState(), String.valueOf(refusal.getMessage()))
+              .withField(PostgresException.HINT_FIELD, refusal.getHint())
+              .toMessage(BackendType.ERROR_RESPONSE));
+    }
+  }
+
+  private void sendReadyForQuery() {
+    writer
+        .beginMessage(BackendType.READY_FOR_QUERY)
+        .writeByte(session.getTransactionStatus())
+        .endMessage();
+  }
+
+  /** PostgreSQL does not run the pipelined requests that follow an error. */
+  private void answerSkippedRequests(@Nullable LinkException failure) {
+    for (; pipelinedRequestCount > 0; pipelinedRequestCount--) {
+      if (failure == null) {
+        writer.writeMessage(SKIPPED_ERROR);
+        sendReadyForQuery();
+      } else {
+        sendFailure(failure);
+      }
+    }
+  }
+
+  private void executeRequest(Message request) throws IOException, InterruptedException {
+    PayloadReader payload = request.openPayload();
+    if (request.type() == LinkProtocol.END_TRANSACTION) {
+      endTransaction(TransactionAction.valueOf(payload.readString()), payload.readString());
+      return;
+    }
+    BackendConnection connection = session.acquireLease().getConnection();
+    session.beginRequest();
+    switch (request.type()) {
+      case LinkProtocol.EXECUTE -> {
+        StatementTemplate template = admitTemplate(payload);
+        if (template.sql().equals("BEGIN") && !connection.isInTransaction()) {
+          connection.sendBegin();
+          beginPending = false;
+          writer.beginMessage(BackendType.COMMAND_COMPLETE).writeString("BEGIN").endMessage();
+          return;
+        }
+        if (session.getRoutines().requiresRoutineLogin(connection)) {
+          connection = session.switchToRoutineLogin(settings);
+        } else {
+          template = session.getRoutines().restrictTemplate(template);
+        }
+        sendExecutions(connection, template, request, payload);
+      }
+      case LinkProtocol.FETCH -> {
+        session.getRoutines().prepareFetch(connection, settings);
+        connection.sendExecute(payload.readString(), payload.readInt());
+      }
+      case LinkProtocol.CLOSE_PORTAL ->
+          connection.sendClose(FrontendType.TARGET_PORTAL, payload.readString());
+      case LinkProtocol.DESCRIBE -> {
+        connection.sendUnnamedParse(admitTemplate(payload));
+        connection.sendDescribe(FrontendType.TARGET_STATEMENT, "");
+      }
+      case LinkProtocol.COPY -> connection.sendQuery(admitTemplate(payload).sql());
+      default -> throw new IllegalStateException("unknown request type " + request.type());
+    }
+    if (request.type() != LinkProtocol.COPY) {
+      connection.sendSync();
+    }
+    session.getRoutines().sendWriteProbe(connection);
+    relayResponse(connection);
+    session.getRoutines().readWriteProbe(connection);
+    session.getRoutines().checkFiredTriggers(connection);
+    if (beginPending && !session.isInTransaction()) {
+      // The statements that the gateway has pipelined behind it would otherwise autocommit.
+      throw new LinkException(
+          LinkException.Kind.ABORTED, "BEGIN failed on shard " + resources.getShardId());
+    }
+    beginPending = false;
+    resources.getAdmission().checkReplicated(connection);
+  }
+
+  private StatementTemplate admitTemplate(PayloadReader payload)
+      throws IOException, InterruptedException {
+    StatementTemplate template = StatementTemplate.decode(payload);
+    session.admitStatement(template, settings, ddlExecuted);
+    beginPending = template.sql().startsWith("BEGIN");
+    return template;
+  }
+
+  /** Sends a request, and with it the buffered requests that repeat its write with other values. */
+  private void sendExecutions(
+      BackendConnection connection,
+      StatementTemplate template,
+      Message request,
+      PayloadReader payload)
+      throws IOException {
+    String portalName = payload.readString();
+    int rowLimit = payload.readInt();
+    byte[] bindings = payload.readRemainder();
+    sendExecute(connection, template, portalName, rowLimit, bindings);
+    if (template.access() != Access.READ
+        && template.reusable()
+        && rowLimit == 0
+        && connection.isInTransaction()) {
+      int prefixLength = request.body().length - bindings.length;
+      while (reader.hasBufferedRepetition(request, prefixLength)) {
+        byte[] body = reader.readMessage().body();
+        pipelinedRequestCount++;
+        sendExecute(
+            connection,
+            template,
+            portalName,
+            0,
+            Arrays.copyOfRange(body, prefixLength, body.length));
+      }
+    }
+  }
+
+  private void sendExecute(
+      BackendConnection connection,
+      StatementTemplate template,
+      String portalName,
+      int rowLimit,
+      byte[] bindings) {
+    connection.sendBind(template, resources.getDdlGeneration().get(), portalName, bindings);
+    connection.sendDescribe(FrontendType.TARGET_PORTAL, portalName);
+    if (template.access() == Access.READ && !template.versions().tables().isEmpty()) {
+      // BindComplete releases the gate, so it must not wait for the rows of a long query.
+      connection.sendFlush();
+    }
+    connection.sendExecute(portalName, rowLimit);
+  }
+
+  private void relayResponse(BackendConnection connection) throws IOException {
+    for (Message message = readAfterLargeRows(connection);
+        message.type() != BackendType.READY_FOR_QUERY;
+        message = readAfterLargeRows(connection)) {
+      switch (message.type()) {
+        case BackendType.ERROR_RESPONSE -> {
+          resources.recordError(message);
+          relayMessage(session.isDeadlocked() ? DEADLOCK_ERROR : message);
+        }
+        case BackendType.BIND_COMPLETE -> session.exitAfterBind();
+        case BackendType.COPY_IN_RESPONSE -> relayCopyInput(connection, message);
+        case BackendType.COMMAND_COMPLETE -> {
+          String tag = message.openPayload().readString();
+          ddlExecuted |= DDL_TAG.matcher(tag).matches();
+          if (tag.equals("ROLLBACK")) {
+            connection.recordRollback();
+          }
+          relayMessage(message);
+          if (pipelinedRequestCount > 0) {
+            pipelinedRequestCount--;
+            sendReadyForQuery();
+          }
+        }
+        case BackendType.DATA_ROW, BackendType.COPY_DATA -> {
+          session.recordReturnedRow();
+          relayMessage(message);
+        }
+        case BackendType.ROW_DESCRIPTION,
+            BackendType.PARAMETER_DESCRIPTION,
+            BackendType.PORTAL_SUSPENDED,
+            BackendType.NOTICE_RESPONSE,
+            BackendType.COPY_OUT_RESPONSE ->
+            relayMessage(message);
+        default -> {}
+      }
+    }
+  }
+
+  /** Streams the rows that are too large to buffer, and returns the next other message. */
+  private Message readAfterLargeRows(BackendConnection connection) throws IOException {
+    while (connection.isLargeRowNext()) {
+      session.recordReturnedRow();
+      try {
+        connection.transferMessage(writer);
+      } catch (IOException failure) {
+        // The gateway has received a part of a message, so the link cannot carry another.
+        throw new UncheckedIOException(failure);
+      }
+    }
+    return connection.readMessage();
+  }
+
+  private void relayMessage(Message message) {
+    writer.writeMessage(message);
+    try {
+      writer.flushIfFull();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /**
+   * Forwards COPY data up to its end or PostgreSQL's error. The gateway does not read meanwhile.
+   */
+  private void relayCopyInput(BackendConnection connection, Message copyInResponse)
+      throws IOException {
+    writer.writeMessage(copyInResponse);
+    writer.flush();
+    while (true) {
+      if (reader.peekType() != FrontendType.COPY_DATA) {
+        connection.sendMessage(reader.readMessage());
+        return;
+      }
+      reader.readChunks(
+          chunk -> connection.sendMessage(new Message(FrontendType.COPY_DATA, chunk)));
+      while (connection.hasAvailableInput()) {
+        Message output = connection.readMessage();
+        if (output.type() == BackendType.ERROR_RESPONSE) {
+          writer.writeMessage(output);
+          return;
+        } else if (output.type() == BackendType.NOTICE_RESPONSE
+            && writer.size() < MAX_COPY_NOTICE_BYTES) {
+          writer.writeMessage(output);
+        }
+      }
+    }
+  }
+
+  private void endTransaction(TransactionAction action, String argument)
+      throws IOException, InterruptedException {
+    ConnectionLease lease = session.acquireLease();
+
+    session.getRoutines().restoreRole(lease.getConnection(), settings);
+    try {
+      finisher.endTransaction(lease, action, argument);
+    } catch (PostgresException error) {
+      lease.getConnection().recordRollback();
+      writer.writeMessage(error.toMessage(BackendType.ERROR_RESPONSE));
+    }
+  }
+}

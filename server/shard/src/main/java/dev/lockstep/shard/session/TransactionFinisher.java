@@ -1,0 +1,162 @@
+package dev.lockstep.shard.session;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.SqlState;
+import dev.lockstep.shard.backend.BackendConnection;
+import dev.lockstep.shard.backend.ConnectionLease;
+import dev.lockstep.shard.resources.ShardResources;
+import dev.lockstep.shard.transaction.DecisionStore;
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.wire.Formats;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.GlobalTransactionId;
+import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.TransactionAction;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Commits, prepares and rolls back the transactions of one session link. Not thread-safe. */
+final class TransactionFinisher implements AutoCloseable {
+  private static final String UNDEFINED_OBJECT = "42704";
+
+  /** A function may have changed the setting, and an acknowledged commit must have replicated. */
+  private static final String SYNCHRONOUS_COMMIT = "SET synchronous_commit = on;";
+
+  /**
+   * Most nextval calls write no WAL and rely on another transaction's record, and a commit without
+   * WAL waits for no standby. The value may be stored on another shard, so a failover of this one
+   * must not repeat it. lastval fails unless the session has used a sequence.
+   */
+  private static final String REPLICATE_SEQUENCES =
+      """
+      DO $$BEGIN
+        PERFORM pg_catalog.lastval();
+        PERFORM pg_catalog.pg_logical_emit_message(true, 'lockstep', '');
+      EXCEPTION WHEN object_not_in_prerequisite_state OR insufficient_privilege THEN NULL;
+      END$$;
+      """;
+
+  private final ShardResources resources;
+  private final GatedSession session;
+
+  /** The transaction that this link may have prepared and has not finished. */
+  private @Nullable GlobalTransactionId preparedId;
+
+  TransactionFinisher(ShardResources resources, GatedSession session) {
+    this.resources = resources;
+    this.session = session;
+  }
+
+  boolean hasPreparedTransaction() {
+    return preparedId != null;
+  }
+
+  /** Throws {@link PostgresException} for the error that rolled the transaction back. */
+  void endTransaction(ConnectionLease lease, TransactionAction action, String argument)
+      throws IOException {
+    String literal = Sql.quoteLiteral(argument);
+    switch (action) {
+      case ROLLBACK -> {
+        lease.getConnection().runScript("ROLLBACK");
+        lease.getConnection().recordRollback();
+      }
+      case COMMIT -> {
+        boolean mayLackWal = session.mayHaveSessionState() && !session.hasWrittenTables();
+        commitTransaction(
+            lease,
+            () -> runSynchronously(lease, (mayLackWal ? REPLICATE_SEQUENCES : "") + "COMMIT"));
+      }
+      case PREPARE -> prepareTransaction(lease, GlobalTransactionId.parse(argument).orElseThrow());
+      case COMMIT_WITH_DECISION ->
+          commitTransaction(lease, () -> commitWithDecision(lease.getConnection(), argument));
+      case COMMIT_PREPARED -> finishPrepared(lease, "COMMIT PREPARED " + literal);
+      case ROLLBACK_PREPARED -> finishPrepared(lease, "ROLLBACK PREPARED " + literal);
+    }
+  }
+
+  private static void runSynchronously(ConnectionLease lease, String command) throws IOException {
+    lease.getConnection().runScript(SYNCHRONOUS_COMMIT + command);
+  }
+
+  /** The token is a parameter, because other clients can read the text of a running statement. */
+  private void commitWithDecision(BackendConnection connection, String commitToken)
+      throws IOException {
+    connection.sendBind(
+        DecisionStore.RECORD_COMMIT,
+        0,
+        "",
+        BoundStatement.encodeBindings(List.of(Parameter.ofText(commitToken)), Formats.TEXT));
+    connection.sendExecute("", 0);
+    connection.sendSync();
+    connection.sendQuery(SYNCHRONOUS_COMMIT + "COMMIT");
+    try {
+      connection.awaitReady(2);
+    } finally {
+      resources.getDecisions().markRecordWritten();
+    }
+  }
+
+  private void commitTransaction(ConnectionLease lease, ConnectionLease.CommitCommand command)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    // A backend that was terminated while idle is a rollback, not a commit of unknown outcome.
+    lease.getConnection().checkAlive();
+    checkTransactionOpen(lease.getConnection());
+    lease.runCommit(command);
+    if (session.hasWrittenTables()) {
+      resources.getLatencyMonitor().recordWrite(System.nanoTime() - startNanos);
+    }
+  }
+
+  private void prepareTransaction(ConnectionLease lease, GlobalTransactionId globalId)
+      throws IOException {
+    String command = "PREPARE TRANSACTION " + Sql.quoteLiteral(globalId.toString());
+    preparedId = globalId;
+    try {
+      commitTransaction(lease, () -> runSynchronously(lease, command));
+    } catch (PostgresException error) {
+      if (error.getSqlState().equals(SqlState.OUT_OF_MEMORY)) {
+        // A shard has more sessions than max_prepared_transactions; a retry finds a free slot.
+        throw new LinkException(
+            LinkException.Kind.ABORTED,
+            "shard " + resources.getShardId() + ": " + error.getMessage());
+      }
+      throw error;
+    } finally {
+      resources.getResolver().requestScan();
+    }
+  }
+
+  private void checkTransactionOpen(BackendConnection connection) {
+    if (!connection.isInTransaction() || connection.isTransactionFailed()) {
+      throw new LinkException(
+          LinkException.Kind.ABORTED,
+          "the transaction on shard " + resources.getShardId() + " has failed");
+    }
+  }
+
+  private void finishPrepared(ConnectionLease lease, String command) throws IOException {
+    try {
+      lease.runUnpausedCommit(() -> lease.getConnection().runScript(command));
+    } catch (PostgresException error) {
+      if (!error.getSqlState().equals(UNDEFINED_OBJECT)) {
+        throw new LinkException(
+            LinkException.Kind.ABORTED, command + " failed: " + error.getMessage());
+      }
+      // The resolver has finished the transaction, possibly without replication so far.
+      resources.getAdmission().recordUnreplicatedCommit();
+      resources.getAdmission().checkServing();
+    }
+    preparedId = null;
+  }
+
+  /** Passes a transaction that is still prepared to the resolver. */
+  @Override
+  public void close() {
+    if (preparedId != null) {
+      resources.getResolver().expireTransaction(preparedId);
+    }
+  }
+}

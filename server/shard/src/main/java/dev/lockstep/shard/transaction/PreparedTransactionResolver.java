@@ -1,0 +1,127 @@
+package dev.lockstep.shard.transaction;
+
+import dev.lockstep.common.PeriodicTask;
+import dev.lockstep.core.Sql;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.rpc.RpcMethod;
+import dev.lockstep.shard.primary.PrimaryContext;
+import dev.lockstep.wire.link.GlobalTransactionId;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finishes the prepared transactions that their gateway has not finished in time. It needs neither
+ * the gateway nor the metadata: it asks every replica of the deciding shard, and only a primary
+ * that can replicate answers. Thread-safe.
+ */
+public final class PreparedTransactionResolver implements AutoCloseable {
+  public static final RpcMethod<GlobalTransactionId, Resolution> RESOLVE_TRANSACTION =
+      new RpcMethod<>("ResolveTransaction", GlobalTransactionId.class, Resolution.class);
+
+  private static final Logger LOG = LoggerFactory.getLogger(PreparedTransactionResolver.class);
+  private static final Duration SCAN_INTERVAL = Duration.ofMillis(500);
+  private static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(1);
+
+  public record Resolution(boolean committed) {}
+
+  private final PeerShards peers;
+  private final PrimaryContext primary;
+  private final AtomicBoolean scanRequested = new AtomicBoolean(true);
+  private final AtomicBoolean allExpired = new AtomicBoolean();
+  private final Set<GlobalTransactionId> expiredIds = ConcurrentHashMap.newKeySet();
+  private final PeriodicTask task;
+
+  /** When a scan first saw each prepared transaction. Used only by the scanning thread. */
+  private final Map<GlobalTransactionId, Long> firstSeenNanos = new HashMap<>();
+
+  public PreparedTransactionResolver(PeerShards peers, PrimaryContext primary) {
+    this.peers = peers;
+    this.primary = primary;
+    task =
+        new PeriodicTask(
+            "shard=" + primary.shardId() + " transaction resolution",
+            SCAN_INTERVAL,
+            this::resolveExpiredTransactions);
+  }
+
+  public void start() {
+    task.start();
+  }
+
+  /** Resolves a transaction without waiting for its gateway. */
+  public void expireTransaction(GlobalTransactionId globalId) {
+    expiredIds.add(globalId);
+    requestScan();
+    task.trigger();
+  }
+
+  /** Resolves all transactions that are prepared now without waiting for their gateways. */
+  public void expireAllTransactions() {
+    allExpired.set(true);
+    requestScan();
+    task.trigger();
+  }
+
+  @Override
+  public void close() {
+    task.close();
+  }
+
+  /** Must be called after each PREPARE TRANSACTION. */
+  public void requestScan() {
+    scanRequested.set(true);
+  }
+
+  /** Called periodically by one thread; does nothing while no transaction can be prepared. */
+  private void resolveExpiredTransactions() throws SQLException {
+    if (!scanRequested.getAndSet(false) && firstSeenNanos.isEmpty()) {
+      return;
+    }
+    boolean resolvesAll = allExpired.getAndSet(false);
+    Set<GlobalTransactionId> expired = Set.copyOf(expiredIds);
+    expiredIds.removeAll(expired);
+    try (Connection connection = primary.applicationLogin().openConnection()) {
+      Set<GlobalTransactionId> globalIds = DecisionStore.readPreparedIds(connection);
+      firstSeenNanos.keySet().retainAll(globalIds);
+      long now = System.nanoTime();
+      Map<GlobalTransactionId, CompletableFuture<Resolution>> outcomes = new HashMap<>();
+      for (GlobalTransactionId globalId : globalIds) {
+        long ageNanos = now - firstSeenNanos.computeIfAbsent(globalId, _ -> now);
+        if (resolvesAll || expired.contains(globalId) || ageNanos > GATEWAY_TIMEOUT.toNanos()) {
+          outcomes.put(
+              globalId,
+              peers.callPrimary(globalId.decisionShardId(), RESOLVE_TRANSACTION, globalId));
+        }
+      }
+      outcomes.forEach((globalId, outcome) -> finishTransaction(connection, globalId, outcome));
+    } catch (SQLException failure) {
+      requestScan();
+      throw failure;
+    }
+  }
+
+  private void finishTransaction(
+      Connection connection, GlobalTransactionId globalId, CompletableFuture<Resolution> outcome) {
+    try {
+      String command = outcome.join().committed() ? "COMMIT" : "ROLLBACK";
+      Jdbc.execute(connection, command + " PREPARED " + Sql.quoteLiteral(globalId.toString()));
+      LOG.info("shard={} resolved transaction {}: {}", primary.shardId(), globalId, command);
+    } catch (SQLException | CompletionException failure) {
+      LOG.warn(
+          "shard={} transaction {} is unresolved: {}",
+          primary.shardId(),
+          globalId,
+          failure.getMessage());
+    }
+  }
+}

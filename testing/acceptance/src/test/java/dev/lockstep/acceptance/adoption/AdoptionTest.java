@@ -1,0 +1,394 @@
+package dev.lockstep.acceptance.adoption;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.lockstep.cluster.ClusterLayout;
+import dev.lockstep.common.NodeRole;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.external.Fleet;
+import dev.lockstep.testkit.CommandOutput;
+import dev.lockstep.testkit.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Adopts plain PostgreSQL servers through the command line, changes their table and releases it.
+ */
+@Timeout(600)
+class AdoptionTest {
+  private static final int SHARD_COUNT = 3;
+  private static final String REWRITE =
+      "ALTER TABLE %1$s ALTER amount TYPE bigint, ADD doubled bigint GENERATED ALWAYS AS (id * 2)"
+          + " STORED; CREATE INDEX events_doubled ON %1$s (doubled);";
+  private static final String IN_PLACE =
+      "ALTER TABLE %1$s ADD priority int DEFAULT 3; CREATE INDEX events_ticket ON %1$s (ticket);";
+
+  /** The last statement fails unless it reads the table that received the insert. */
+  private static final String PGBENCH_SCRIPT =
+      """
+      \\set bucket :first + random(0, 1)
+      \\set target -random(1, 2000)
+      BEGIN;
+      INSERT INTO public.events (bucket) VALUES (:bucket) RETURNING id::text \\gset
+      UPDATE public.events SET amount = amount + 1 WHERE bucket = :bucket AND id = :target;
+      END;
+      SELECT 1 / count(*) FROM public.events WHERE bucket = :bucket AND id = :id;
+      """;
+
+  @TempDir Path directory;
+  private final List<PlainServer> servers = new ArrayList<>();
+  private TestCluster cluster;
+  private String shardFile;
+
+  private void startFleet(String schema) throws Exception {
+    for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
+      servers.add(new PlainServer(shardId, schema));
+    }
+    String urls =
+        servers.stream()
+            .map(PlainServer::formatUrl)
+            .collect(Collectors.joining("\r\n", "\uFEFF# comment\r\n", ""));
+    shardFile = Files.writeString(directory.resolve("shards.txt"), urls).toString();
+    cluster =
+        new TestCluster(
+            ClusterLayout.ofLocalNodes(SHARD_COUNT, 1, 1, 3, 1),
+            Fleet.parseFile(Path.of(shardFile)));
+  }
+
+  @AfterEach
+  void stopFleet() throws IOException {
+    if (cluster != null) {
+      cluster.close();
+    }
+    for (PlainServer server : servers) {
+      server.close();
+    }
+  }
+
+  @Test
+  void changesAFleetUnderDirectWritesAndCoordinatorKills() throws Exception {
+    startFleet("public");
+    Path script = Files.writeString(directory.resolve("writes.sql"), PGBENCH_SCRIPT);
+    AtomicBoolean stopped = new AtomicBoolean();
+    List<Future<Long>> writeCounts;
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      writeCounts =
+          servers.stream()
+              .map(server -> executor.submit(() -> writeUntilStopped(server, script, stopped)))
+              .toList();
+      try {
+        runCli(0, "adopt", shardFile, "events");
+        runChangeWithTakeover("committed", REWRITE.formatted("events"), 0);
+        runChangeWithTakeover("aborted", "ALTER TABLE events ADD CHECK (note <> 'invalid')", 1);
+        runCli(0, "alter", "--strategy", "in-place", "-c", IN_PLACE.formatted("events"));
+        runCli(0, "verify");
+        runCli(0, "release", "events");
+      } finally {
+        stopped.set(true);
+      }
+    }
+    for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
+      try (Connection connection = servers.get(shardId).connectAsApplication();
+          PlainServer reference = new PlainServer(shardId, "public")) {
+        long writeCount = writeCounts.get(shardId).get();
+        assertThat(queryLong(connection, "SELECT count(*) FROM events WHERE note IS NULL"))
+            .isPositive()
+            .isEqualTo(writeCount);
+        assertThat(queryLong(connection, "SELECT sum(amount) FROM events")).isEqualTo(writeCount);
+        assertThat(queryLong(connection, "SELECT count(*) FROM events WHERE note = 'loaded'"))
+            .isEqualTo(4000);
+        reference.executeAsAdmin((REWRITE + IN_PLACE).formatted("events"));
+        assertThat(servers.get(shardId).dumpSchema().lines())
+            .containsExactlyElementsOf(reference.dumpSchema().lines().toList());
+      }
+    }
+  }
+
+  @Test
+  void refusesAnInconsistentFleetWithoutTouchingIt() throws Exception {
+    startFleet("public");
+    assertThat(runCli(0, "adopt", "--dry-run", shardFile, "events").stdout())
+        .contains("can be adopted: 6 partitions on 3 shards");
+    servers
+        .get(0)
+        .executeAsAdmin(
+            "CREATE VIEW recent AS TABLE events; REVOKE pg_signal_backend FROM lockstep_agent");
+    servers
+        .get(1)
+        .executeAsAdmin(
+            "SET ROLE events_owner; CREATE TABLE stray PARTITION OF events FOR VALUES FROM (5) TO"
+                + " (9)");
+    servers.get(2).executeAsAdmin("ALTER TABLE events ALTER note TYPE varchar(20)");
+    servers.get(2).executeAsAdmin("CREATE SCHEMA lockstep_app CREATE TABLE events ()");
+    assertThat(runCli(2, "adopt", shardFile, "events").stdout())
+        .contains(
+            "shard 0: a swap cannot preserve: rule _RETURN on view public.recent",
+            "shard 0: requires: GRANT pg_signal_backend TO lockstep_agent",
+            "\"events_5\" on shard 2 overlaps partition \"stray\" on shard 1",
+            "drift: 2 partitions (such as \"events_4\") on shard 2 differ from 5 partitions",
+            "shard 2: the default search path has another relation named events",
+            "missing column note text",
+            "unexpected column note character varying(20)");
+    for (PlainServer server : servers) {
+      assertThat(server.dumpSchema()).doesNotContain("SCHEMA lockstep;");
+    }
+  }
+
+  @Test
+  void rebuildsCommittedChangesThatAFailoverLost() throws Exception {
+    startFleet("freight");
+    runCli(0, "adopt", shardFile, "freight.events");
+    Path standby = directory.resolve("standby");
+    runCli(
+        0,
+        "alter",
+        "--id",
+        "first",
+        "--detach",
+        "--postpone",
+        "-c",
+        REWRITE.formatted("freight.events"));
+    servers.get(1).saveDataDirectory(standby);
+    runCli(0, "cutover", "first");
+    runCli(0, "wait", "first");
+    runCli(0, "alter", "--strategy", "in-place", "-c", IN_PLACE.formatted("freight.events"));
+    servers.get(1).restoreDataDirectory(standby);
+    try (Connection gateway = cluster.connectToGateway()) {
+      assertThat(
+              queryLong(
+                  gateway,
+                  "SELECT count(*) FROM freight.events WHERE doubled = id * 2 AND priority = 3"))
+          .isEqualTo(12_000);
+    }
+    runCli(0, "verify");
+  }
+
+  @Test
+  void followsPartitionsAndRespectsOtherRelationsOverTls() throws Exception {
+    startFleet("public");
+    Path credentials = cluster.getConnection().credentials().getDirectory();
+    for (PlainServer server : servers) {
+      server.enableTls(credentials);
+    }
+    Files.write(
+        Path.of(shardFile),
+        servers.stream()
+            .map(
+                server ->
+                    server.formatUrl()
+                        + "&sslmode=verify-full&sslrootcert="
+                        + credentials.resolve("ca.crt"))
+            .toList());
+    runCli(0, "adopt", shardFile, "events");
+    servers
+        .get(2)
+        .executeAsAdmin(
+            "SET ROLE events_owner; CREATE TABLE events_6 PARTITION OF events FOR VALUES FROM (6)"
+                + " TO (7)");
+    runCli(0, "adopt", shardFile, "events");
+    assertThat(runCli(2, "alter", "-c", "CREATE INDEX neighbour ON events (amount)").stderr())
+        .contains("\"neighbour\" already exists");
+    try (Connection gateway = cluster.connectToGateway();
+        Connection reader = servers.getFirst().connectAsApplication()) {
+      Jdbc.execute(gateway, "CREATE TABLE events_7 PARTITION OF events FOR VALUES FROM (7) TO (8)");
+      Jdbc.execute(gateway, "INSERT INTO events (bucket, id) VALUES (6, 1)");
+      Jdbc.execute(gateway, "INSERT INTO events (bucket, id) VALUES (7, 1)");
+      Jdbc.execute(gateway, "DROP TABLE events_5");
+      assertThatThrownBy(() -> Jdbc.execute(gateway, "DROP TABLE events"))
+          .hasMessageContaining("release");
+      Jdbc.execute(reader, "BEGIN; SELECT count(*) FROM events");
+      Jdbc.execute(gateway, REWRITE.formatted("events"));
+      assertThat(queryLong(gateway, "SELECT count(doubled) FROM events")).isEqualTo(10_002);
+      assertThatThrownBy(() -> Jdbc.execute(reader, "SELECT count(*) FROM events"))
+          .isInstanceOf(SQLException.class);
+    }
+  }
+
+  @Test
+  void createsItsClusterExcludesAnotherAndChecksTheDiskCapacity() throws Exception {
+    startFleet("public");
+    String newCluster = "--cluster=" + directory.resolve("cluster");
+    try {
+      runCli(0, "adopt", newCluster, shardFile, "events");
+      assertThat(runCli(2, "adopt", shardFile, "events").stdout())
+          .contains("the database is shard 1 of cluster");
+      runCli(0, "cluster", "kill", newCluster, "shard-1");
+      runCli(0, "cluster", "up", newCluster);
+      runCli(0, "cluster", "status", newCluster);
+      runCli(0, "release", newCluster, "events");
+    } finally {
+      cluster.runCli("cluster", "down", newCluster);
+    }
+    // The capacity is added to a running cluster whose table has already been changed.
+    runCli(0, "adopt", shardFile, "events");
+    runCli(0, "alter", "-c", IN_PLACE.formatted("events"));
+    Files.write(
+        Path.of(shardFile),
+        servers.stream().map(server -> server.formatUrl() + "&disk_capacity=20MB").toList());
+    runCli(0, "adopt", shardFile, "events");
+    assertThat(runCli(2, "alter", "-c", REWRITE.formatted("events")).toString()).contains("free");
+  }
+
+  @Test
+  void keepsAPartitionThatIsAttachedDirectlyAfterTheVote() throws Exception {
+    startFleet("public");
+    runCli(0, "adopt", shardFile, "events");
+    try (Connection superuser = servers.getLast().connectAsAdmin()) {
+      // The agent cannot terminate this reader, so the shard stays PREPARED.
+      // SET closes the query's portal, whose snapshot would delay the vote.
+      Jdbc.execute(superuser, "BEGIN; SELECT count(*) FROM events; SET LOCAL jit = off");
+      runCli(0, "alter", "-c", "ALTER TABLE events ALTER amount TYPE bigint");
+      servers
+          .getLast()
+          .executeAsAdmin(
+              """
+              CREATE TABLE events_6 (LIKE events INCLUDING DEFAULTS INCLUDING CONSTRAINTS);
+              ALTER TABLE events_6 OWNER TO events_owner;
+              ALTER TABLE events ATTACH PARTITION events_6 FOR VALUES FROM (6) TO (7);
+              INSERT INTO events (bucket, amount) VALUES (6, 42);
+              """);
+      Jdbc.execute(superuser, "COMMIT");
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () ->
+                  queryLong(superuser, "SELECT pg_column_size(amount) FROM events LIMIT 1")
+                      == Long.BYTES);
+      assertThat(queryLong(superuser, "SELECT sum(amount) FROM events WHERE bucket = 6"))
+          .isEqualTo(42);
+    }
+  }
+
+  @Test
+  void servesGatewaysWhileItWaitsForDirectClients() throws Exception {
+    startFleet("public");
+    runCli(0, "adopt", shardFile, "events");
+    try (Connection report = servers.getFirst().connectAsApplication();
+        Connection gateway = cluster.connectToGateway()) {
+      Jdbc.execute(report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      runCli(0, "alter", "--id", "drained", "--detach", "-c", REWRITE.formatted("events"));
+      waitForStatus("snapshots that predate the copy");
+      cluster.getNode("shard-0").kill();
+      cluster.startNodes("shard-0");
+      Jdbc.execute(gateway, "INSERT INTO events (bucket) VALUES (0)");
+      waitForStatus("snapshots that predate the copy");
+      Jdbc.execute(report, "SELECT 1; COMMIT");
+      runCli(0, "wait", "drained");
+
+      Jdbc.execute(report, "BEGIN; SELECT count(*) FROM events");
+      try (ExecutorService executor = Executors.newCachedThreadPool();
+          Connection operator = cluster.connectToGateway()) {
+        Future<?> creation =
+            executor.submit(
+                () -> {
+                  Jdbc.execute(
+                      operator,
+                      "CREATE TABLE events_6 PARTITION OF events FOR VALUES FROM (6) TO (7)");
+                  return true;
+                });
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(
+                () ->
+                    cluster
+                            .getConnection()
+                            .metadata()
+                            .query(new Query.GetCatalog())
+                            .tables()
+                            .getFirst()
+                            .partitions()
+                            .size()
+                        == 7);
+        try (Connection other = cluster.connectToGateway()) {
+          assertThat(queryLong(other, "SELECT count(doubled) FROM events")).isEqualTo(12_001);
+        }
+        assertThat(creation).isNotDone();
+        Jdbc.execute(report, "COMMIT");
+        creation.get();
+      }
+      Jdbc.execute(report, "INSERT INTO events (bucket) VALUES (6)");
+    }
+  }
+
+  private void waitForStatus(String expectedText) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> assertThat(runCli(0, "status").stdout()).contains("RUNNING", expectedText));
+  }
+
+  private void runChangeWithTakeover(String changeId, String ddl, int expectedExitCode)
+      throws Exception {
+    runCli(
+        0,
+        "alter",
+        "--id",
+        changeId,
+        "--detach",
+        "--postpone",
+        "--strategy",
+        "copy",
+        "--max-rows-per-second",
+        "1000",
+        "-c",
+        ddl);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                runCli(0, "status", "--json", changeId).parseJson().get("percent").asDouble() > 0);
+    cluster
+        .getNode(
+            await()
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> cluster.findLeader(NodeRole.COORDINATOR), Optional::isPresent)
+                .orElseThrow())
+        .kill();
+    if (expectedExitCode == 0) {
+      runCli(0, "cutover", changeId);
+    } else {
+      servers.getLast().executeAsAdmin("INSERT INTO events (bucket, note) VALUES (5, 'invalid')");
+    }
+    runCli(expectedExitCode, "wait", changeId);
+  }
+
+  private static long writeUntilStopped(PlainServer server, Path script, AtomicBoolean stopped)
+      throws Exception {
+    long writeCount = 0;
+    while (!stopped.get()) {
+      writeCount += server.runPgbench(script);
+    }
+    return writeCount;
+  }
+
+  private CommandOutput runCli(int expectedExitCode, String... arguments) throws Exception {
+    CommandOutput output = cluster.runCli(arguments);
+    assertThat(output.exitCode())
+        .as("%s: %s", List.of(arguments), output)
+        .isEqualTo(expectedExitCode);
+    return output;
+  }
+
+  private static long queryLong(Connection connection, String sql) throws SQLException {
+    return Jdbc.queryOne(connection, sql, row -> row.getLong(1));
+  }
+}

@@ -1,0 +1,138 @@
+package dev.lockstep.acceptance.gateway;
+
+import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
+import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.lockstep.cluster.SqlEndpoint;
+import dev.lockstep.common.Parallel;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.wire.BackendType;
+import dev.lockstep.wire.FrontendType;
+import dev.lockstep.wire.PayloadWriter;
+import dev.lockstep.wire.Sockets;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CyclicBarrier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Statements that would wait forever or exhaust a heap end with an error instead. */
+@Timeout(300)
+class DataPathLimitsTest {
+  @RegisterExtension static final GatewayFixture GATEWAY = new GatewayFixture();
+
+  @Test
+  void abortsOneTransactionOfADeadlockAcrossThreeShards() throws Exception {
+    CyclicBarrier allLocked = new CyclicBarrier(3);
+    Queue<String> errors = new ConcurrentLinkedQueue<>();
+    try (Connection connection = GATEWAY.createTable("account")) {
+      Jdbc.execute(connection, "INSERT INTO account VALUES (0), (1000), (2000)");
+      Parallel.forEach(
+          List.of(0, 1, 2),
+          index -> {
+            String update = "UPDATE account SET amount = amount + 1 WHERE id = ?";
+            try (Connection client = GATEWAY.openConnection(index % 2)) {
+              client.setAutoCommit(false);
+              Jdbc.update(client, update, index * 1000);
+              allLocked.await();
+              Jdbc.update(client, update, (index + 1) % 3 * 1000);
+              client.commit();
+            } catch (SQLException error) {
+              errors.add(error.getSQLState());
+            }
+          });
+
+      assertThat(errors).containsExactly("40P01");
+      assertThat(queryText(connection, "SELECT sum(amount) FROM account")).isEqualTo("4");
+    }
+  }
+
+  @Test
+  void refusesTheConnectionBeyondTheLimitAndKeepsServing() throws Exception {
+    SqlEndpoint gateway = GATEWAY.getEndpoint(1);
+    List<Socket> sockets = new ArrayList<>();
+    try (Connection established = gateway.openConnection()) {
+      // A connection counts from its startup packet, so these need not log in.
+      while (sockets.size() < 3999) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), gateway.port()));
+        assertThat(sendStartupPacket(sockets.getLast())).isEqualTo(BackendType.AUTHENTICATION);
+      }
+      assertSqlState("53300", gateway::openConnection);
+      assertThat(queryText(established, "SELECT 1")).isEqualTo("1");
+    } finally {
+      sockets.forEach(Sockets::closeQuietly);
+    }
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .ignoreExceptions()
+        .untilAsserted(() -> gateway.openConnection().close());
+  }
+
+  /** One link per waiting client would exhaust the heap below the connection limit. */
+  @Test
+  void queuesTheReadersBeyondTheSessionsOfAShardWithoutALinkEach() throws Exception {
+    int clientCount = 400;
+    GATEWAY.createTable("queued").close();
+    long initialCount = countGatewayDescriptors();
+    CyclicBarrier allConnected = new CyclicBarrier(clientCount);
+    Parallel.forEach(
+        IntStream.range(0, clientCount).boxed().toList(),
+        _ -> {
+          try (Connection client =
+              GATEWAY.getEndpoint(0).openConnection(Map.of("sslmode", "disable"))) {
+            allConnected.await();
+            Jdbc.execute(client, "SELECT count(*), pg_sleep(0.5) FROM queued WHERE id = 1000");
+          }
+        });
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(() -> assertThat(countGatewayDescriptors() - initialCount).isLessThan(170));
+  }
+
+  private static long countGatewayDescriptors() throws IOException {
+    long pid = GATEWAY.getCluster().getConnection().probeNode("gateway-0").orElseThrow().pid();
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc", Long.toString(pid), "fd"))) {
+      return descriptors.count();
+    }
+  }
+
+  /** Returns the type of the reply. */
+  private static int sendStartupPacket(Socket socket) throws IOException {
+    PayloadWriter body = new PayloadWriter(64).writeInt(FrontendType.PROTOCOL_3_0);
+    List.of("user", "operator", "database", "lockstep", "").forEach(body::writeString);
+    new PayloadWriter(64)
+        .writeInt(Integer.BYTES + body.size())
+        .writeBytes(body.toByteArray())
+        .drainTo(socket.getOutputStream());
+    return socket.getInputStream().read();
+  }
+
+  @Test
+  void storesALargeValueAndRefusesARowLargerThanTheHeap() throws Exception {
+    String note = "x".repeat(30 << 20);
+    try (Connection connection = GATEWAY.createTable("document")) {
+      Jdbc.update(connection, "INSERT INTO document VALUES (1, ?)", note);
+
+      assertSqlState(
+          "53200",
+          () -> queryText(connection, "SELECT repeat(note, 14) FROM document WHERE id = 1"));
+      assertThat(queryText(connection, "SELECT note FROM document").equals(note)).isTrue();
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package dev.lockstep.bench.load;
+
+import dev.lockstep.bench.load.WriteLedger.PartitionSummary;
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.common.Parallel;
+import dev.lockstep.postgres.Jdbc;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+
+/** Compares a {@link WriteLedger} with the rows in each shard's PostgreSQL. Used once. */
+final class LedgerCheck {
+
+  private record ShardRows(
+      List<Map.Entry<Integer, PartitionSummary>> summaries,
+      List<Map.Entry<Event, Long>> revisions) {}
+
+  private final WriteLedger ledger;
+  private final Map<Integer, PartitionSummary> summaries = new ConcurrentHashMap<>();
+  private final Map<Event, Long> revisions = new ConcurrentHashMap<>();
+  private final Queue<String> violations = new ConcurrentLinkedQueue<>();
+
+  LedgerCheck(WriteLedger ledger) {
+    this.ledger = ledger;
+  }
+
+  /** Describes each difference. {@code relation} is the table's qualified name on the shards. */
+  List<String> findViolations(ClusterConnection cluster, String relation, int partitionCount)
+      throws IOException, InterruptedException {
+    for (ShardRows rows :
+        Parallel.map(
+            IntStream.range(0, cluster.config().shardCount()).boxed().toList(),
+            shardId -> cluster.readFromPrimary(shardId, primary -> readShard(primary, relation)))) {
+      addEntries(summaries, rows.summaries());
+      addEntries(revisions, rows.revisions());
+    }
+    for (int age = 0; age < partitionCount; age++) {
+      PartitionSummary actual = summaries.getOrDefault(age, new PartitionSummary(0, 0));
+      if (!actual.equals(ledger.getSummary(age))) {
+        violations.add(
+            "%s has %s; expected %s".formatted(Event.getDate(age), actual, ledger.getSummary(age)));
+      }
+    }
+    // This adds the rows that have a revision although no client modified them.
+    revisions.keySet().forEach(ledger::getBounds);
+    ledger
+        .getRevisions()
+        .forEach(
+            (event, bounds) -> {
+              // The partition's checksum covers the existence of an unmodified initial row.
+              long actual = revisions.getOrDefault(event, event.getInitialRevision());
+              if (actual < bounds.minimum().get() || actual > bounds.maximum().get()) {
+                violations.add("%s has revision %d; expected %s".formatted(event, actual, bounds));
+              }
+            });
+    return List.copyOf(violations);
+  }
+
+  private ShardRows readShard(Connection connection, String relation) throws SQLException {
+    return new ShardRows(
+        Jdbc.queryList(
+            connection,
+            "SELECT ?::date - event_date, count(*), sum(event_id # shipment_id) FROM "
+                + relation
+                + " WHERE event_id > 0 AND event_id <> ALL (?) GROUP BY event_date",
+            row -> Map.entry(row.getInt(1), new PartitionSummary(row.getLong(2), row.getLong(3))),
+            Event.TODAY,
+            ledger.getUnknownEventIds()),
+        Jdbc.queryList(
+            connection,
+            "SELECT ?::date - event_date, event_id, revision FROM "
+                + relation
+                + " WHERE revision <> 1 OR event_id < 0",
+            row -> Map.entry(new Event(row.getInt(1), row.getLong(2)), row.getLong(3)),
+            Event.TODAY));
+  }
+
+  private <K, V> void addEntries(Map<K, V> target, List<Map.Entry<K, V>> entries) {
+    for (Map.Entry<K, V> entry : entries) {
+      if (target.put(entry.getKey(), entry.getValue()) != null) {
+        violations.add("the row or partition " + entry.getKey() + " exists twice");
+      }
+    }
+  }
+}
