@@ -62,3 +62,19 @@ costs nothing until a statement has run for 1.5 s.
 The first test expected a client that only queued behind the cycle to survive. It was cancelled: the
 first waiter for a row holds its tuple lock, so it can be part of the cycle. One deadlock can therefore
 have two victims. The test now has that client wait for another row.
+
+## A shared `now()` dropped upserts
+
+With `at DEFAULT now()` in the primary key, 16 clients that sent `INSERT … ON CONFLICT DO NOTHING` stored 771
+of 3,200 rows: the rows of one batch had one key. Plain inserts were right, because a write that fails is
+repeated in a new transaction. So only a comparison that raises no error can expose the shared value.
+
+| Option | Verdict |
+|---|---|
+| Batch nothing that reads the clock | `created_at DEFAULT now()` is in most event tables; they would lose the 9x above |
+| Require constants in every unique key of an upsert | Misses `WHERE excluded.at > t.at`, `WHERE at < now()`, the parameter `'now'` and `xmin`; excludes serial keys needlessly |
+| Bind a time per write in the gateway | Adds a parameter and rewritten defaults to every insert, and moves `now()` to the gateways' clocks |
+| Follow the value: the time may be stored or returned, never compared | Chosen. It is decided once per plan; an execution only scans its compared parameters for a `w` |
+
+The options were compared by reasoning, not timed. The catalog does not mark exclusion constraints, so every
+GiST, SP-GiST and hash index counts as a possible arbiter.

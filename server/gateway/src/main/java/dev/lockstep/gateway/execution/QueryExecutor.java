@@ -172,6 +172,7 @@ final class QueryExecutor {
         && participants.isEmpty()
         && batchSettings != null
         && query.batchKey() != null
+        && query.batchKey().acceptsParameters(execution.parameters())
         && isBatchable(execution, query, statement)) {
       int rowHash = query.batchKey().computeHash(execution.parameters());
       try {

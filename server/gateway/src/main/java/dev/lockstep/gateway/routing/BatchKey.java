@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * upsert of one row by a unique key. Two hashes for one row cost a lock wait, never a wrong result.
  *
  * @param operands the constants and placeholders that give the key's values
+ * @param comparedParameters see {@link SharedTransactionValues#findComparedParameters}
  */
-public record BatchKey(List<Token> operands) {
+public record BatchKey(List<Token> operands, List<Integer> comparedParameters) {
   private static final Set<Token.Kind> OPERAND_KINDS =
       Set.of(Token.Kind.PARAMETER, Token.Kind.NUMBER, Token.Kind.STRING);
   private static final int HASH_MULTIPLIER = 0x9e3779b1;
@@ -40,20 +41,41 @@ public record BatchKey(List<Token> operands) {
       return null;
     }
     Table table = tables.getFirst();
+    SharedTransactionValues sharedValues = new SharedTransactionValues(tokens, table);
+    List<Token> operands = List.of();
     if (tokens.get(0).isWord("insert")) {
       InsertStatement insert = InsertStatement.parseInsert(tokens);
-      BatchKey noKey = new BatchKey(List.of());
-      if (access == Access.APPEND) {
-        return insert.rows().isEmpty() ? null : noKey;
+      if (insert.rows().isEmpty() || (access != Access.APPEND && insert.rows().size() > 1)) {
+        return null;
       }
-      return insert.rows().size() == 1
-          ? findUniqueKey(table, readInsertedValues(insert, table)).orElse(noKey)
-          : null;
+      Map<String, TokenRange> values = readInsertedValues(insert, table);
+      if (access == Access.APPEND) {
+        sharedValues.addInsertedRow(values);
+      } else {
+        sharedValues.addUpsert(values, insert.suffix());
+        operands = findUniqueKey(table, values).orElse(operands);
+      }
+    } else if ((tokens.get(0).isWord("update") && !tokens.containsKeywords("from"))
+        || (tokens.get(0).isWord("delete") && !tokens.containsKeywords("using"))) {
+      sharedValues.addModification(tokens);
+      operands = findUniqueKey(table, readEqualities(tokens)).orElse(null);
+    } else {
+      return null;
     }
-    boolean modifiesOneTable =
-        (tokens.get(0).isWord("update") && !tokens.containsKeywords("from"))
-            || (tokens.get(0).isWord("delete") && !tokens.containsKeywords("using"));
-    return modifiesOneTable ? findUniqueKey(table, readEqualities(tokens)).orElse(null) : null;
+    List<Integer> comparedParameters = sharedValues.findComparedParameters();
+    return operands == null || comparedParameters == null
+        ? null
+        : new BatchKey(operands, comparedParameters);
+  }
+
+  /** Returns whether the execution with {@code parameters} can share a transaction. */
+  public boolean acceptsParameters(List<Parameter> parameters) {
+    for (int index : comparedParameters) {
+      if (SharedTransactionValues.mayReadClock(parameters.get(index))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static Map<String, TokenRange> readInsertedValues(InsertStatement insert, Table table) {
@@ -89,7 +111,7 @@ public record BatchKey(List<Token> operands) {
     return values;
   }
 
-  private static Optional<BatchKey> findUniqueKey(Table table, Map<String, TokenRange> values) {
+  private static Optional<List<Token>> findUniqueKey(Table table, Map<String, TokenRange> values) {
     return table.schema().indexes().stream()
         .filter(index -> index.definition().startsWith("CREATE UNIQUE"))
         .map(index -> TokenRange.tokenize(index.definition()))
@@ -104,14 +126,13 @@ public record BatchKey(List<Token> operands) {
   }
 
   /** Omits the partition key if it can, because a date has many representations. */
-  private static BatchKey collectOperands(
+  private static List<Token> collectOperands(
       List<String> columns, String partitionKey, Map<String, TokenRange> values) {
-    return new BatchKey(
-        columns.stream()
-            .filter(column -> columns.size() == 1 || !column.equals(partitionKey))
-            .flatMap(column -> requireNonNull(values.get(column)).asList().stream())
-            .filter(token -> OPERAND_KINDS.contains(token.kind()))
-            .toList());
+    return columns.stream()
+        .filter(column -> columns.size() == 1 || !column.equals(partitionKey))
+        .flatMap(column -> requireNonNull(values.get(column)).asList().stream())
+        .filter(token -> OPERAND_KINDS.contains(token.kind()))
+        .toList();
   }
 
   private static List<String> readColumnNames(TokenRange list) {

@@ -117,7 +117,7 @@ public record StatementTraits(
         : !name.isAnyWord(INERT_WORDS) && !name.isAnyWord(INERT_TYPE_WORDS);
   }
 
-  private static boolean isUnknownCall(TokenRange tokens, int index) {
+  static boolean isUnknownCall(TokenRange tokens, int index) {
     Token token = tokens.get(index);
     if (!token.isIdentifier() || !tokens.get(index + 1).isSymbol("(")) {
       return false;

@@ -11,7 +11,9 @@ import dev.lockstep.sql.TokenRange;
 import dev.lockstep.wire.link.Access;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchKeyTest {
@@ -35,7 +37,8 @@ class BatchKeyTest {
       strings = {
         "UPDATE t SET note = 'y' WHERE (t.id = $1) AND day = current_date RETURNING 5",
         "DELETE FROM t WHERE day = current_date AND id = $2 AND note = 'z'",
-        "INSERT INTO t (note, id, day) VALUES ('x', ('-7'::int8), now()) ON CONFLICT DO NOTHING"
+        "INSERT INTO t (note, id, day) VALUES ('x', ('-7'::int8), current_date) ON CONFLICT DO"
+            + " NOTHING"
       })
   void hashesEveryFormOfOneKeyEqually(String sql) {
     List<Parameter> parameters =
@@ -60,6 +63,61 @@ class BatchKeyTest {
       })
   void excludesAWriteThatCanAddressSeveralRows(String sql) {
     assertThat(analyzeWrite(sql)).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          true  | now()               | INSERT INTO t (day) VALUES ($1), ($2) RETURNING at
+          true  | now()               | INSERT INTO t (day, id) VALUES ($1, $2) ON CONFLICT DO NOTHING
+          true  | nextval('s')        | INSERT INTO t (day) VALUES (current_date) ON CONFLICT DO NOTHING
+          true  | 0                   | INSERT INTO t VALUES ($1, $2) ON CONFLICT (day, id) DO UPDATE SET at = excluded.at, n = t.n + 1
+          true  | txid_current()      | UPDATE t SET at = now(), n = n + 1 WHERE day = $1 AND id = $2
+          false | now()               | INSERT INTO t (day) VALUES ($1) ON CONFLICT DO NOTHING
+          false | CURRENT_TIMESTAMP   | INSERT INTO t VALUES ($1, DEFAULT) ON CONFLICT DO NOTHING
+          false | 0                   | INSERT INTO t VALUES ($1, now()) ON CONFLICT DO NOTHING
+          false | 0                   | INSERT INTO t VALUES ($1, ' NOW') ON CONFLICT DO NOTHING
+          false | 0                   | INSERT INTO t VALUES ($1, $2) ON CONFLICT (day, id) DO UPDATE SET n = 1 WHERE excluded.at > t.at
+          false | 0                   | INSERT INTO t VALUES ($1, $2) ON CONFLICT (day, id) DO UPDATE SET n = 1 WHERE t <> excluded
+          false | txid_current()      | INSERT INTO t (day) VALUES ($1)
+          false | 0                   | UPDATE t SET n = 1 WHERE day = $1 AND id = $2 AND at < now()
+          false | 0                   | UPDATE t SET n = extract(epoch FROM now() - at) WHERE day = $1 AND id = $2
+          false | 0                   | UPDATE t SET n = 1 WHERE day = $1 AND id = $2 RETURNING xmin
+          """)
+  void batchesOnlyAWriteThatCannotObserveTheSharedTransaction(
+      boolean expected, String idDefault, String sql) {
+    List<TableSchema.Column> columns =
+        List.of(
+            new TableSchema.Column("day", "date", true, null, false),
+            new TableSchema.Column("id", "text", true, idDefault, false),
+            new TableSchema.Column("at", "timestamp", true, "timezone('utc'::text, now())", false),
+            new TableSchema.Column("n", "integer", false, null, false));
+    Table table =
+        new Table(
+            1,
+            TABLE.definition(),
+            1,
+            new TableSchema(columns, TABLE.schema().indexes()),
+            List.of(),
+            List.of());
+    Access access =
+        sql.contains("UPDATE") || sql.contains("CONFLICT") ? Access.WRITE : Access.APPEND;
+
+    assertThat(BatchKey.analyzeWrite(TokenRange.tokenize(sql), access, List.of(table)) != null)
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void excludesAnExecutionThatComparesTheInputNow() {
+    BatchKey key = analyzeWrite("UPDATE t SET note = $1 WHERE day = current_date AND id = $2");
+
+    assertThat(key.acceptsParameters(List.of(Parameter.ofText("now"), Parameter.ofText("known"))))
+        .isTrue();
+    assertThat(key.acceptsParameters(List.of(Parameter.ofText("x"), Parameter.ofText("Now"))))
+        .isFalse();
   }
 
   private static BatchKey analyzeWrite(String sql) {

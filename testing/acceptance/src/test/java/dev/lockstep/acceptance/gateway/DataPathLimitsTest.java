@@ -64,6 +64,31 @@ class DataPathLimitsTest {
   }
 
   @Test
+  void storesEveryUpsertWhoseKeyDefaultsToTheTransactionTime() throws Exception {
+    try (Connection connection = GATEWAY.openConnection(0)) {
+      Jdbc.execute(
+          connection,
+          GatewayFixture.getTableDdl("scan")
+              .replace(
+                  "id int PRIMARY KEY",
+                  "id int, at timestamptz DEFAULT now(), PRIMARY KEY (id, at)"));
+      Parallel.forEach(
+          IntStream.range(0, 16).boxed().toList(),
+          _ -> {
+            try (Connection client = GATEWAY.openConnection(0)) {
+              for (int index = 0; index < 50; index++) {
+                Jdbc.update(client, "INSERT INTO scan (id) VALUES (?) ON CONFLICT DO NOTHING", 1);
+              }
+            }
+          });
+
+      // Separate transactions can also start in the same microsecond, but rarely.
+      assertThat(Integer.parseInt(queryText(connection, "SELECT count(*) FROM scan")))
+          .isGreaterThan(780);
+    }
+  }
+
+  @Test
   void refusesTheConnectionBeyondTheLimitAndKeepsServing() throws Exception {
     SqlEndpoint gateway = GATEWAY.getEndpoint(1);
     List<Socket> sockets = new ArrayList<>();
