@@ -45,6 +45,11 @@ final class ShardMetrics {
         "1 for the current state of the local replica, and 0 for every other state",
         List.of("shard", "state"),
         gauge -> statuses.get().forEach(status -> reportState(gauge, status)));
+    Metrics.registerGauge(
+        context.metrics(),
+        "lockstep_disk_written_bytes",
+        "Bytes written since boot to the device of the data directory",
+        () -> DiskStatistics.readWrittenBytes(context.dataDirectory()));
     registerShardGauge(
         "lockstep_shard_term",
         "The failover term of the local replica",

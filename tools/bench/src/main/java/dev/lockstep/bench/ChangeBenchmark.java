@@ -5,7 +5,10 @@ import dev.lockstep.bench.load.LatencyChart;
 import dev.lockstep.bench.load.LatencyChart.Marker;
 import dev.lockstep.bench.load.LatencyLog;
 import dev.lockstep.bench.load.LoadGenerator;
+import dev.lockstep.bench.load.LoadHosts;
 import dev.lockstep.bench.load.LongQueries;
+import dev.lockstep.bench.load.Traffic;
+import dev.lockstep.bench.load.TrafficRecord;
 import dev.lockstep.client.CatalogCache;
 import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.ChangeRequest;
@@ -13,6 +16,7 @@ import dev.lockstep.client.ChangeStatus;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.TableVerifier;
 import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.Table;
 import java.io.IOException;
@@ -21,25 +25,32 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One schema change of a new table under traffic, with every answer and every write checked.
  *
  * @param warmup the traffic before the change; its last third gives the reference latency
+ * @param cooldown the traffic after the change
+ * @param loadHostCount the other hosts that send the traffic, or 0 if this process does
  */
 public record ChangeBenchmark(
     EventTable table,
     LoadGenerator.Settings load,
+    int loadHostCount,
     Duration warmup,
+    Duration cooldown,
     StandardChange change,
     ChangeOptions options,
     Disturbances disturbances) {
-  /** Traffic continues for this long after the change, which covers the start of the cleanup. */
-  private static final Duration COOLDOWN = Duration.ofSeconds(2);
 
   /**
    * What happens beside the traffic.
@@ -64,10 +75,20 @@ public record ChangeBenchmark(
   }
 
   /**
+   * What the change cost, the concurrent client writes included. Disk bytes are per row and shard
+   * host, and extend to the end of the cooldown.
+   */
+  public record Cost(
+      double gibibytesPerHourPerShard, double walBytesPerRow, double diskBytesPerRow) {}
+
+  /**
    * The measurements of a run.
    *
    * @param changeSeconds from the start of validation to the final status
-   * @param errors operations that failed, which is permitted
+   * @param sendDelay the part of the latency {@code before} that passed in the clients
+   * @param slowestShardId the last shard that was seen not to be ready
+   * @param brokenLimits why the run is not valid; empty if it is
+   * @param errors operations that failed
    * @param violations wrong answers, lost writes and inconsistent shards
    */
   public record Report(
@@ -77,6 +98,10 @@ public record ChangeBenchmark(
       WriteLatency before,
       WriteLatency during,
       WriteLatency after,
+      WriteLatency sendDelay,
+      Cost cost,
+      @Nullable Integer slowestShardId,
+      List<String> brokenLimits,
       TableVerifier.Verification verification,
       List<String> errors,
       List<String> violations) {
@@ -85,8 +110,8 @@ public record ChangeBenchmark(
     }
   }
 
-  /** A report with its chart. */
-  public record Result(Report report, LatencyChart chart) {}
+  /** A report, with the latency of each second since the submission, and as a chart. */
+  public record Result(Report report, SortedMap<Long, WriteLatency> timeline, LatencyChart chart) {}
 
   public Result run(
       ClusterConnection cluster, Consumer<String> log, Consumer<ChangeStatus> observer)
@@ -94,17 +119,24 @@ public record ChangeBenchmark(
     log.accept(
         "loading %d partitions of %d rows"
             .formatted(table.partitionCount(), table.rowsPerPartition()));
-    table.createAndLoad(cluster.getOperatorEndpoints());
+    table.createAndGenerate(cluster);
     CatalogCache cache = new CatalogCache(cluster.metadata());
     ChangeClient client = new ChangeClient(cluster.metadata(), cluster.rpcClient(), cache);
     CoordinatorKiller killer =
         new CoordinatorKiller(cluster, disturbances.coordinatorKillCount(), log);
     log.accept("starting %d writes/s".formatted(load.writesPerSecond()));
-    try (LoadGenerator traffic = new LoadGenerator(table, load, cluster.getApplicationEndpoints());
+    try (Traffic traffic =
+            loadHostCount > 0
+                ? new LoadHosts(cluster, table, loadHostCount)
+                : new LoadGenerator(table, load, cluster.getApplicationEndpoints());
         LongQueries longQueries =
             new LongQueries(
                 table, disturbances.longQueryCount(), cluster.getApplicationEndpoints())) {
+      // The first reading is slow, and must not disturb the reference latency.
+      Table initialTable = cache.refreshCatalog().findTable(table.name()).orElseThrow();
+      var _ = ResourceUsage.readUsage(cluster, initialTable);
       Thread.sleep(warmup);
+      ResourceUsage initial = ResourceUsage.readUsage(cluster, initialTable);
       List<String> statements = change.buildStatements(table.name());
       statements.forEach(log);
       var request = new ChangeRequest(ChangeRequest.generateId(), statements, Map.of(), options);
@@ -114,13 +146,24 @@ public record ChangeBenchmark(
           new FutureTask<>(
               () -> !disturbances.killDuringVote() || killer.killDuringVote(request.changeId()));
       Thread voteKiller = Thread.startVirtualThread(voteKill);
+      AtomicReference<@Nullable Integer> slowestShardId = new AtomicReference<>();
       ChangeStatus status =
           client.awaitOutcome(
-              request.changeId(), Duration.ofMinutes(5), observer.andThen(killer::observeStatus));
+              request.changeId(),
+              Duration.ofMinutes(5),
+              observer
+                  .andThen(killer::observeStatus)
+                  .andThen(current -> findSlowestShard(current).ifPresent(slowestShardId::set)));
       long endNanos = System.nanoTime();
       log.accept(status.state() + "; checking the clients' record against every shard");
-      Thread.sleep(COOLDOWN);
-      List<String> violations = new ArrayList<>(traffic.findViolations(cluster));
+      long walBytes =
+          ResourceUsage.readUsage(cluster, initialTable).walBytes() - initial.walBytes();
+      long stopNanos = endNanos + cooldown.toNanos();
+      Thread.sleep(Duration.ofNanos(stopNanos - System.nanoTime()));
+      TrafficRecord record = traffic.stopTraffic();
+      long diskBytes =
+          ResourceUsage.readUsage(cluster, initialTable).diskBytes() - initial.diskBytes();
+      List<String> violations = new ArrayList<>(record.findViolations(cluster));
       violations.addAll(longQueries.findFailures());
       voteKiller.join();
       if (voteKill.state() != Future.State.SUCCESS || !voteKill.resultNow()) {
@@ -129,25 +172,82 @@ public record ChangeBenchmark(
       Table changedTable = cache.refreshCatalog().findTable(table.name()).orElseThrow();
       var verification = new TableVerifier(cluster, changedTable).verifyTable();
       violations.addAll(verification.problems());
-      LatencyLog latencies = traffic.getWriteLatencies();
+      LatencyLog latencies = record.getWriteLatencies();
       long interval = LatencyLog.INTERVAL_NANOS;
-      long stopNanos = endNanos + COOLDOWN.toNanos();
+      long referenceNanos = startNanos - warmup.toNanos() / 3;
+      long middleNanos = startNanos - warmup.toNanos() / 6;
+      WriteLatency before =
+          WriteLatency.of(latencies.getHistogram(referenceNanos, startNanos - interval));
+      WriteLatency during = WriteLatency.of(latencies.getHistogram(startNanos, endNanos));
+      WriteLatency after = WriteLatency.of(latencies.getHistogram(endNanos + interval, stopNanos));
+      List<String> brokenLimits =
+          new ArrayList<>(
+              RunValidity.findBrokenLimits(
+                  before,
+                  List.of(
+                      WriteLatency.of(latencies.getHistogram(referenceNanos, middleNanos)),
+                      WriteLatency.of(latencies.getHistogram(middleNanos, startNanos - interval))),
+                  during,
+                  after));
+      if (!record.describeErrors().isEmpty()) {
+        brokenLimits.add("an operation was refused or failed");
+      }
+      if (status.state() != ChangeState.COMMITTED || !violations.isEmpty()) {
+        brokenLimits.add("the change did not commit without a violation");
+      }
+      double changeSeconds = (endNanos - startNanos) / 1e9;
+      double rowCount = (double) Math.max(1, verification.rowCount());
       List<Marker> markers = new ArrayList<>(killer.getKills());
       markers.add(new Marker(startNanos, "submit"));
       markers.add(new Marker(endNanos, status.state().name()));
       return new Result(
           new Report(
               status,
-              (endNanos - startNanos) / 1e9,
+              changeSeconds,
               killer.getKills().size(),
+              before,
+              during,
+              after,
               WriteLatency.of(
-                  latencies.getHistogram(startNanos - warmup.toNanos() / 3, startNanos - interval)),
-              WriteLatency.of(latencies.getHistogram(startNanos, endNanos)),
-              WriteLatency.of(latencies.getHistogram(endNanos + interval, stopNanos)),
+                  record.getSendDelays().getHistogram(referenceNanos, startNanos - interval)),
+              new Cost(
+                  initial.tableBytes()
+                      / changeSeconds
+                      * 3600
+                      / (1 << 30)
+                      / cluster.config().shardCount(),
+                  walBytes / rowCount,
+                  diskBytes / rowCount),
+              slowestShardId.get(),
+              brokenLimits,
               verification,
-              traffic.describeErrors(),
+              record.describeErrors(),
               violations),
+          buildTimeline(latencies, startNanos, stopNanos),
           new LatencyChart(latencies, startNanos - warmup.toNanos(), stopNanos, markers));
     }
+  }
+
+  private static Optional<Integer> findSlowestShard(ChangeStatus status) {
+    return Optional.ofNullable(status.progress())
+        .flatMap(progress -> progress.slowestShards().stream().findFirst())
+        .map(ChangeProgress.SlowShard::shardId);
+  }
+
+  private SortedMap<Long, WriteLatency> buildTimeline(
+      LatencyLog latencies, long startNanos, long stopNanos) {
+    long secondNanos = Duration.ofSeconds(1).toNanos();
+    SortedMap<Long, WriteLatency> timeline = new TreeMap<>();
+    for (long second = -warmup.toSeconds();
+        startNanos + second * secondNanos < stopNanos;
+        second++) {
+      long fromNanos = startNanos + second * secondNanos;
+      timeline.put(
+          second,
+          WriteLatency.of(
+              latencies.getHistogram(
+                  fromNanos, fromNanos + secondNanos - LatencyLog.INTERVAL_NANOS)));
+    }
+    return timeline;
   }
 }

@@ -3,6 +3,8 @@ package dev.lockstep.cli.bench;
 import dev.lockstep.bench.ChangeBenchmark;
 import dev.lockstep.bench.StandardChange;
 import dev.lockstep.bench.load.EventTable;
+import dev.lockstep.bench.load.LoadHosts;
+import dev.lockstep.bench.load.LoadShare;
 import dev.lockstep.cli.change.AlterCommand.StrategyConverter;
 import dev.lockstep.cli.option.ClusterOption;
 import dev.lockstep.cli.option.JsonOption;
@@ -31,6 +33,13 @@ public final class BenchCommand implements Callable<Integer> {
   @Mixin ClusterOption cluster = new ClusterOption();
   @Mixin JsonOption output = new JsonOption();
 
+  @Option(
+      names = "--reference",
+      preprocessor = ReferenceDefaults.class,
+      description =
+          "The reference run: " + ReferenceDefaults.OPTIONS + ". Later options override these.")
+  boolean reference;
+
   @Option(names = "--shards", paramLabel = "N", description = "Shards of a temporary cluster.")
   int shardCount = 3;
 
@@ -50,6 +59,22 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--warmup", paramLabel = "SECONDS", description = "Traffic before the change.")
   int warmupSeconds = 15;
+
+  @Option(names = "--cooldown", paramLabel = "SECONDS", description = "Traffic after the change.")
+  int cooldownSeconds = 2;
+
+  @Option(
+      names = "--load-hosts",
+      paramLabel = "N",
+      description = "Other hosts that send the traffic. Each runs this command with --load-host.")
+  int loadHostCount;
+
+  @Option(
+      names = "--load-host",
+      paramLabel = "INDEX",
+      description =
+          "Only sends this host's share of the traffic, through the gateway of that index.")
+  @Nullable Integer loadHostIndex;
 
   @Option(names = "--change", description = "A: a constant default. B: a generated column.")
   StandardChange change = StandardChange.B;
@@ -75,14 +100,30 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--chart", paramLabel = "FILE", description = "Writes latency over time as SVG.")
   @Nullable Path chartFile;
 
+  @Option(
+      names = "--timeline",
+      paramLabel = "FILE",
+      description = "Writes the latency of each second as CSV.")
+  @Nullable Path timelineFile;
+
   @Override
   public Integer call() throws Exception {
+    EventTable table = new EventTable(tableName, partitionCount, rowsPerPartition);
+    if (loadHostIndex != null) {
+      try (ClusterConnection connection = cluster.openConnection()) {
+        LoadHosts.sendShare(
+            connection, table, load.toSettings(), new LoadShare(loadHostIndex, loadHostCount));
+      }
+      return 0;
+    }
     ChangeBenchmark.Result result =
         runJob(
             new ChangeBenchmark(
-                new EventTable(tableName, partitionCount, rowsPerPartition),
+                table,
                 load.toSettings(),
+                loadHostCount,
                 Duration.ofSeconds(warmupSeconds),
+                Duration.ofSeconds(cooldownSeconds),
                 change,
                 ChangeOptions.ofStrategy(strategy, maxRowsPerSecond),
                 new ChangeBenchmark.Disturbances(
@@ -90,6 +131,9 @@ public final class BenchCommand implements Callable<Integer> {
     output.printReport(result.report(), BenchmarkConsole::printReport);
     if (chartFile != null) {
       Files.writeString(chartFile, result.chart().renderSvg());
+    }
+    if (timelineFile != null) {
+      Files.writeString(timelineFile, BenchmarkConsole.formatTimeline(result.timeline()));
     }
     return result.report().isSuccess() ? 0 : 1;
   }

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.SortedMap;
 
 /** Runs a {@link ChangeBenchmark} with progress on standard error, and prints its report. */
 final class BenchmarkConsole {
@@ -59,6 +60,17 @@ final class BenchmarkConsole {
     printLatency("before the change", report.before());
     printLatency("during the change", report.during());
     printLatency("after the change", report.after());
+    printLatency("client send delay", report.sendDelay());
+    System.out.printf(
+        Locale.ROOT,
+        "%.0f GiB/hour per shard, %.0f WAL and %.0f disk bytes per row, slowest shard %s%n%s%n",
+        report.cost().gibibytesPerHourPerShard(),
+        report.cost().walBytesPerRow(),
+        report.cost().diskBytesPerRow(),
+        Objects.toString(report.slowestShardId(), "unknown"),
+        report.brokenLimits().isEmpty()
+            ? "VALID"
+            : "NOT VALID as a benchmark: " + String.join("; ", report.brokenLimits()));
     System.out.printf(
         Locale.ROOT,
         """
@@ -76,6 +88,22 @@ final class BenchmarkConsole {
         report.verification().rowCount(),
         report.changeSeconds(),
         report.during().p99Millis());
+  }
+
+  static String formatTimeline(SortedMap<Long, ChangeBenchmark.WriteLatency> timeline) {
+    StringBuilder csv = new StringBuilder("second,writes,p50_ms,p99_ms,max_ms\n");
+    timeline.forEach(
+        (second, latency) ->
+            csv.append(
+                String.format(
+                    Locale.ROOT,
+                    "%d,%d,%.1f,%.1f,%.1f\n",
+                    second,
+                    latency.writeCount(),
+                    latency.p50Millis(),
+                    latency.p99Millis(),
+                    latency.maxMillis())));
+    return csv.toString();
   }
 
   static void printLatency(String period, ChangeBenchmark.WriteLatency latency) {

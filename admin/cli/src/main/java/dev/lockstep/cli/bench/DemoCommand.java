@@ -52,7 +52,9 @@ public final class DemoCommand implements Callable<Integer> {
         new ChangeBenchmark(
             new EventTable("shipment_events", partitionCount, ROWS_PER_PARTITION),
             new LoadGenerator.Settings(200, 16, 1),
+            0,
             Duration.ofSeconds(9),
+            Duration.ofSeconds(2),
             StandardChange.A,
             ChangeOptions.ofStrategy(Strategy.COPY, rowsPerShard / COPY_SECONDS),
             new ChangeBenchmark.Disturbances(COORDINATOR_KILL_COUNT, false, 0));

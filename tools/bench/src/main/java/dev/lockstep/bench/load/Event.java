@@ -19,6 +19,17 @@ record Event(int age, long eventId) {
       "event_date, shipment_id, event_id, occurred_at, carrier_code, location, payload";
   static final int COLUMN_COUNT = 7;
 
+  /** Computes the rows of {@link #bindRow} from a date and the first and last event id. */
+  static final String GENERATOR_QUERY =
+      """
+      SELECT day, shipment, id, (day + id % 86400 * interval '1 second') AT TIME ZONE 'UTC',
+        'C' || shipment % 40, substr('USDECNBRINNLSGZA', shipment::int % 8 * 2 + 1, 2) || '-' || shipment % 997,
+        jsonb_build_object('status', 'in_transit', 'scanner', 'dock-' || shipment % 5000,
+          'weight_grams', shipment % 30000)
+      FROM (SELECT ?::date, generate_series(?::bigint, ?::bigint)) series (day, id),
+        LATERAL (SELECT ((id * 2654435769 + (id * 2135587861 >> 32)) & 4294967295) >> 4) hash (shipment)
+      """;
+
   private static final List<String> REGIONS =
       List.of("US", "DE", "CN", "BR", "IN", "NL", "SG", "ZA");
 

@@ -25,6 +25,7 @@ final class EventClient {
   private final WriteLedger ledger;
   private final Consumer<String> violations;
   private final int rowsPerInsert;
+  private final boolean isOnlyHost;
   private final PreparedStatement insert;
   private final PreparedStatement update;
   private final PreparedStatement upsert;
@@ -35,12 +36,13 @@ final class EventClient {
       Connection connection,
       EventTable table,
       int rowsPerInsert,
-      WriteLedger ledger,
-      Consumer<String> violations)
+      LoadShare share,
+      TrafficRecord record)
       throws SQLException {
     this.table = table;
-    this.ledger = ledger;
-    this.violations = violations;
+    this.ledger = record.getLedger();
+    this.violations = record::recordViolation;
+    this.isOnlyHost = share.hostCount() == 1;
     this.rowsPerInsert = rowsPerInsert;
     String name = table.name();
     String insertRow = "INSERT INTO " + name + " (" + Event.COLUMNS + ") VALUES " + ROW;
@@ -90,7 +92,7 @@ final class EventClient {
     incrementRevision(upsert, event);
   }
 
-  /** Reads a hot row, which must reflect every update acknowledged before the read. */
+  /** Reads a hot row, which must reflect every update acknowledged to this host before. */
   void readEvent() throws SQLException {
     Event event = new Event(drawAge(), drawHotKey());
     RevisionBounds bounds = ledger.getBounds(event);
@@ -98,7 +100,7 @@ final class EventClient {
     event.bindKey(pointRead, 0);
     try (ResultSet rows = pointRead.executeQuery()) {
       long revision = rows.next() ? rows.getLong(1) : 0;
-      if (revision < minimum || revision > bounds.maximum().get()) {
+      if (revision < minimum || (isOnlyHost && revision > bounds.maximum().get())) {
         violations.accept(
             "a read of %s returned revision %d; expected %d to %s"
                 .formatted(event, revision, minimum, bounds.maximum()));

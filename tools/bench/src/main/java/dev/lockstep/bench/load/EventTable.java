@@ -1,6 +1,11 @@
 package dev.lockstep.bench.load;
 
+import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.common.Parallel;
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.ConnectionSource;
 import dev.lockstep.postgres.Jdbc;
 import java.io.BufferedWriter;
@@ -10,6 +15,8 @@ import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -26,6 +33,7 @@ import org.postgresql.copy.PGCopyOutputStream;
 public record EventTable(String name, int partitionCount, int rowsPerPartition) {
   private static final int LOADER_COUNT = 24;
 
+  private static final int ROWS_PER_STATEMENT = 50_000;
   private static final String DEFINITION =
       """
       (
@@ -52,15 +60,7 @@ public record EventTable(String name, int partitionCount, int rowsPerPartition) 
   /** Creates the table and its partitions, and loads the initial rows. */
   public void createAndLoad(List<? extends ConnectionSource> servers)
       throws SQLException, IOException, InterruptedException {
-    try (Connection connection = servers.getFirst().openConnection()) {
-      Jdbc.execute(connection, "CREATE TABLE " + name + DEFINITION);
-      // One script is one metadata command, which places the newest partition on shard 0.
-      Jdbc.execute(
-          connection,
-          IntStream.range(0, partitionCount)
-              .mapToObj(this::buildCreatePartition)
-              .collect(Collectors.joining(";")));
-    }
+    createPartitions(servers.getFirst());
     AtomicInteger nextAge = new AtomicInteger();
     Parallel.forEach(
         IntStream.range(0, Math.min(LOADER_COUNT, partitionCount)).boxed().toList(),
@@ -73,6 +73,50 @@ public record EventTable(String name, int partitionCount, int rowsPerPartition) 
             }
           }
         });
+  }
+
+  /**
+   * Creates the table and its partitions, and generates the initial rows on the shards. As in a
+   * table that has existed for long, they are frozen and analyzed.
+   */
+  public void createAndGenerate(ClusterConnection cluster)
+      throws SQLException, IOException, InterruptedException {
+    createPartitions(cluster.getOperatorEndpoints().getFirst());
+    Table table = cluster.metadata().query(new Query.GetCatalog()).findTable(name).orElseThrow();
+    Parallel.forEach(
+        table.partitions().stream().map(Partition::shardId).distinct().toList(),
+        shardId -> {
+          try (Connection connection = cluster.connectToPrimary(shardId)) {
+            for (Partition partition : table.getPartitionsOnShard(shardId)) {
+              String relation = Sql.qualifyName(table.getNamespace(), partition.name());
+              LocalDate date =
+                  LocalDate.parse(
+                      partition.name().substring(name.length() + 1),
+                      DateTimeFormatter.BASIC_ISO_DATE);
+              for (long first = 1; first <= rowsPerPartition; first += ROWS_PER_STATEMENT) {
+                Jdbc.update(
+                    connection,
+                    "INSERT INTO " + relation + " (" + Event.COLUMNS + ") " + Event.GENERATOR_QUERY,
+                    date,
+                    first,
+                    Math.min(rowsPerPartition, first + ROWS_PER_STATEMENT - 1));
+              }
+              Jdbc.execute(connection, "VACUUM (FREEZE, ANALYZE) " + relation);
+            }
+          }
+        });
+  }
+
+  private void createPartitions(ConnectionSource server) throws SQLException {
+    try (Connection connection = server.openConnection()) {
+      Jdbc.execute(connection, "CREATE TABLE " + name + DEFINITION);
+      // One script is one metadata command, which places the newest partition on shard 0.
+      Jdbc.execute(
+          connection,
+          IntStream.range(0, partitionCount)
+              .mapToObj(this::buildCreatePartition)
+              .collect(Collectors.joining(";")));
+    }
   }
 
   private String buildCreatePartition(int age) {

@@ -1,5 +1,8 @@
 package dev.lockstep.bench.load;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.HdrHistogram.AtomicHistogram;
@@ -14,8 +17,7 @@ public final class LatencyLog {
 
   /** Records one operation, from two readings of {@link System#nanoTime}. */
   public void recordLatency(long scheduledNanos, long endNanos) {
-    intervals
-        .computeIfAbsent(scheduledNanos / INTERVAL_NANOS, _ -> new AtomicHistogram(MAX_MICROS, 2))
+    getInterval(scheduledNanos)
         .recordValue(Math.min(MAX_MICROS, (endNanos - scheduledNanos) / 1000));
   }
 
@@ -29,5 +31,37 @@ public final class LatencyLog {
       }
     }
     return total;
+  }
+
+  /** Returns the encoded intervals by the wall-clock time of their middle, for another host. */
+  Map<Long, byte[]> exportIntervals() {
+    long offsetNanos = getWallClockOffsetNanos();
+    Map<Long, byte[]> encoded = new HashMap<>();
+    intervals.forEach(
+        (index, histogram) -> {
+          ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+          int length = histogram.encodeIntoByteBuffer(buffer);
+          encoded.put(
+              index * INTERVAL_NANOS + INTERVAL_NANOS / 2 + offsetNanos,
+              Arrays.copyOf(buffer.array(), length));
+        });
+    return encoded;
+  }
+
+  void addIntervals(Map<Long, byte[]> encoded) {
+    long offsetNanos = getWallClockOffsetNanos();
+    encoded.forEach(
+        (wallClockNanos, bytes) ->
+            getInterval(wallClockNanos - offsetNanos)
+                .add(Histogram.decodeFromByteBuffer(ByteBuffer.wrap(bytes), MAX_MICROS)));
+  }
+
+  private Histogram getInterval(long nanos) {
+    return intervals.computeIfAbsent(
+        nanos / INTERVAL_NANOS, _ -> new AtomicHistogram(MAX_MICROS, 2));
+  }
+
+  private static long getWallClockOffsetNanos() {
+    return System.currentTimeMillis() * 1_000_000 - System.nanoTime();
   }
 }

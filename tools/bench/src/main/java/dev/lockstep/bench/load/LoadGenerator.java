@@ -2,21 +2,13 @@ package dev.lockstep.bench.load;
 
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.SqlEndpoint;
-import dev.lockstep.core.Namespaces;
-import dev.lockstep.core.Sql;
-import dev.lockstep.core.metadata.Query;
 import dev.lockstep.wire.io.EventLoop;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -29,7 +21,7 @@ import java.util.stream.IntStream;
  * connection takes the next one, and latency counts from the scheduled start. For every 1,000
  * writes (850 inserts, 100 updates, 50 upserts) there are 20 point reads and one cross-shard read.
  */
-public final class LoadGenerator implements AutoCloseable {
+public final class LoadGenerator implements Traffic {
   /** The shape of the traffic. */
   public record Settings(int writesPerSecond, int connectionCount, int rowsPerInsert) {
     public Settings {
@@ -53,11 +45,8 @@ public final class LoadGenerator implements AutoCloseable {
   private final EventTable table;
   private final Settings settings;
   private final List<SqlEndpoint> servers;
-  private final WriteLedger ledger;
-  private final LatencyLog latencies = new LatencyLog();
-  private final Queue<String> violations = new ConcurrentLinkedQueue<>();
-  private final Map<String, Long> errorCounts = new ConcurrentSkipListMap<>();
-  private final Map<String, String> errorMessages = new ConcurrentHashMap<>();
+  private final LoadShare share;
+  private final TrafficRecord record;
   private final ExecutorService workers =
       Executors.newThreadPerTaskExecutor(EventLoop.getThreadFactory());
   private final AtomicLong nextOperation = new AtomicLong();
@@ -67,31 +56,34 @@ public final class LoadGenerator implements AutoCloseable {
 
   /** Opens the connections, then starts the traffic on a table that holds only its initial rows. */
   public LoadGenerator(EventTable table, Settings settings, List<SqlEndpoint> servers) {
+    this(table, settings, LoadShare.ALL, servers);
+  }
+
+  /** Sends only {@code share} of the traffic that {@code settings} describes. */
+  LoadGenerator(EventTable table, Settings settings, LoadShare share, List<SqlEndpoint> servers) {
     if (settings.writesPerSecond() > 0 && table.rowsPerPartition() == 0) {
       throw new IllegalArgumentException("traffic requires at least one row per partition");
     }
     this.table = table;
     this.settings = settings;
     this.servers = servers;
-    this.ledger = new WriteLedger(table);
-    int workerCount = settings.writesPerSecond() == 0 ? 0 : settings.connectionCount();
+    this.share = share;
+    this.record = new TrafficRecord(table, share);
+    int workerCount =
+        settings.writesPerSecond() == 0
+            ? 0
+            : Math.max(1, share.divideTotal(settings.connectionCount()));
     IntStream.range(0, workerCount).forEach(index -> workers.execute(() -> runWorker(index)));
     connectedWorkers.acquireUninterruptibly(workerCount);
     scheduleStart.complete(System.nanoTime());
   }
 
   public LatencyLog getWriteLatencies() {
-    return latencies;
+    return record.getWriteLatencies();
   }
 
-  /** Returns the count and one message of the failed operations of each SQLSTATE. */
   public List<String> describeErrors() {
-    return errorCounts.entrySet().stream()
-        .map(
-            entry ->
-                "%d x %s: %s"
-                    .formatted(entry.getValue(), entry.getKey(), errorMessages.get(entry.getKey())))
-        .toList();
+    return record.describeErrors();
   }
 
   /**
@@ -100,23 +92,13 @@ public final class LoadGenerator implements AutoCloseable {
    */
   public List<String> findViolations(ClusterConnection cluster)
       throws IOException, InterruptedException {
+    return stopTraffic().findViolations(cluster);
+  }
+
+  @Override
+  public TrafficRecord stopTraffic() {
     close();
-    cluster.reloadAddresses();
-    long tableId =
-        cluster
-            .metadata()
-            .query(new Query.GetCatalog())
-            .findTable(table.name())
-            .orElseThrow()
-            .tableId();
-    List<String> found = new ArrayList<>(violations);
-    found.addAll(
-        new LedgerCheck(ledger)
-            .findViolations(
-                cluster,
-                Sql.qualifyName(Namespaces.getLive(tableId), table.name()),
-                table.partitionCount()));
-    return found;
+    return record;
   }
 
   private void runWorker(int workerIndex) {
@@ -125,7 +107,7 @@ public final class LoadGenerator implements AutoCloseable {
         connection.setNetworkTimeout(Runnable::run, NETWORK_TIMEOUT_MILLIS);
         runOperations(connection);
       } catch (SQLException failure) {
-        recordError(failure);
+        record.recordError(failure);
         LockSupport.parkNanos(RECONNECT_DELAY_NANOS);
       }
     }
@@ -142,23 +124,25 @@ public final class LoadGenerator implements AutoCloseable {
 
   private void runOperations(Connection connection) throws SQLException {
     EventClient client =
-        new EventClient(connection, table, settings.rowsPerInsert(), ledger, violations::add);
+        new EventClient(connection, table, settings.rowsPerInsert(), share, record);
     long startNanos = scheduleStart.join();
     double intervalNanos = 1e9 * WRITES_PER_CYCLE / CYCLE_LENGTH / settings.writesPerSecond();
     while (!connection.isClosed()) {
-      long operation = nextOperation.getAndIncrement();
+      long operation = nextOperation.getAndIncrement() * share.hostCount() + share.hostIndex();
       long scheduledNanos = startNanos + (long) (operation * intervalNanos);
       if (!waitUntil(scheduledNanos)) {
         return;
       }
+      long sendNanos = System.nanoTime();
       int slot = (int) (operation * CYCLE_STRIDE % CYCLE_LENGTH);
       try {
         executeOperation(client, slot);
       } catch (SQLException failure) {
-        recordError(failure);
+        record.recordError(failure);
       }
       if (slot < WRITES_PER_CYCLE) {
-        latencies.recordLatency(scheduledNanos, System.nanoTime());
+        record.getWriteLatencies().recordLatency(scheduledNanos, System.nanoTime());
+        record.getSendDelays().recordLatency(scheduledNanos, sendNanos);
       }
     }
   }
@@ -187,12 +171,6 @@ public final class LoadGenerator implements AutoCloseable {
     } else {
       client.readHistory();
     }
-  }
-
-  private void recordError(SQLException failure) {
-    String state = String.valueOf(failure.getSQLState());
-    errorMessages.putIfAbsent(state, String.valueOf(failure.getMessage()));
-    errorCounts.merge(state, 1L, Long::sum);
   }
 
   /** Stops scheduling, and waits for the operations that were already due. */

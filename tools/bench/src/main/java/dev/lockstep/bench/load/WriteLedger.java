@@ -1,11 +1,14 @@
 package dev.lockstep.bench.load;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -39,28 +42,31 @@ final class WriteLedger {
   /** The rows of a partition that have a positive event id and a known outcome. */
   record PartitionSummary(long rowCount, long checksum) {}
 
+  /** The effect of one host's writes, as tuples of integers. */
+  record Export(List<long[]> inserts, List<long[]> increments, List<Long> unknownEventIds) {}
+
+  private final PartitionSummary initialRows;
+  private final int eventIdStride;
   private final AtomicLongArray rowCounts;
   private final AtomicLongArray checksums;
   private final AtomicLong lastEventId;
   private final Queue<Long> unknownEventIds = new ConcurrentLinkedQueue<>();
   private final Map<Event, RevisionBounds> revisions = new ConcurrentHashMap<>();
 
-  WriteLedger(EventTable table) {
+  WriteLedger(EventTable table, LoadShare share) {
     rowCounts = new AtomicLongArray(table.partitionCount());
     checksums = new AtomicLongArray(table.partitionCount());
-    lastEventId = new AtomicLong(table.rowsPerPartition());
+    lastEventId = new AtomicLong((long) table.rowsPerPartition() - share.hostIndex());
+    eventIdStride = share.hostCount();
     long initialChecksum =
         LongStream.rangeClosed(1, table.rowsPerPartition())
             .map(eventId -> computeChecksum(new Event(0, eventId)))
             .sum();
-    for (int age = 0; age < table.partitionCount(); age++) {
-      rowCounts.set(age, table.rowsPerPartition());
-      checksums.set(age, initialChecksum);
-    }
+    initialRows = new PartitionSummary(table.rowsPerPartition(), initialChecksum);
   }
 
   Event allocateEvent(int age) {
-    return new Event(age, lastEventId.incrementAndGet());
+    return new Event(age, lastEventId.addAndGet(eventIdStride));
   }
 
   void recordInsert(Event event, Outcome outcome) {
@@ -86,11 +92,44 @@ final class WriteLedger {
   }
 
   PartitionSummary getSummary(int age) {
-    return new PartitionSummary(rowCounts.get(age), checksums.get(age));
+    return new PartitionSummary(
+        initialRows.rowCount() + rowCounts.get(age), initialRows.checksum() + checksums.get(age));
   }
 
   long[] getUnknownEventIds() {
     return unknownEventIds.stream().mapToLong(Long::longValue).toArray();
+  }
+
+  Export exportWrites() {
+    List<long[]> increments = new ArrayList<>();
+    revisions.forEach(
+        (event, bounds) ->
+            increments.add(
+                new long[] {
+                  event.age(),
+                  event.eventId(),
+                  bounds.minimum().get() - event.getInitialRevision(),
+                  bounds.maximum().get() - event.getInitialRevision()
+                }));
+    return new Export(
+        IntStream.range(0, rowCounts.length())
+            .mapToObj(age -> new long[] {age, rowCounts.get(age), checksums.get(age)})
+            .toList(),
+        increments,
+        List.copyOf(unknownEventIds));
+  }
+
+  void addWrites(Export export) {
+    for (long[] insert : export.inserts()) {
+      rowCounts.addAndGet((int) insert[0], insert[1]);
+      checksums.addAndGet((int) insert[0], insert[2]);
+    }
+    for (long[] increment : export.increments()) {
+      RevisionBounds bounds = getBounds(new Event((int) increment[0], increment[1]));
+      bounds.minimum().addAndGet(increment[2]);
+      bounds.maximum().addAndGet(increment[3]);
+    }
+    unknownEventIds.addAll(export.unknownEventIds());
   }
 
   private static long computeChecksum(Event event) {

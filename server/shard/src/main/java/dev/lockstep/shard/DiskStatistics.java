@@ -1,0 +1,27 @@
+package dev.lockstep.shard;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Reads Linux's counters of the block device that holds a directory. */
+final class DiskStatistics {
+  private static final int SECTORS_WRITTEN_FIELD = 6;
+  private static final int SECTOR_BYTES = 512;
+
+  private DiskStatistics() {}
+
+  /** Returns the bytes written since boot, or NaN if the file system has no block device. */
+  static double readWrittenBytes(Path directory) {
+    try {
+      long device = (Long) Files.getAttribute(directory, "unix:dev");
+      long major = (device >> 8) & 0xfff;
+      long minor = (device & 0xff) | ((device >> 12) & 0xfff00);
+      String fields = Files.readString(Path.of("/sys/dev/block", major + ":" + minor, "stat"));
+      return SECTOR_BYTES
+          * Double.parseDouble(fields.strip().split("\\s+", -1)[SECTORS_WRITTEN_FIELD]);
+    } catch (IOException _) {
+      return Double.NaN;
+    }
+  }
+}
