@@ -1,11 +1,15 @@
 package dev.lockstep.client;
 
+import dev.lockstep.common.Parallel;
 import dev.lockstep.core.model.Topology;
 import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.rpc.RpcMethod;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 
 /** Calls the idempotent {@link ShardMethods} on a shard's current primary. Thread-safe. */
 public final class ShardClient {
@@ -35,6 +39,24 @@ public final class ShardClient {
         }
       }
     }
+  }
+
+  /**
+   * Calls {@link ShardMethods#FOLLOW_PARTITIONS} on all shards; returns the incomplete tables' ids.
+   */
+  public List<Long> followPartitions(int shardCount, Duration timeout)
+      throws IOException, InterruptedException {
+    return Parallel.map(
+            IntStream.range(0, shardCount).boxed().toList(),
+            shardId ->
+                call(
+                    shardId,
+                    ShardMethods.FOLLOW_PARTITIONS,
+                    new ShardMethods.FollowRequest(shardId),
+                    timeout))
+        .stream()
+        .flatMap(result -> result.incompleteTableIds().stream())
+        .toList();
   }
 
   private String findPrimary(int shardId, boolean refresh) {

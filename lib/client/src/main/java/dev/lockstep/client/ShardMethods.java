@@ -48,7 +48,18 @@ public final class ShardMethods {
   public static final RpcMethod<ExportRequest, ExportedState> EXPORT_STATE =
       new RpcMethod<>("ExportState", ExportRequest.class, ExportedState.class);
 
+  /**
+   * Records in the catalog the partition DDL that direct clients of an external server have run.
+   */
+  public static final RpcMethod<FollowRequest, FollowResult> FOLLOW_PARTITIONS =
+      new RpcMethod<>("FollowPartitions", FollowRequest.class, FollowResult.class);
+
   private ShardMethods() {}
+
+  public record FollowRequest(int shardId) {}
+
+  /** The server has a partition of each of {@code incompleteTableIds} that the catalog lacks. */
+  public record FollowResult(List<Long> incompleteTableIds) {}
 
   public record StepRequest(int shardId, Step step) {}
 

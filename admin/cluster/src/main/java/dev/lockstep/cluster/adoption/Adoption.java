@@ -7,11 +7,9 @@ import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.common.Polling;
 import dev.lockstep.core.metadata.CatalogCommand;
-import dev.lockstep.core.metadata.CatalogCommand.NewPartition;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Catalog;
-import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.Jdbc;
@@ -21,9 +19,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
@@ -34,22 +30,32 @@ import java.util.stream.IntStream;
 public record Adoption(ClusterConnection cluster) {
   private static final Duration SHARD_TIMEOUT = Duration.ofMinutes(2);
 
-  /** Adopts the checked table, or registers the new partitions of one that is already adopted. */
+  /** Adopts the checked table, or waits until the agents have followed its direct partition DDL. */
   public void adoptTable(FleetCheck check) throws IOException, InterruptedException {
     TableSurvey reference = check.surveys().getFirst();
     awaitCondition(
         () -> !cluster.metadata().query(new Query.GetTopology(), SHARD_TIMEOUT).shards().isEmpty(),
         "no coordinator has initialized the cluster");
     Table existing = readCatalog().findTable(reference.definition().name()).orElse(null);
-    String requestId = UUID.randomUUID().toString();
-    executeCommand(
-        existing == null
-            ? new CatalogCommand.AdoptTable(
-                requestId, reference.definition(), reference.schema(), check.getPartitions())
-            : new CatalogCommand.CreatePartitions(
-                requestId, existing.tableId(), findNewPartitions(existing, check)));
-    long catalogVersion = readCatalog().version();
     ShardClient shards = new ShardClient(cluster.rpcClient(), new CatalogCache(cluster.metadata()));
+    if (existing == null) {
+      executeCommand(
+          new CatalogCommand.AdoptTable(
+              UUID.randomUUID().toString(),
+              reference.definition(),
+              reference.schema(),
+              check.getPartitions()));
+    } else {
+      checkSameDefinition(existing, reference);
+      if (shards
+          .followPartitions(cluster.config().shardCount(), SHARD_TIMEOUT)
+          .contains(existing.tableId())) {
+        throw new IllegalStateException(
+            "a partition of \"%s\" conflicts with the catalog; its agent has logged the cause"
+                .formatted(existing.name()));
+      }
+    }
+    long catalogVersion = readCatalog().version();
     Parallel.forEach(
         getShardIds(),
         shardId -> {
@@ -73,8 +79,7 @@ public record Adoption(ClusterConnection cluster) {
     return cluster.metadata().query(new Query.GetCatalog(), SHARD_TIMEOUT);
   }
 
-  private static List<NewPartition> findNewPartitions(Table table, FleetCheck check) {
-    TableSurvey reference = check.surveys().getFirst();
+  private static void checkSameDefinition(Table table, TableSurvey reference) {
     if (!table.definition().equals(reference.definition())
         || !describeColumns(table.schema()).equals(describeColumns(reference.schema()))) {
       throw new IllegalStateException(
@@ -82,17 +87,6 @@ public record Adoption(ClusterConnection cluster) {
               + table.name()
               + "\" is adopted with another definition; release it first");
     }
-    Set<NewPartition> partitions = new LinkedHashSet<>(check.getPartitions());
-    for (Partition known : table.partitions()) {
-      if (!partitions.remove(
-          new NewPartition(
-              known.name(), known.lowerBound(), known.upperBound(), known.shardId()))) {
-        throw new IllegalStateException(
-            "partition \"%s\" of shard %d was removed or modified outside Lockstep; release the table and adopt it again"
-                .formatted(known.name(), known.shardId()));
-      }
-    }
-    return List.copyOf(partitions);
   }
 
   private static List<String> describeColumns(TableSchema schema) {

@@ -13,19 +13,11 @@ import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.postgres.table.TableDdl;
 import dev.lockstep.postgres.table.TableInspector;
 import dev.lockstep.postgres.table.TableValidator;
-import dev.lockstep.sql.Analyzer;
-import dev.lockstep.sql.Parameter;
-import dev.lockstep.sql.SqlException;
-import dev.lockstep.sql.Statement;
-import dev.lockstep.sql.key.EvaluationContext;
-import dev.lockstep.sql.key.KeyEvaluator;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What one external server holds of a table that is to be adopted.
@@ -140,15 +132,9 @@ public record TableSurvey(
         if (bound.getValue().equals("DEFAULT")) {
           problems.add("partition \"" + bound.getKey() + "\" is a DEFAULT partition");
         } else {
-          var range =
-              (Statement.CreatePartition)
-                  Analyzer.analyzeStatement("CREATE TABLE p PARTITION OF t " + bound.getValue());
           partitions.add(
-              new CatalogCommand.NewPartition(
-                  bound.getKey(),
-                  evaluateBound(connection, range.lowerBound(), keyType).orElse(Long.MIN_VALUE),
-                  evaluateBound(connection, range.upperBound(), keyType).orElse(Long.MAX_VALUE),
-                  attachment.shardId()));
+              new PartitionBounds(connection, keyType)
+                  .parsePartition(bound.getKey(), bound.getValue(), attachment.shardId()));
         }
       }
       return new TableSurvey(
@@ -165,33 +151,6 @@ public record TableSurvey(
               QUERY_WARNINGS,
               row -> row.getString(1),
               new ExternalDisk(login, server::diskCapacityBytes).getFreeBytes() == Long.MAX_VALUE));
-    }
-  }
-
-  private static OptionalLong evaluateBound(
-      Connection connection, @Nullable String expression, KeyType keyType) {
-    return expression == null
-        ? OptionalLong.empty()
-        : OptionalLong.of(
-            KeyEvaluator.evaluateBound(expression, keyType, new BoundContext(connection)));
-  }
-
-  /** Evaluates bounds, which have no parameters and carry their own UTC offset. */
-  private record BoundContext(Connection connection) implements EvaluationContext {
-    @Override
-    public String getTimeZone() {
-      return "UTC";
-    }
-
-    @Override
-    public List<@Nullable String> evaluateQuery(
-        String sql, List<Parameter> parameters, boolean requiresShardZero) {
-      try {
-        return new ArrayList<>(Jdbc.queryList(connection, sql, row -> row.getString(1)));
-      } catch (SQLException failure) {
-        throw new SqlException(
-            SqlFailures.getState(failure), SqlFailures.describeFailure(failure), null);
-      }
     }
   }
 }

@@ -78,4 +78,24 @@ public final class CatalogRecords {
         catalog.version(),
         Json.toText(catalog));
   }
+
+  /** Returns the catalog that the shard last stored, with only its own partitions. */
+  public static Catalog readCatalog(Connection connection) throws SQLException {
+    return Jdbc.queryOne(
+        connection,
+        "SELECT catalog FROM lockstep.shard_state",
+        row -> Json.fromText(row.getString(1), Catalog.class));
+  }
+
+  /**
+   * Makes the record of a partition refer to no relation, so that its removal from the catalog
+   * cannot drop a table that a direct client attaches under the same name.
+   */
+  public static void unlinkPartition(Connection connection, long partitionId) throws SQLException {
+    Jdbc.update(
+        connection,
+        "UPDATE lockstep.managed_partition SET partition_name = 'lockstep_removed_' || partition_id"
+            + " WHERE partition_id = ?",
+        partitionId);
+  }
 }

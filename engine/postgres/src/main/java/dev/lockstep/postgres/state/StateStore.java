@@ -78,12 +78,7 @@ public final class StateStore implements AutoCloseable {
 
   /** Returns the catalog that the shard last applied, with only its own partitions. */
   public Catalog readCatalog() throws SQLException {
-    return callWithConnection(
-        connection ->
-            Jdbc.queryOne(
-                connection,
-                "SELECT catalog FROM lockstep.shard_state",
-                row -> Json.fromText(row.getString(1), Catalog.class)));
+    return callWithConnection(CatalogRecords::readCatalog);
   }
 
   /** Removes the marker of a change whose cleanup has finished. Its tombstone stays. */

@@ -4,7 +4,9 @@ import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
+import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;
@@ -246,5 +248,33 @@ class DirectDdlTest {
         .hasMessageContaining("view " + table.getLiveNamespace() + ".ids");
     table.executeOnBoth("DROP VIEW ids");
     table.swapAndCompare(change);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        CREATE_PARTITION + ";" + FILL_PARTITION,
+        "DROP TABLE p0, p2",
+        "ALTER TABLE t DETACH PARTITION p0",
+        "ALTER TABLE p0 RENAME TO renamed",
+        "DROP TABLE p0; CREATE TABLE p0 PARTITION OF t FOR VALUES FROM (-5) TO (1); INSERT INTO t"
+            + " VALUES (-5, 1)"
+      })
+  void followsPartitionDdlDuringTheCopy(String directDdl) throws Exception {
+    ChangeExecution change = table.startThrottledChange(DDL, 20);
+    table.executeOnBoth(directDdl);
+    change.setControls(ChangeControls.DEFAULT);
+    await()
+        .atMost(TableFixture.TIMEOUT)
+        .pollInSameThread()
+        .failFast(() -> assertThat(change.getProgress().failure()).isNull())
+        .ignoreExceptionsInstanceOf(SQLException.class)
+        .untilAsserted(
+            () -> {
+              TableFixture.waitUntilReady(change);
+              change.drainSnapshots(NO_HOOK);
+            });
+    change.prepare(NO_HOOK);
+    table.retrySwapAndCompare(change);
   }
 }

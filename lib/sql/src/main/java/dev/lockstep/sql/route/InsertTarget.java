@@ -47,13 +47,17 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
     if (partition.isPresent()) {
       return partition.get().shardId();
     }
-    if (key.isPresent() && !context.confirmCatalog()) {
+    if (key.isPresent() && !context.confirmPartitions(getTable())) {
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW,
           "the partitions of \""
               + getTable().name()
-              + "\" cannot be read without a metadata quorum",
-          null);
+              + "\" cannot be read "
+              + (getTable().isAdopted() ? "from every server" : "without a metadata quorum"),
+          getTable().isAdopted()
+              ? "A server or the metadata is unavailable, or an agent has logged a partition that"
+                  + " it cannot follow."
+              : null);
     }
     throw new SqlException(
         SqlState.CHECK_VIOLATION,

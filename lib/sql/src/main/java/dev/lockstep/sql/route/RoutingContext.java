@@ -1,5 +1,6 @@
 package dev.lockstep.sql.route;
 
+import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.catalog.CatalogContext;
 import java.time.Instant;
@@ -21,6 +22,16 @@ public interface RoutingContext extends CatalogContext {
    * @return false if the metadata is unavailable; the statement then runs on all shards
    */
   boolean confirmCatalog();
+
+  /**
+   * Like {@link #confirmCatalog}, but for an adopted {@code table} the catalog first receives the
+   * partitions that direct clients have created.
+   *
+   * @return false if some shard may have a partition of {@code table} that the catalog lacks
+   */
+  default boolean confirmPartitions(Table table) {
+    return confirmCatalog();
+  }
 
   int getShardCount();
 

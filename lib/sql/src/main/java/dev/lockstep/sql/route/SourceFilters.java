@@ -21,10 +21,12 @@ import java.util.function.Function;
 /** Determines the shards that each managed relation of a query has to be read on. Immutable. */
 final class SourceFilters {
   private final ResolvedQuery query;
+  private final List<Source> sources;
   private final List<Function<KeyEvaluator, Selection>> filters = new ArrayList<>();
 
   SourceFilters(ResolvedQuery query, List<Source> sources) {
     this.query = query;
+    this.sources = sources;
     Set<Integer> repeatedParameters = sources.isEmpty() ? Set.of() : findRepeatedParameters(query);
     sources.forEach(source -> filters.add(createFilter(source, repeatedParameters)));
   }
@@ -78,11 +80,11 @@ final class SourceFilters {
   /** Returns the shard ids of each source. The caller must not modify them. */
   List<BitSet> findShards(KeyEvaluator evaluator, RoutingContext context) {
     List<BitSet> shardIdsBySource = new ArrayList<>(filters.size());
-    for (Function<KeyEvaluator, Selection> filter : filters) {
-      Selection selection = filter.apply(evaluator);
+    for (int index = 0; index < filters.size(); index++) {
+      Selection selection = filters.get(index).apply(evaluator);
       if (selection.includesGap()
           && selection.shardIds().cardinality() < context.getShardCount()
-          && !context.confirmCatalog()) {
+          && !context.confirmPartitions(sources.get(index).relation().table())) {
         selection.shardIds().set(0, context.getShardCount());
       }
       shardIdsBySource.add(selection.shardIds());

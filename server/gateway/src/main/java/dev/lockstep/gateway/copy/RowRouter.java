@@ -2,6 +2,7 @@ package dev.lockstep.gateway.copy;
 
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.gateway.session.DirectPartitions;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SqlException;
@@ -88,6 +89,7 @@ final class RowRouter {
   private Optional<Partition> findPartition(long key) {
     Optional<Partition> partition = table.findPartition(key);
     if (partition.isEmpty() && !catalogRefreshed) {
+      DirectPartitions.followPartitions(session.getServices(), table);
       session.refreshCatalog();
       table =
           session

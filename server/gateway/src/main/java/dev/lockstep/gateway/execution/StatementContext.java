@@ -1,8 +1,10 @@
 package dev.lockstep.gateway.execution;
 
+import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.query.QueryContext;
 import dev.lockstep.gateway.query.Rejections;
 import dev.lockstep.gateway.schema.ChangesView;
+import dev.lockstep.gateway.session.DirectPartitions;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.sql.Parameter;
@@ -67,6 +69,12 @@ record StatementContext(Session session, Versions versions) implements QueryCont
           "catalog version " + versions.catalogVersion() + " is outdated");
     }
     return true;
+  }
+
+  @Override
+  public boolean confirmPartitions(Table table) {
+    boolean followed = DirectPartitions.followPartitions(session.getServices(), table);
+    return confirmCatalog() && followed;
   }
 
   @Override

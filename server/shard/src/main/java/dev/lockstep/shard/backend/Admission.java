@@ -61,6 +61,15 @@ public final class Admission {
     }
   }
 
+  /** Throws ABORTED unless {@link ServingAuthority#confirmPartitions} holds. */
+  public void checkPartitions(Versions versions) {
+    if (!authority.confirmPartitions(versions)) {
+      throw new LinkException(
+          LinkException.Kind.ABORTED,
+          "a direct client has removed a partition from shard " + primary.shardId());
+    }
+  }
+
   public CommitBarrier getCommitBarrier() {
     return commitBarrier;
   }

@@ -30,6 +30,14 @@ public interface ServingAuthority {
    */
   boolean confirmPrimary();
 
+  /**
+   * Returns false if a direct client of an external server has removed a partition that {@code
+   * versions} expects here. Called while the statement holds its table locks.
+   */
+  default boolean confirmPartitions(Versions versions) {
+    return true;
+  }
+
   /** Returns the live namespaces of all tables. Called for every statement. */
   List<String> getLiveNamespaces();
 

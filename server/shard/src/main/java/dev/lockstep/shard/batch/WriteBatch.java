@@ -10,6 +10,7 @@ import dev.lockstep.shard.routine.IndirectAccessGuard;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
@@ -169,6 +170,7 @@ final class WriteBatch {
     connection.applySettings(Map.copyOf(settings), resources.getAdmission().getLiveNamespaces());
     WritePipeline.Responses responses =
         executeWrites(connection, unanswered.subList(0, writeCount));
+    checkPartitions(unanswered.subList(0, writeCount), responses.failure() != null);
     if (hasFiredRefusedTrigger(unanswered.subList(0, writeCount))) {
       if (responses.failure() == null) {
         connection.rollBackPipeline();
@@ -188,6 +190,17 @@ final class WriteBatch {
       throw unknownOutcome;
     }
     return unanswered.size();
+  }
+
+  /** Applies to external servers. A successful INSERT has found its partition. */
+  private void checkPartitions(List<WriteRequest> writes, boolean failed) {
+    if (resources.getAccessGuard() != null) {
+      writes.stream()
+          .filter(write -> failed || write.statement().template().access() != Access.APPEND)
+          .map(WriteRequest::getVersions)
+          .distinct()
+          .forEach(resources.getAdmission()::checkPartitions);
+    }
   }
 
   private boolean hasFiredRefusedTrigger(List<WriteRequest> writes)

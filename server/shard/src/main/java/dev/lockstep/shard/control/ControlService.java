@@ -54,6 +54,9 @@ public final class ControlService implements PrimaryLifecycle {
             getPrimary(request.shardId())
                 .syncCatalog(request.catalogVersion(), request.ignoresDrops()));
     server.register(
+        ShardMethods.FOLLOW_PARTITIONS,
+        request -> getPrimary(request.shardId()).followPartitions());
+    server.register(
         ShardMethods.EXPORT_STATE, request -> getPrimary(request.shardId()).exportState());
   }
 

@@ -11,12 +11,14 @@ import dev.lockstep.postgres.state.StateStore;
 import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.shard.data.DataServer;
 import dev.lockstep.shard.data.DataService;
+import dev.lockstep.shard.external.PartitionFollower;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.primary.StateExporter;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The services that run while a replica is the primary of its shard in one term. */
 final class ShardPrimary implements AutoCloseable {
@@ -27,6 +29,7 @@ final class ShardPrimary implements AutoCloseable {
 
   private final StateStore store;
   private final LocalState state;
+  private final @Nullable PartitionFollower partitionFollower;
   private final VersionAuthority authority;
   private final DataService dataService;
   private final StepHandler steps;
@@ -50,7 +53,10 @@ final class ShardPrimary implements AutoCloseable {
     leaseRenewal =
         new PeriodicTask(
             name + " lease renewal", RENEWAL_INTERVAL, () -> renewLease(views, metadata));
-    authority = new VersionAuthority(state, views, primary.replication(), leaseRenewal::trigger);
+    partitionFollower = primary.isExternal() ? new PartitionFollower(primary, metadata) : null;
+    authority =
+        new VersionAuthority(
+            state, views, primary.replication(), leaseRenewal::trigger, partitionFollower);
     dataService = dataServer.startService(primary, authority, environment.latencyMonitor());
     steps =
         new StepHandler(
@@ -65,6 +71,9 @@ final class ShardPrimary implements AutoCloseable {
         new PeriodicTask(name + " metadata follower", Duration.ofMinutes(1), steps::followMetadata);
     cleanup = new PeriodicTask(name + " cleanup", CLEANUP_INTERVAL, this::cleanUpEndedChanges);
     List.of(leaseRenewal, follower, cleanup).forEach(PeriodicTask::start);
+    if (partitionFollower != null) {
+      partitionFollower.startPolling();
+    }
   }
 
   StepHandler getSteps() {
@@ -91,6 +100,11 @@ final class ShardPrimary implements AutoCloseable {
     SQLException failure = state.getCreationFailure();
     return new ShardMethods.SyncResult(
         failure == null ? null : PreflightHandler.convertToRefusal(failure));
+  }
+
+  ShardMethods.FollowResult followPartitions() {
+    return new ShardMethods.FollowResult(
+        partitionFollower == null ? List.of() : partitionFollower.followPartitions());
   }
 
   ShardMethods.ExportedState exportState() throws SQLException, InterruptedException {
@@ -141,7 +155,8 @@ final class ShardPrimary implements AutoCloseable {
 
   @Override
   public void close() throws SQLException {
-    try (store) {
+    try (store;
+        partitionFollower) {
       dataService.close();
       List.of(leaseRenewal, follower, cleanup).forEach(PeriodicTask::close);
     } finally {

@@ -5,10 +5,12 @@ import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.participant.VersionGate;
 import dev.lockstep.postgres.state.StoredState.StoredTable;
 import dev.lockstep.shard.backend.ServingAuthority;
+import dev.lockstep.shard.external.PartitionFollower;
 import dev.lockstep.shard.primary.Replication;
 import dev.lockstep.wire.link.Versions;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the data path from the local state and the leases.
@@ -16,7 +18,11 @@ import java.util.List;
  * @param catchUpTrigger starts a metadata read without waiting for it
  */
 record VersionAuthority(
-    LocalState state, ViewReader views, Replication replication, Runnable catchUpTrigger)
+    LocalState state,
+    ViewReader views,
+    Replication replication,
+    Runnable catchUpTrigger,
+    @Nullable PartitionFollower partitionFollower)
     implements ServingAuthority {
   private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(2);
 
@@ -79,6 +85,13 @@ record VersionAuthority(
   public void awaitVersions(Versions versions, Duration timeout) throws InterruptedException {
     catchUpTrigger.run();
     state.awaitCondition(() -> checkVersions(versions) != Verdict.BEHIND, timeout);
+  }
+
+  @Override
+  public boolean confirmPartitions(Versions versions) {
+    return partitionFollower == null
+        || versions.tables().isEmpty()
+        || partitionFollower.confirmPartitions(versions);
   }
 
   @Override

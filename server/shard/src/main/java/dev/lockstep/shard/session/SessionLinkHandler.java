@@ -56,6 +56,9 @@ public final class SessionLinkHandler {
   private boolean ddlExecuted;
   private boolean beginPending;
 
+  /** The statement of the current request, until its partitions are confirmed. */
+  private @Nullable StatementTemplate unconfirmedTemplate;
+
   /** The requests that PostgreSQL has received behind the one whose response is being relayed. */
   private int pipelinedRequestCount;
 
@@ -145,6 +148,7 @@ public final class SessionLinkHandler {
       sendFailure(failure);
     }
     answerSkippedRequests(failure);
+    unconfirmedTemplate = null;
     session.exitAfterResponse();
     if (ddlExecuted) {
       resources.recordDdl();
@@ -239,6 +243,7 @@ public final class SessionLinkHandler {
       throws IOException, InterruptedException {
     StatementTemplate template = StatementTemplate.decode(payload);
     session.admitStatement(template, settings, ddlExecuted);
+    unconfirmedTemplate = template;
     beginPending = template.sql().startsWith("BEGIN");
     return template;
   }
@@ -291,6 +296,7 @@ public final class SessionLinkHandler {
     for (Message message = readAfterLargeRows(connection);
         message.type() != BackendType.READY_FOR_QUERY;
         message = readAfterLargeRows(connection)) {
+      checkPartitions(message);
       switch (message.type()) {
         case BackendType.ERROR_RESPONSE -> {
           resources.recordError(message);
@@ -322,6 +328,19 @@ public final class SessionLinkHandler {
             relayMessage(message);
         default -> {}
       }
+    }
+  }
+
+  /** Precedes the first result of a statement. A successful INSERT has found its partition. */
+  private void checkPartitions(Message message) {
+    StatementTemplate template = unconfirmedTemplate;
+    if (template != null
+        && (message.type() == BackendType.ERROR_RESPONSE
+            || message.type() == BackendType.COPY_OUT_RESPONSE
+            || (message.type() == BackendType.BIND_COMPLETE
+                && template.access() != Access.APPEND))) {
+      unconfirmedTemplate = null;
+      resources.getAdmission().checkPartitions(template.versions());
     }
   }
 

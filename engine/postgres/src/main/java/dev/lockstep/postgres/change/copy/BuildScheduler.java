@@ -109,7 +109,7 @@ final class BuildScheduler {
     failures.runWithRetries(
         () -> {
           while (failures.getPermanentFailure() == null) {
-            runExclusively(this::runRound);
+            runExclusively(new DirectPartitionDdl(context).addRetry(this::runRound));
             long remainingNanos = lastReplayNanos + replayIntervalNanos - System.nanoTime();
             var _ = phaseChanges.tryAcquire(remainingNanos, TimeUnit.NANOSECONDS);
             phaseChanges.drainPermits();
@@ -198,6 +198,7 @@ final class BuildScheduler {
 
   private void runRound() throws SQLException, InterruptedException {
     context.throttle().checkFreeDisk(0);
+    new DirectPartitionDdl(context).followPartitions(this);
     if (!initialized) {
       EmptyPartitions.capturePartitions(context);
       boolean predecessorsStarted = true;
@@ -338,7 +339,9 @@ final class BuildScheduler {
     failures.runWithRetries(
         () -> {
           try {
-            build.buildPartition(phaseChanges::release);
+            new DirectPartitionDdl(context)
+                .addRetry(() -> build.buildPartition(phaseChanges::release))
+                .run();
           } catch (SQLException failure) {
             throw BuildFailures.addPartitionName(build.getTables().name(), failure);
           }

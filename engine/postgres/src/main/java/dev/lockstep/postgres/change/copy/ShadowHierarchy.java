@@ -100,7 +100,9 @@ final class ShadowHierarchy {
         swapStatements);
   }
 
-  /** Follows a live partition that the same transaction created. It is READY from the start. */
+  /**
+   * Follows a new live partition. It is READY, unless a direct client attached it during the build.
+   */
   void addPartition(Connection connection, String name) throws SQLException {
     Stage stage = checkpoints.lockStage(connection, OPEN_STAGES);
     if (checkpoints.findPartition(connection, name).isPresent()) {
@@ -120,6 +122,17 @@ final class ShadowHierarchy {
     List<String> statements = new ArrayList<>(List.of(WriterLocks.SET_LONG_LOCK_TIMEOUT));
     statements.addAll(
         relation.buildCreateStatements(layout, layout.getShadowTable() + " INCLUDING CONSTRAINTS"));
+    boolean attachedByClient =
+        layout.sharesNamespace() && testPartition(connection, IS_ATTACHED_BY_CLIENT, relation);
+    if (attachedByClient && stage == Stage.BUILDING) {
+      // It can be large and have writers. The partial fingerprint has its local objects reconciled.
+      VerbatimSql.executeAll(connection, statements);
+      String rowDigest =
+          Fingerprints.getRowDigest(readLiveFingerprints(connection).getOrDefault(name, ""));
+      checkpoints.addPartitions(
+          connection, List.of(relation), Map.of(name, rowDigest), PartitionPhase.PENDING);
+      return;
+    }
     ShadowIndexes.buildLocatorIndex(partition, mapping).ifPresent(statements::add);
     statements.addAll(CaptureTriggers.buildLogStatements(partition, mapping));
     if (stage == Stage.PREPARED) {
@@ -132,7 +145,7 @@ final class ShadowHierarchy {
             partition.getShadowTable(), "SELECT * FROM " + partition.getLiveTable()));
     VerbatimSql.executeAll(connection, statements);
     String fingerprint = requireNonNull(readLiveFingerprints(connection).get(name));
-    if (layout.sharesNamespace() && testPartition(connection, IS_ATTACHED_BY_CLIENT, relation)) {
+    if (attachedByClient) {
       // The partition then counts as modified, so that its local objects are reconciled.
       fingerprint = Fingerprints.getRowDigest(fingerprint);
       if (testPartition(connection, "pg_relation_size(inhrelid) > 0", relation)) {
@@ -201,6 +214,7 @@ final class ShadowHierarchy {
   void checkLiveDefinition(Connection connection) throws SQLException {
     List<String> modified = findModifiedTables(connection);
     if (!modified.isEmpty()) {
+      DirectPartitionDdl.checkFollowed(connection, layout);
       throw SqlFailures.createRefusal(
           "a session outside Lockstep modified these tables during the change: "
               + String.join(", ", modified));

@@ -112,6 +112,7 @@ record ShadowReconciler(
 
   private Optional<Target> deriveTarget(Connection connection) throws SQLException {
     WriterLocks.lockDefinition(connection, layout.getLiveTable());
+    DirectPartitionDdl.checkFollowed(connection, layout);
     HierarchyDefinition live = HierarchyDefinition.readHierarchy(connection, layout);
     Map<String, String> fingerprints = Fingerprints.readFingerprints(connection, live);
     if (!Fingerprints.hasSameRows(hierarchy.readStoredFingerprints(connection), fingerprints)) {

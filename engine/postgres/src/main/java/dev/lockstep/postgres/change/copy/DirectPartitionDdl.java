@@ -1,0 +1,115 @@
+package dev.lockstep.postgres.change.copy;
+
+import dev.lockstep.core.SqlState;
+import dev.lockstep.core.model.PartitionPhase;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.WriterLocks;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the partitions that direct clients create or drop while an adopted table is copied. */
+record DirectPartitionDdl(BuildContext context) {
+  /** The names of the live partitions that have no checkpoint, and of the obsolete checkpoints. */
+  record Difference(List<String> addedNames, List<String> removedNames) {
+    boolean isEmpty() {
+      return addedNames.isEmpty() && removedNames.isEmpty();
+    }
+  }
+
+  /** Compares by OID and name, so a renamed or recreated partition is both removed and added. */
+  static Difference readDifference(Connection connection, TableLayout layout) throws SQLException {
+    Set<PartitionTables> added =
+        new LinkedHashSet<>(
+            Jdbc.queryList(
+                connection,
+                "SELECT oid, relname FROM pg_inherits JOIN pg_class ON oid = inhrelid WHERE"
+                    + " inhparent = ?::regclass",
+                row -> new PartitionTables(layout, row.getLong(1), row.getString(2)),
+                layout.getLiveTable()));
+    List<String> removedNames = new ArrayList<>();
+    for (var checkpoint : new Checkpoints(layout).readPartitions(connection)) {
+      if (!added.remove(checkpoint.tables())) {
+        removedNames.add(checkpoint.tables().name());
+      }
+    }
+    return new Difference(added.stream().map(PartitionTables::name).toList(), removedNames);
+  }
+
+  /** Throws 40001 until every live partition of an adopted table, and no other, has been copied. */
+  static void checkFollowed(Connection connection, TableLayout layout) throws SQLException {
+    if (layout.sharesNamespace()
+        && (!readDifference(connection, layout).isEmpty()
+            || new Checkpoints(layout)
+                .readPartitions(connection).stream()
+                    .anyMatch(checkpoint -> checkpoint.phase() != PartitionPhase.READY))) {
+      throw createRetryableFailure(layout, null);
+    }
+  }
+
+  /** Drops the builds of removed partitions from {@code scheduler}, and adds those of new ones. */
+  void followPartitions(BuildScheduler scheduler) throws SQLException, InterruptedException {
+    Difference difference = findDifference();
+    ShadowHierarchy hierarchy = new ShadowHierarchy(context.layout(), context.checkpoints());
+    for (String name : difference.removedNames()) {
+      modifyPartition(scheduler, name, connection -> hierarchy.dropPartition(connection, name));
+    }
+    for (String name : difference.addedNames()) {
+      modifyPartition(scheduler, name, connection -> hierarchy.addPartition(connection, name));
+    }
+  }
+
+  /** Returns {@code work}, whose failures are retryable while partition DDL is not followed yet. */
+  BuildFailures.ResumableWork addRetry(BuildFailures.ResumableWork work) {
+    return () -> {
+      try {
+        work.run();
+      } catch (SQLException failure) {
+        throw SqlFailures.isTransient(failure)
+                || failure instanceof Checkpoints.UnexpectedStageException
+                || findDifference().isEmpty()
+            ? failure
+            : createRetryableFailure(context.layout(), failure);
+      }
+    };
+  }
+
+  private void modifyPartition(
+      BuildScheduler scheduler, String name, ChangeConnections.Action action)
+      throws SQLException, InterruptedException {
+    scheduler.modifyPartition(
+        name,
+        () ->
+            context
+                .connections()
+                .runInTransaction(
+                    ChangeConnections.Durability.LOCAL,
+                    connection -> {
+                      Jdbc.execute(connection, WriterLocks.SET_LONG_LOCK_TIMEOUT);
+                      action.run(connection);
+                    }));
+  }
+
+  private Difference findDifference() throws SQLException, InterruptedException {
+    return context.layout().sharesNamespace()
+        ? context
+            .connections()
+            .callWithConnection(connection -> readDifference(connection, context.layout()))
+        : new Difference(List.of(), List.of());
+  }
+
+  private static SQLException createRetryableFailure(
+      TableLayout layout, @Nullable SQLException cause) {
+    return new SQLException(
+        "a direct client created or dropped a partition of \"%s\"".formatted(layout.tableName()),
+        SqlState.SERIALIZATION_FAILURE,
+        cause);
+  }
+}

@@ -1,0 +1,173 @@
+package dev.lockstep.acceptance.adoption;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.lockstep.cluster.ClusterLayout;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.external.Fleet;
+import dev.lockstep.testkit.CommandOutput;
+import dev.lockstep.testkit.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Partitions and dependencies of an adopted table, which direct clients and gateways both modify.
+ */
+@Timeout(180)
+class AdoptedCatalogTest {
+  private static final List<PlainServer> SERVERS = new ArrayList<>();
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void adoptServers(@TempDir Path directory) throws Exception {
+    for (int shardId = 0; shardId < 3; shardId++) {
+      SERVERS.add(new PlainServer(shardId, "public"));
+      SERVERS.getLast().executeAsAdmin("GRANT ALL ON public.events TO lockstep_app");
+    }
+    Path shardFile =
+        Files.write(
+            directory.resolve("shards.txt"), SERVERS.stream().map(PlainServer::formatUrl).toList());
+    cluster =
+        new TestCluster(ClusterLayout.ofLocalNodes(3, 1, 1, 1, 1), Fleet.parseFile(shardFile));
+    runCli("adopt", shardFile.toString(), "events");
+  }
+
+  @AfterAll
+  static void stopServers() throws IOException {
+    if (cluster != null) {
+      cluster.close();
+    }
+    for (PlainServer server : SERVERS) {
+      server.close();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "10|SELECT FROM events WHERE bucket = 10",
+        "11|DELETE FROM events WHERE bucket = 11 AND id = 1 RETURNING id",
+        "12|INSERT INTO events (bucket, id) VALUES (12, 2) RETURNING id"
+      })
+  void routesToANewPartitionAtOnce(int bucket, String sql) throws Exception {
+    try (Connection gateway = cluster.connectToGateway()) {
+      assertThat(countRows(gateway, "SELECT FROM events WHERE bucket = " + bucket)).isZero();
+      createPartition(1, bucket);
+      assertThat(countRows(gateway, sql)).isOne();
+    }
+  }
+
+  /** The row exists on some server at all times. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "20|SELECT FROM events WHERE bucket = 20",
+        "21|UPDATE events SET amount = 1 WHERE bucket = 21 AND id = 1 RETURNING id"
+      })
+  void followsAPartitionThatMovesWhileAStatementWaits(int bucket, String sql) throws Exception {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection gateway = cluster.connectToGateway();
+        Connection source = SERVERS.get(1).connectAsAdmin()) {
+      createPartition(1, bucket);
+      assertThat(countRows(gateway, sql)).isOne();
+      createPartition(2, bucket);
+      Jdbc.execute(source, "BEGIN; DROP TABLE public.events_" + bucket);
+      Future<Integer> rowCount = executor.submit(() -> countRows(gateway, sql));
+      await().until(() -> countRows(source, "SELECT FROM pg_locks WHERE NOT granted") > 0);
+      Jdbc.execute(source, "COMMIT");
+      assertThat(rowCount.get()).isOne();
+    }
+  }
+
+  @Test
+  void keepsTheRowsOfAPartitionThatIsAttachedWithOtherBounds() throws Exception {
+    try (Connection gateway = cluster.connectToGateway()) {
+      createPartition(2, 30);
+      assertThat(countRows(gateway, "SELECT FROM events WHERE bucket = 30")).isOne();
+      SERVERS
+          .get(2)
+          .executeAsAdmin(
+              """
+              ALTER TABLE events DETACH PARTITION events_30;
+              ALTER TABLE events ATTACH PARTITION events_30 FOR VALUES FROM (30) TO (32);
+              INSERT INTO events (bucket, id) VALUES (31, 1)
+              """);
+      assertThat(countRows(gateway, "SELECT FROM events WHERE bucket = 31")).isOne();
+      assertThat(countRows(gateway, "TABLE events_30")).isEqualTo(2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"copy,40", "in-place,50"})
+  void commitsAChangeDespiteDirectPartitionDdl(String strategy, int bucket) throws Exception {
+    try (Connection gateway = cluster.connectToGateway()) {
+      String sql =
+          "SELECT FROM events WHERE bucket BETWEEN %d AND %d".formatted(bucket, bucket + 1);
+      createPartition(1, bucket);
+      assertThat(countRows(gateway, sql)).isOne();
+      runCli(
+          "alter",
+          "--id",
+          strategy,
+          "--strategy",
+          strategy,
+          "--detach",
+          "--postpone",
+          "-c",
+          "CREATE INDEX ON events (amount)");
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () ->
+                  runCli("status", "--json", strategy).parseJson().get("percent").asDouble() >= 99);
+      SERVERS.get(1).executeAsAdmin("DROP TABLE events_" + bucket);
+      createPartition(2, bucket + 1);
+      runCli("cutover", strategy);
+      runCli("wait", strategy);
+      assertThat(countRows(gateway, sql)).isOne();
+      runCli("verify");
+    }
+  }
+
+  private static void createPartition(int shardId, int bucket) throws SQLException {
+    SERVERS
+        .get(shardId)
+        .executeAsAdmin(
+            """
+            SET ROLE events_owner;
+            CREATE TABLE events_%1$d PARTITION OF events FOR VALUES FROM (%1$d) TO (%1$d + 1);
+            GRANT SELECT ON events_%1$d TO lockstep_app;
+            INSERT INTO events (bucket, id) VALUES (%1$d, 1)
+            """
+                .formatted(bucket));
+  }
+
+  private static int countRows(Connection connection, String sql) throws SQLException {
+    return Jdbc.queryList(connection, sql, _ -> true).size();
+  }
+
+  private static CommandOutput runCli(String... arguments) throws Exception {
+    CommandOutput output = cluster.runCli(arguments);
+    assertThat(output.exitCode()).as("%s: %s", List.of(arguments), output).isZero();
+    return output;
+  }
+}
