@@ -25,6 +25,7 @@ class CorePurityTest {
         .resideInAnyPackage(
             "dev.lockstep.core..",
             "java.lang",
+            "java.lang.annotation",
             "java.util",
             "java.util.function",
             "java.util.regex",

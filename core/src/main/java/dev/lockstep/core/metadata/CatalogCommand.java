@@ -1,5 +1,6 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.TypeName;
 import dev.lockstep.core.model.TableDefinition;
 import dev.lockstep.core.model.TableSchema;
 import java.util.List;
@@ -13,9 +14,10 @@ public sealed interface CatalogCommand extends Command {
   /**
    * Creates a table with no partitions.
    *
-   * @param checksIndexNames false in the log entries of release 0.1.0, whose replay must accept the
-   *     duplicate index names that it accepted
+   * @param checksIndexNames always true; a replica of the previous release skips that check without
+   *     it
    */
+  @TypeName("CreateTable")
   record CreateTable(
       String requestId, TableDefinition definition, TableSchema schema, boolean checksIndexNames)
       implements CatalogCommand {
@@ -27,6 +29,7 @@ public sealed interface CatalogCommand extends Command {
   /**
    * Records a table that exists on external servers, with all of {@code partitions} or not at all.
    */
+  @TypeName("AdoptTable")
   record AdoptTable(
       String requestId,
       TableDefinition definition,
@@ -35,13 +38,16 @@ public sealed interface CatalogCommand extends Command {
       implements CatalogCommand {}
 
   /** Drops a table that has no running change. An adopted table keeps its data. */
+  @TypeName("DropTable")
   record DropTable(String requestId, long tableId) implements CatalogCommand {}
 
   /** Creates all of {@code partitions} or none. Rejected with VOTE_OPEN during a vote. */
+  @TypeName("CreatePartitions")
   record CreatePartitions(String requestId, long tableId, List<NewPartition> partitions)
       implements CatalogCommand {}
 
   /** Drops a partition. Rejected with VOTE_OPEN during a vote. */
+  @TypeName("DropPartition")
   record DropPartition(String requestId, long tableId, long partitionId)
       implements CatalogCommand {}
 

@@ -89,7 +89,7 @@ final class CatalogHandler {
       return rejectDuplicateName(command.definition().name());
     }
     for (TableSchema.Index index : command.schema().indexes()) {
-      if (command.checksIndexNames() && names.contains(index.name())) {
+      if (names.contains(index.name())) {
         return rejectDuplicateName(index.name());
       }
     }

@@ -1,5 +1,6 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.TypeName;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePlan;
 
@@ -12,6 +13,7 @@ public sealed interface ChangeCommand extends Command {
   long timestampMillis();
 
   /** Takes the table's change slot; {@code plan} was computed against {@code sourceVersion}. */
+  @TypeName("Submit")
   record Submit(
       String changeId,
       long tableId,
@@ -22,20 +24,25 @@ public sealed interface ChangeCommand extends Command {
       implements ChangeCommand {}
 
   /** Returns the change, after writing an ABORTED tombstone if the id is unknown. */
+  @TypeName("ResolveStatus")
   record ResolveStatus(String changeId, long timestampMillis) implements ChangeCommand {}
 
   /** Writes ABORT if the decision slot is empty. The result shows what the slot holds. */
+  @TypeName("Cancel")
   record Cancel(String changeId, String reason, long timestampMillis) implements ChangeCommand {}
 
   /** Pauses or resumes the copy. */
+  @TypeName("SetPaused")
   record SetPaused(String changeId, boolean paused, long timestampMillis)
       implements ChangeCommand {}
 
   /** Sets the copy rate limit per shard; 0 selects the adaptive throttle. */
+  @TypeName("SetThrottle")
   record SetThrottle(String changeId, long maxRowsPerSecond, long timestampMillis)
       implements ChangeCommand {}
 
   /** Permits the vote of a postponed change. */
+  @TypeName("Cutover")
   record Cutover(String changeId, long timestampMillis) implements ChangeCommand {}
 
   /**
@@ -43,5 +50,6 @@ public sealed interface ChangeCommand extends Command {
    * {@code SERVING_LEASE_EXPIRY_MILLIS} since it read the decision. Neither fact depends on an
    * epoch, so a client may send this when no coordinator is alive.
    */
+  @TypeName("Finish")
   record Finish(String changeId, long timestampMillis) implements ChangeCommand {}
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.TypeName;
 import java.util.List;
 
 /** Commands on a change that require the current epoch. The result is ChangeResult or Rejected. */
@@ -11,18 +12,22 @@ public sealed interface CoordinatorCommand extends Command {
   long timestampMillis();
 
   /** Records the intents of a batch of shards. The plan that they share is stored once. */
+  @TypeName("RecordIntents")
   record RecordIntents(long epoch, String changeId, List<Integer> shardIds, long timestampMillis)
       implements CoordinatorCommand {}
 
   /** Opens the vote and freezes the partition set. */
+  @TypeName("OpenVote")
   record OpenVote(long epoch, String changeId, long timestampMillis)
       implements CoordinatorCommand {}
 
   /** Writes COMMIT if the slot is empty and {@code yesVotes} contains every shard id. */
+  @TypeName("DecideCommit")
   record DecideCommit(long epoch, String changeId, List<Integer> yesVotes, long timestampMillis)
       implements CoordinatorCommand {}
 
   /** Writes ABORT if the slot is empty. */
+  @TypeName("DecideAbort")
   record DecideAbort(long epoch, String changeId, String reason, long timestampMillis)
       implements CoordinatorCommand {}
 }

@@ -1,11 +1,13 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.TypeName;
 import dev.lockstep.core.model.CoordinatorLease;
 import java.util.List;
 
 /** Commands on the coordinator lease and the quorum clock. A holder receives LeaseGranted. */
 public sealed interface LeaseCommand extends Command {
   /** Takes the lease and raises the epoch, if the lease still equals {@code observed}. */
+  @TypeName("AcquireLease")
   record AcquireLease(
       String candidate, long requestId, CoordinatorLease observed, long timestampMillis)
       implements LeaseCommand {}
@@ -17,6 +19,7 @@ public sealed interface LeaseCommand extends Command {
    * @param elapsedMillis the holder's monotonic time since it sent the previous renewal
    * @param unreachableShardIds the shards whose latest call failed
    */
+  @TypeName("RenewLease")
   record RenewLease(
       long epoch, long renewalCount, long elapsedMillis, List<Integer> unreachableShardIds)
       implements LeaseCommand {}
@@ -26,6 +29,7 @@ public sealed interface LeaseCommand extends Command {
    * observedClockMillis}. Metadata replicas send it while no holder renews. The result is Accepted
    * or Rejected.
    */
+  @TypeName("AdvanceClock")
   record AdvanceClock(
       long observedClockMillis, long elapsedMillis, List<Integer> unreachableShardIds)
       implements LeaseCommand {}

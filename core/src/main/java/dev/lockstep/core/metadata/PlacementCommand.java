@@ -1,5 +1,6 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.TypeName;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.WalPosition;
 import java.util.List;
@@ -14,19 +15,24 @@ public sealed interface PlacementCommand extends Command {
    *
    * @param replicaSets for each shard id, the node names with the preferred primary first
    */
+  @TypeName("InitializeTopology")
   record InitializeTopology(List<List<String>> replicaSets) implements PlacementCommand {}
 
   /** Deposes primaries: none of them can renew its serving lease afterwards. */
+  @TypeName("StartElections")
   record StartElections(long epoch, long timestampMillis, List<ElectionStart> elections)
       implements PlacementCommand {}
 
   /** Names the primaries of open elections. A term has at most one primary. */
+  @TypeName("CompleteElections")
   record CompleteElections(long epoch, List<ElectionResult> results) implements PlacementCommand {}
 
   /** Advances the witnesses of shards that are still in the term of the given position. */
+  @TypeName("RecordPositions")
   record RecordPositions(List<ReplicatedPosition> positions) implements PlacementCommand {}
 
   /** Records the commit quorum of the primary of {@code term}. Rejected if that term has ended. */
+  @TypeName("RequireStandby")
   record RequireStandby(int shardId, long term, ShardPlacement.RequiredStandby required)
       implements PlacementCommand {}
 

@@ -1,5 +1,6 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.Decision;
@@ -11,10 +12,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param intent null until the coordinator has recorded this shard's intent
  * @param phase Prepare is valid only in VOTING
+ * @param voteAttempt the number of votes that were closed without a decision; a yes vote of a lower
+ *     attempt is void
  */
 public record ShardChange(
     String changeId,
     @Nullable Intent intent,
     ChangeControls controls,
     ChangePhase phase,
-    @Nullable Decision decision) {}
+    @Nullable Decision decision,
+    @OptionalField int voteAttempt) {
+  /** Creates a change in its first vote attempt. */
+  public ShardChange(
+      String changeId,
+      @Nullable Intent intent,
+      ChangeControls controls,
+      ChangePhase phase,
+      @Nullable Decision decision) {
+    this(changeId, intent, controls, phase, decision, 0);
+  }
+}

@@ -1,5 +1,6 @@
 package dev.lockstep.core.model;
 
+import dev.lockstep.core.OptionalField;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param failure if not null, a no vote with its reason
  * @param waitingFor what currently delays the shard, such as a lock or standby lag
  * @param requiresDrain whether direct clients may hold snapshots in which the copy lacks rows
+ * @param voteAttempt the attempt in which a PREPARED shard voted
  */
 public record ShardReport(
     int shardId,
@@ -18,7 +20,20 @@ public record ShardReport(
     @Nullable String failure,
     @Nullable String waitingFor,
     List<PartitionProgress> partitions,
-    boolean requiresDrain) {
+    boolean requiresDrain,
+    @OptionalField int voteAttempt) {
+  /** Creates a report of the first vote attempt. */
+  public ShardReport(
+      int shardId,
+      String changeId,
+      ShardPhase phase,
+      @Nullable String failure,
+      @Nullable String waitingFor,
+      List<PartitionProgress> partitions,
+      boolean requiresDrain) {
+    this(shardId, changeId, phase, failure, waitingFor, partitions, requiresDrain, 0);
+  }
+
   /** Returns a report with no failure and no partition progress. */
   public static ShardReport of(int shardId, String changeId, ShardPhase phase) {
     return new ShardReport(shardId, changeId, phase, null, null, List.of(), false);

@@ -36,19 +36,16 @@ class CatalogHandlerTest {
   }
 
   @Test
-  void rejectsADuplicateIndexNameExceptInALogEntryOfTheFirstRelease() {
-    metadata.apply(createIndexedTable("orders", true));
-    metadata.assertRejected(createIndexedTable("invoices", true), RejectionCode.DUPLICATE_RELATION);
-    assertThat(metadata.apply(createIndexedTable("invoices", false)))
-        .isInstanceOf(CommandResult.Accepted.class);
+  void rejectsADuplicateIndexName() {
+    metadata.apply(createIndexedTable("orders"));
+    metadata.assertRejected(createIndexedTable("invoices"), RejectionCode.DUPLICATE_RELATION);
   }
 
-  private static Command createIndexedTable(String name, boolean checksIndexNames) {
+  private static Command createIndexedTable(String name) {
     return new CatalogCommand.CreateTable(
         "create-" + name,
         new TableDefinition(name, "CREATE TABLE " + name, Map.of(), "day", KeyType.DATE),
-        new TableSchema(List.of(), List.of(new TableSchema.Index("shared_key", "DDL"))),
-        checksIndexNames);
+        new TableSchema(List.of(), List.of(new TableSchema.Index("shared_key", "DDL"))));
   }
 
   @Test

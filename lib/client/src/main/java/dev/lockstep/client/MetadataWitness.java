@@ -33,6 +33,7 @@ public final class MetadataWitness {
 
   private static final Logger LOG = LoggerFactory.getLogger(MetadataWitness.class);
   private static final int FORMAT_VERSION = 1;
+  private static final String FILE_NAME = "metadata-witness.json";
 
   private record StoredPosition(int formatVersion, long position, long term) {}
 
@@ -43,23 +44,29 @@ public final class MetadataWitness {
   private final Path file;
 
   private final Map<Integer, Fingerprint> fingerprints = new HashMap<>();
-  private volatile WitnessedPosition position = WitnessedPosition.NONE;
+  private volatile WitnessedPosition position;
 
   /** Loads the stored position and registers {@link #GET_POSITION}. */
   MetadataWitness(NodeContext context) throws IOException {
-    this.file = context.dataDirectory().resolve("metadata-witness.json");
-
-    if (Files.exists(file)) {
-      StoredPosition stored = Json.fromBytes(Files.readAllBytes(file), StoredPosition.class);
-      if (stored.formatVersion() != FORMAT_VERSION) {
-        throw new IOException(
-            "%s has format version %d; expected %d"
-                .formatted(file, stored.formatVersion(), FORMAT_VERSION));
-      }
-      position = new WitnessedPosition(stored.term(), stored.position());
-    }
+    this.file = context.dataDirectory().resolve(FILE_NAME);
+    position = readPosition(context.dataDirectory());
     context.rpcServer().register(GET_POSITION, _ -> position);
     context.rpcServer().register(STORE_POSITION, this::storePosition);
+  }
+
+  /** Reads the position that is stored in a shard node's {@code dataDirectory}. */
+  public static WitnessedPosition readPosition(Path dataDirectory) throws IOException {
+    Path file = dataDirectory.resolve(FILE_NAME);
+    if (!Files.exists(file)) {
+      return WitnessedPosition.NONE;
+    }
+    StoredPosition stored = Json.fromBytes(Files.readAllBytes(file), StoredPosition.class);
+    if (stored.formatVersion() != FORMAT_VERSION) {
+      throw new IOException(
+          "%s has format version %d; expected %d"
+              .formatted(file, stored.formatVersion(), FORMAT_VERSION));
+    }
+    return new WitnessedPosition(stored.term(), stored.position());
   }
 
   long getPosition() {

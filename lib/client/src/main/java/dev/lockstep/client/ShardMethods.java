@@ -13,7 +13,6 @@ import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.rpc.RpcMethod;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The control methods of a shard's primary. Any other replica declines them. */
@@ -88,12 +87,7 @@ public final class ShardMethods {
 
   /** {@code standbyFreeBytes} is by node name; {@code estimate} has the primary's free space. */
   public record Estimated(ShardEstimate estimate, Map<String, Long> standbyFreeBytes)
-      implements EstimateResult {
-    public Estimated {
-      // An agent of an earlier release omits the property.
-      standbyFreeBytes = Objects.requireNonNullElse(standbyFreeBytes, Map.of());
-    }
-  }
+      implements EstimateResult {}
 
   /** {@code createStatement} is the client's text, with or without the qualifier {@code public}. */
   public record ValidateRequest(

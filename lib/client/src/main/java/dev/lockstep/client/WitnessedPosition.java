@@ -1,7 +1,5 @@
 package dev.lockstep.client;
 
-import com.fasterxml.jackson.annotation.JsonCreator;
-
 /**
  * Lower bounds of the Raft term and the index of the last committed metadata entry. The index alone
  * is insufficient, because a deposed leader's uncommitted entries can exceed it.
@@ -9,8 +7,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 public record WitnessedPosition(long term, long index) {
   public static final WitnessedPosition NONE = new WitnessedPosition(0, 0);
 
-  /** Creates a position with an unknown term. Agents of earlier releases report only an index. */
-  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  /** Creates a position with an unknown term. */
   public static WitnessedPosition ofIndex(long index) {
     return new WitnessedPosition(0, index);
   }

@@ -1,6 +1,8 @@
 package dev.lockstep.common;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -8,28 +10,35 @@ import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.introspect.AccessorNamingStrategy;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
+import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.DefaultAccessorNamingStrategy;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
+import dev.lockstep.core.OptionalField;
+import dev.lockstep.core.TypeName;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The JSON encoding of records. Only record components are written. An implementation of a sealed
- * interface carries its simple class name in the property {@code @type}, so the names of such
- * classes are part of the durable formats.
+ * The JSON encoding of records. Only record components are written, and each is required unless it
+ * is an {@link OptionalField}. Unknown properties are ignored, so that nodes of two releases can
+ * communicate. An implementation of a sealed interface has the property {@code @type}: its {@link
+ * TypeName}, which stored types must declare, or else its simple class name.
  */
 public final class Json {
   /** For callers that require trees or pretty printing. */
   public static final ObjectMapper MAPPER =
       JsonMapper.builder()
-          .annotationIntrospector(new SealedTypeIntrospector())
+          .annotationIntrospector(new RecordIntrospector())
           .accessorNaming(new ComponentNaming())
           .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
@@ -63,7 +72,41 @@ public final class Json {
   }
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-  private static final class SealedTypeIntrospector extends JacksonAnnotationIntrospector {
+  private static final class RecordIntrospector extends JacksonAnnotationIntrospector {
+    @Override
+    public @Nullable Boolean hasRequiredMarker(AnnotatedMember member) {
+      return isRecordParameter(member)
+          ? Boolean.valueOf(!member.hasAnnotation(OptionalField.class))
+          : super.hasRequiredMarker(member);
+    }
+
+    @Override
+    public JsonSetter.Value findSetterInfo(Annotated annotated) {
+      Class<?> type = annotated.getRawType();
+      if (isRecordParameter(annotated)) {
+        boolean optional = annotated.hasAnnotation(OptionalField.class);
+        if (optional
+            && (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type))) {
+          return JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY);
+        }
+        if (!optional && type.isPrimitive()) {
+          return JsonSetter.Value.forValueNulls(Nulls.FAIL);
+        }
+      }
+      return super.findSetterInfo(annotated);
+    }
+
+    private static boolean isRecordParameter(Annotated annotated) {
+      return annotated instanceof AnnotatedParameter parameter
+          && parameter.getDeclaringClass().isRecord();
+    }
+
+    @Override
+    public @Nullable String findTypeName(AnnotatedClass type) {
+      TypeName name = type.getAnnotation(TypeName.class);
+      return name == null ? super.findTypeName(type) : name.value();
+    }
+
     @Override
     public JsonTypeInfo.@Nullable Value findPolymorphicTypeInfo(
         MapperConfig<?> config, Annotated annotated) {

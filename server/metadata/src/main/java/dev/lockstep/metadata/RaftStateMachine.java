@@ -61,6 +61,15 @@ final class RaftStateMachine extends BaseStateMachine {
             .concat(ByteString.copyFrom(Json.toBytes(command))));
   }
 
+  static Command decodeCommand(long logIndex, ByteString data) {
+    if (data.byteAt(0) != ENTRY_FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "log entry %d has format version %d; expected %d"
+              .formatted(logIndex, data.byteAt(0), ENTRY_FORMAT_VERSION));
+    }
+    return Json.fromBytes(data.substring(1).toByteArray(), Command.class);
+  }
+
   /** Returns the last applied entry that must not be lost. */
   WitnessedPosition getLastCriticalEntry() {
     return lastCriticalEntry;
@@ -105,16 +114,10 @@ final class RaftStateMachine extends BaseStateMachine {
   @Override
   public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    ByteString data = entry.getStateMachineLogEntry().getLogData();
-    if (data.byteAt(0) != ENTRY_FORMAT_VERSION) {
-      throw new IllegalStateException(
-          "log entry %d has format version %d; expected %d"
-              .formatted(entry.getIndex(), data.byteAt(0), ENTRY_FORMAT_VERSION));
-    }
     CommandResult result =
         applyCommand(
             new WitnessedPosition(entry.getTerm(), entry.getIndex()),
-            Json.fromBytes(data.substring(1).toByteArray(), Command.class));
+            decodeCommand(entry.getIndex(), entry.getStateMachineLogEntry().getLogData()));
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(
         Message.valueOf(ByteString.copyFrom(Json.toBytes(result))));

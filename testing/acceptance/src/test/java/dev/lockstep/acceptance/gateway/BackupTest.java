@@ -102,6 +102,21 @@ class BackupTest {
     }
   }
 
+  @Test
+  void restoresABackupOfFormatVersion1() throws Exception {
+    try (TestCluster target = TestCluster.startMinimal(1);
+        Connection restored = target.connectToGateway()) {
+      assertSuccess(target.runCli("restore", "src/test/resources/formats/v1/backup"));
+      assertThat(
+              queryText(
+                  restored,
+                  "SELECT string_agg(note || weight, ' ' ORDER BY note) FROM events WHERE day = 1"))
+          .isEqualTo("b7 c7");
+      assertThat(queryText(restored, "SELECT count(*) FROM events")).isEqualTo("3");
+      assertThat(queryText(restored, "SELECT name FROM carriers")).isEqualTo("north");
+    }
+  }
+
   private static void assertSequencesAndConstraintsRestored(Connection restored)
       throws SQLException {
     assertThat(queryText(restored, "INSERT INTO carrier DEFAULT VALUES RETURNING id"))
