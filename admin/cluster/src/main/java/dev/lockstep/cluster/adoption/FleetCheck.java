@@ -62,6 +62,16 @@ public record FleetCheck(List<TableSurvey> surveys, List<String> problems, List<
       problems.add("the servers differ: " + String.join("; ", platforms));
     }
     problems.addAll(findDrift(surveys));
+    collectMessages(
+            surveys,
+            survey ->
+                survey.dependencies().stream()
+                    .filter(
+                        definition ->
+                            !surveys.stream()
+                                .allMatch(other -> other.dependencies().contains(definition)))
+                    .toList())
+        .forEach(difference -> problems.add("drift: only on " + difference));
     problems.addAll(findPartitionConflicts(surveys));
     return new FleetCheck(surveys, problems, collectMessages(surveys, TableSurvey::warnings));
   }

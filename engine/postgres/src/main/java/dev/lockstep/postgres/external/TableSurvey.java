@@ -11,6 +11,7 @@ import dev.lockstep.postgres.change.plan.ChangePlanner;
 import dev.lockstep.postgres.change.plan.SwapObstacles;
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.postgres.table.TableDdl;
+import dev.lockstep.postgres.table.TableDependencies;
 import dev.lockstep.postgres.table.TableInspector;
 import dev.lockstep.postgres.table.TableValidator;
 import java.sql.Connection;
@@ -32,6 +33,7 @@ public record TableSurvey(
     TableSchema schema,
     List<TableInspector.Relation> relations,
     List<CatalogCommand.NewPartition> partitions,
+    List<String> dependencies,
     String platform,
     List<String> problems,
     List<String> warnings) {
@@ -144,6 +146,7 @@ public record TableSurvey(
           ChangePlanner.readSchema(connection, name),
           TableInspector.readRelations(connection, table),
           partitions,
+          TableDependencies.readDefinitions(connection, name),
           Jdbc.queryOne(connection, QUERY_PLATFORM, row -> row.getString(1)),
           problems,
           Jdbc.queryList(

@@ -70,13 +70,21 @@ public final class TableDependencies {
   private TableDependencies() {}
 
   /**
-   * Returns a query with one sorted row of text per object. Run it with the search path pg_catalog.
+   * Returns a script for a transaction block that yields one sorted row of text per object.
    *
    * @param tables quoted, qualified names
    */
-  public static String buildQuery(List<String> tables) {
-    return QUERY.replace(
-        "{tables}", tables.stream().map(Sql::quoteLiteral).collect(Collectors.joining(", ")));
+  public static String buildScript(List<String> tables) {
+    return """
+    SAVEPOINT lockstep_dependencies;
+    SET LOCAL search_path = pg_catalog; SET LOCAL TimeZone = 'UTC'; SET LOCAL DateStyle = ISO; SET LOCAL jit = off;
+    SET LOCAL IntervalStyle = postgres; SET LOCAL extra_float_digits = 1; SET LOCAL quote_all_identifiers = off;
+    %s; ROLLBACK TO lockstep_dependencies; RELEASE lockstep_dependencies
+    """
+        .formatted(
+            QUERY.replace(
+                "{tables}",
+                tables.stream().map(Sql::quoteLiteral).collect(Collectors.joining(", "))));
   }
 
   /** Returns the sorted definitions for the quoted, qualified name {@code table}. */
@@ -85,13 +93,7 @@ public final class TableDependencies {
     Jdbc.TransactionBody<List<String>> query =
         transaction ->
             VerbatimSql.queryList(
-                transaction,
-                """
-                SAVEPOINT dependencies; SET LOCAL search_path = pg_catalog; SET LOCAL TimeZone = 'UTC'; SET LOCAL jit = off;
-                %s; ROLLBACK TO dependencies; RELEASE dependencies
-                """
-                    .formatted(buildQuery(List.of(table))),
-                row -> row.getString(1));
+                transaction, buildScript(List.of(table)), row -> row.getString(1));
     return connection.unwrap(BaseConnection.class).getTransactionState() == TransactionState.IDLE
             && connection.getAutoCommit()
         ? Jdbc.callInTransaction(connection, query)

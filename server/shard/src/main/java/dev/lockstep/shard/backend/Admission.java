@@ -23,6 +23,10 @@ public final class Admission {
     this.authority = authority;
   }
 
+  public List<String> getTableNames() {
+    return authority.getTableNames();
+  }
+
   public List<String> getLiveNamespaces() {
     return authority.getLiveNamespaces();
   }

@@ -6,6 +6,7 @@ import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.shard.backend.ConnectionPool;
 import dev.lockstep.shard.backend.ServingAuthority;
 import dev.lockstep.shard.routine.DependencyQuery.Dependency;
+import dev.lockstep.sql.Lexer;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
@@ -31,6 +32,8 @@ public final class IndirectAccessGuard {
   private static final Duration CACHE_EXPIRY = Duration.ofSeconds(1);
   private static final int MAX_CACHED_NAME_COUNT = 50_000;
   private static final int MAX_CACHED_SQL_LENGTH = 128 << 10;
+
+  private record Analysis(boolean selfContained, boolean containsDdl) {}
 
   private final ConnectionPool pool;
   private final ServingAuthority authority;
@@ -75,23 +78,24 @@ public final class IndirectAccessGuard {
   }
 
   /**
-   * Throws 0A000 if {@code template} can access a sharded table indirectly.
+   * Throws 0A000 if {@code template} can access a sharded table indirectly. Returns whether code
+   * that it runs can alter, replace or drop an object.
    *
    * @param ddlExecuted whether {@code connection} has uncommitted DDL, so that the check must use
    *     it
    */
-  public void checkStatement(
+  public boolean checkStatement(
       StatementTemplate template, BackendConnection connection, boolean ddlExecuted)
       throws IOException, InterruptedException {
     ReferencedNames names = getNames(template);
     if (names.names().isEmpty()) {
-      return;
+      return false;
+    } else if (ddlExecuted) {
+      return checkNames(names, connection).containsDdl();
     }
-    if (ddlExecuted) {
-      checkNames(names, connection);
-    } else if (!isSelfContained(names)) {
-      checkCommittedCatalog(names);
-    }
+    return isSelfContained(names)
+        ? Lexer.readFirstToken(template.sql()).isWord("do") && containsDdl(names)
+        : checkCommittedCatalog(names).containsDdl();
   }
 
   /**
@@ -153,20 +157,20 @@ public final class IndirectAccessGuard {
   private boolean readSelfContained(ReferencedNames names)
       throws IOException, InterruptedException {
     try {
-      return checkCommittedCatalog(names);
+      return checkCommittedCatalog(names).selfContained();
     } catch (SqlException refusal) {
       return false;
     }
   }
 
   /** The client's transaction may have an old snapshot, or must not take one yet. */
-  private boolean checkCommittedCatalog(ReferencedNames names)
+  private Analysis checkCommittedCatalog(ReferencedNames names)
       throws IOException, InterruptedException {
     return pool.callWithConnection(connection -> checkNames(names, connection));
   }
 
-  /** Throws 0A000, or returns whether {@code statementNames} are self-contained. */
-  private boolean checkNames(ReferencedNames statementNames, BackendConnection connection)
+  /** Throws 0A000 if {@code statementNames} can reach a sharded table. */
+  private Analysis checkNames(ReferencedNames statementNames, BackendConnection connection)
       throws IOException {
     boolean selfContained = true;
     ReferencedNames names = statementNames;
@@ -187,7 +191,15 @@ public final class IndirectAccessGuard {
         }
       }
     } while (!names.equals(checkedNames));
-    return selfContained;
+    return new Analysis(selfContained, containsDdl(names));
+  }
+
+  /** Every word of a routine's body is among its nested relation names. */
+  private static boolean containsDdl(ReferencedNames names) {
+    List<String> words = names.getNames(ReferencedNames.Kind.NESTED_RELATION);
+    return words.contains("alter")
+        || words.contains("drop")
+        || (words.contains("create") && words.contains("replace"));
   }
 
   private static ReferencedNames addBody(ReferencedNames names, String description, String body) {

@@ -3,6 +3,7 @@ package dev.lockstep.shard.session;
 import dev.lockstep.postgres.table.RoutineRole;
 import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.shard.resources.ShardResources;
+import dev.lockstep.shard.routine.DependencyGuard;
 import dev.lockstep.shard.routine.IndirectAccessGuard;
 import dev.lockstep.shard.routine.RoutineInvocation;
 import dev.lockstep.sql.Lexer;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,7 @@ final class RoutineIsolation {
           Versions.NONE,
           Access.READ,
           true);
+  private static final Set<String> DDL_COMMANDS = Set.of("create", "alter", "drop");
   private static final byte[] NO_BINDINGS = BoundStatement.encodeBindings(List.of(), Formats.TEXT);
 
   private static final String INVALID_TRANSACTION_TERMINATION = "2D000";
@@ -45,6 +48,7 @@ final class RoutineIsolation {
   private final ShardResources resources;
   private @Nullable RoutineInvocation invocation;
   private @Nullable StatementTemplate uncheckedWrite;
+  private @Nullable DependencyGuard dependencyGuard;
   private boolean probeRequired;
   private boolean transactionIdAssigned;
 
@@ -66,14 +70,22 @@ final class RoutineIsolation {
     probeRequired = false;
     invocation = null;
     uncheckedWrite = null;
+    dependencyGuard = null;
     if (resources.hostsUserObjects()
         && template.versions().dependsOnCatalog()
         && !connection.isTransactionFailed()) {
       Token command = Lexer.readFirstToken(template.sql());
       boolean isQuery = ParsedQuery.startsQuery(command);
       IndirectAccessGuard guard = resources.getAccessGuard();
+      boolean runsNestedDdl =
+          guard != null && guard.checkStatement(template, connection, ddlExecuted);
+      if (runsNestedDdl
+          || (command.isAnyWord(DDL_COMMANDS)
+              && template.versions().tables().isEmpty()
+              && connection.isInTransaction())) {
+        guardDependencies(connection);
+      }
       if (guard != null) {
-        guard.checkStatement(template, connection, ddlExecuted);
         if (template.access() != Access.READ && !template.versions().tables().isEmpty()) {
           uncheckedWrite = template;
         }
@@ -90,6 +102,28 @@ final class RoutineIsolation {
       probeRequired = isQuery && template.access() != Access.APPEND && mayWriteUnseen(connection);
     }
     connection.applySettings(settings, resources.getAdmission().getLiveNamespaces());
+  }
+
+  private void guardDependencies(BackendConnection connection)
+      throws IOException, InterruptedException {
+    dependencyGuard =
+        DependencyGuard.createGuard(
+            resources.getCatalogPool(), resources.getAdmission().getTableNames());
+    if (dependencyGuard != null && !connection.isInTransaction()) {
+      throw SqlException.createUnsupported(
+          "code that contains DDL cannot commit by itself while a sharded table depends on"
+              + " user-defined objects",
+          "Run the statement between BEGIN and COMMIT.");
+    }
+  }
+
+  /** Must follow the response of each statement; see {@link DependencyGuard#checkUnmodified}. */
+  void checkDependencies(BackendConnection connection) throws IOException, InterruptedException {
+    if (dependencyGuard != null
+        && connection.isInTransaction()
+        && !connection.isTransactionFailed()) {
+      dependencyGuard.checkUnmodified(connection);
+    }
   }
 
   /**

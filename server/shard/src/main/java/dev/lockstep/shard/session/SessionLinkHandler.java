@@ -230,6 +230,7 @@ public final class SessionLinkHandler {
     relayResponse(connection);
     session.getRoutines().readWriteProbe(connection);
     session.getRoutines().checkFiredTriggers(connection);
+    session.getRoutines().checkDependencies(connection);
     if (beginPending && !session.isInTransaction()) {
       // The statements that the gateway has pipelined behind it would otherwise autocommit.
       throw new LinkException(

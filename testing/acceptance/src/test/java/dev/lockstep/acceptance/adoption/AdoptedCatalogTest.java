@@ -1,6 +1,7 @@
 package dev.lockstep.acceptance.adoption;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.cluster.ClusterLayout;
@@ -16,6 +17,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -26,12 +28,24 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Partitions and dependencies of an adopted table, which direct clients and gateways both modify.
  */
 @Timeout(180)
 class AdoptedCatalogTest {
+  private static final String OBJECTS =
+      """
+      GRANT ALL ON events TO lockstep_app;
+      SET ROLE lockstep_app;
+      CREATE TYPE event_kind AS ENUM ('a');
+      CREATE DOMAIN weight AS int;
+      CREATE FUNCTION get_weight() RETURNS int IMMUTABLE RETURN 1;
+      CREATE FUNCTION add_kind() RETURNS void LANGUAGE plpgsql AS $$ BEGIN ALTER TYPE event_kind ADD VALUE 'b'; END $$;
+      RESET ROLE;
+      ALTER TABLE events ADD kind event_kind, ADD weight weight DEFAULT get_weight();
+      """;
   private static final List<PlainServer> SERVERS = new ArrayList<>();
   private static TestCluster cluster;
 
@@ -39,7 +53,7 @@ class AdoptedCatalogTest {
   static void adoptServers(@TempDir Path directory) throws Exception {
     for (int shardId = 0; shardId < 3; shardId++) {
       SERVERS.add(new PlainServer(shardId, "public"));
-      SERVERS.getLast().executeAsAdmin("GRANT ALL ON public.events TO lockstep_app");
+      SERVERS.getLast().executeAsAdmin(OBJECTS);
     }
     Path shardFile =
         Files.write(
@@ -146,6 +160,55 @@ class AdoptedCatalogTest {
       assertThat(countRows(gateway, sql)).isOne();
       runCli("verify");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TYPE event_kind ADD VALUE 'b'",
+        "DROP TYPE event_kind CASCADE",
+        "ALTER DOMAIN weight RENAME TO mass",
+        "CREATE OR REPLACE FUNCTION get_weight() RETURNS int IMMUTABLE RETURN 2",
+        "SELECT add_kind()",
+        "DO $$ BEGIN ALTER TYPE event_kind ADD VALUE 'b'; END $$",
+        "BEGIN; DO $$ BEGIN PERFORM add_kind(); END $$; COMMIT"
+      })
+  void refusesToModifyADependencyOnOneShard(String sql) throws Exception {
+    try (Connection gateway = connectAsOperator();
+        Connection server = SERVERS.getFirst().connectAsAdmin()) {
+      assertThatThrownBy(() -> Jdbc.execute(gateway, sql))
+          .hasFieldOrPropertyWithValue("SQLState", "0A000")
+          .hasMessageContaining("a sharded table depends on");
+      assertThat(
+              countRows(
+                  server,
+                  "SELECT WHERE enum_range(NULL::event_kind) = '{a}' AND get_weight()::weight = 1"))
+          .isOne();
+    }
+  }
+
+  @Test
+  void addsADependencyOnlyIfAllShardsAgree() throws Exception {
+    String change = "ALTER TABLE events ADD state progress";
+    try (Connection gateway = connectAsOperator()) {
+      Jdbc.execute(gateway, "CREATE TYPE progress AS ENUM ('new')");
+      assertThatThrownBy(() -> Jdbc.execute(gateway, change))
+          .hasFieldOrPropertyWithValue("SQLState", "0A000")
+          .hasMessageContaining("does not exist");
+      for (PlainServer server : SERVERS.subList(1, 3)) {
+        server.executeAsAdmin("CREATE TYPE progress AS ENUM ('new', 'done')");
+      }
+      assertThatThrownBy(() -> Jdbc.execute(gateway, change))
+          .hasFieldOrPropertyWithValue("SQLState", "0A000")
+          .hasMessageContaining("'new', 'done'");
+      Jdbc.execute(gateway, "ALTER TYPE progress ADD VALUE 'done'");
+      Jdbc.execute(gateway, change);
+      runCli("verify");
+    }
+  }
+
+  private static Connection connectAsOperator() throws SQLException {
+    return cluster.getConnection().getOperatorEndpoints().getFirst().openConnection(Map.of());
   }
 
   private static void createPartition(int shardId, int bucket) throws SQLException {

@@ -16,6 +16,7 @@ import dev.lockstep.postgres.change.inplace.InPlaceChange;
 import dev.lockstep.postgres.change.inplace.StrategySelector;
 import dev.lockstep.postgres.change.plan.ChangeEstimator;
 import dev.lockstep.postgres.change.plan.ChangePlanner;
+import dev.lockstep.postgres.change.plan.NewDependencies;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,7 @@ public final class ChangeEngine {
   /** Returns the size of the work on this shard, and the sessions that would delay it. */
   public ShardEstimate estimateChange(int shardId, TableLayout layout, ChangePlan plan)
       throws SQLException {
+    NewDependencies.checkShard(environment, shardId, layout, plan);
     return ChangeEstimator.estimateChange(environment, shardId, layout, plan);
   }
 

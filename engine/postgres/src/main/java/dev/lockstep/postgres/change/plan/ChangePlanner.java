@@ -99,7 +99,7 @@ public final class ChangePlanner {
           settings.values(),
           Strategy.COPY,
           "copy-and-swap was requested",
-          reservedNames.addTo(constants.getLiterals()),
+          NewDependencies.addTo(reservedNames.addTo(constants.getLiterals()), connection, scratch),
           readSchema(connection, scratch.getShadowTable()));
     }
   }
