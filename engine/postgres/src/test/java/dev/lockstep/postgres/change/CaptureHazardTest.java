@@ -29,6 +29,7 @@ class CaptureHazardTest {
   private static final int ROW_COUNT = 9_000;
   private static final String DDL =
       "ALTER TABLE t ALTER id TYPE bigint, ALTER v TYPE int USING v::int; CREATE INDEX ON t (v)";
+  private static final String KEY_CONVERSION_DDL = "ALTER TABLE t ALTER id TYPE text";
   private static final String UNIQUE_DDL = "CREATE UNIQUE INDEX ON t (day, v)";
 
   private TableFixture table;
@@ -109,10 +110,11 @@ class CaptureHazardTest {
     table.commitAndCompare(change);
   }
 
-  @Test
-  void hotUpdatesAndUpsertsInEveryPhaseArePreserved() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {DDL, KEY_CONVERSION_DDL})
+  void hotUpdatesAndUpsertsInEveryPhaseArePreserved(String ddl) throws Exception {
     ConcurrentWriters writers = ConcurrentWriters.startMixedWrites(table, ROW_COUNT + 1000);
-    ChangeExecution change = table.startThrottledChange(DDL, 3000);
+    ChangeExecution change = table.startThrottledChange(ddl, 3000);
     writers.waitForCommits(1500);
     waitUntilReady(change);
     writers.waitForCommits(500);
@@ -196,19 +198,11 @@ class CaptureHazardTest {
         """);
     ChangeExecution change =
         table.buildChange("ALTER TABLE t ALTER n TYPE int USING wait_for_lock(n)");
-    Connection largeRoundBlocker = table.openTransaction("SELECT pg_advisory_xact_lock(18, 1)");
-    Connection smallRoundBlocker = table.openTransaction("SELECT pg_advisory_xact_lock(18, 2)");
+    Connection replayBlocker = table.openTransaction("SELECT pg_advisory_xact_lock(18, 1)");
     table.executeOnBoth("INSERT INTO t SELECT 0, -i, i, 1 FROM generate_series(1, 51000) i");
-    waitUntil(
-        () ->
-            table.queryNumber(
-                    "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted")
-                > 0);
-    table.executeOnBoth("UPDATE t SET n = 2 WHERE id = 3");
-    largeRoundBlocker.close();
     waitUntil(() -> !change.getProgress().ready());
     assertThat(change.getProgress().waitingFor()).contains("backlog of 51000");
-    smallRoundBlocker.close();
+    replayBlocker.close();
     table.commitAndCompare(change);
   }
 
@@ -387,9 +381,10 @@ class CaptureHazardTest {
     table.swapAndCompare(change);
   }
 
-  @Test
-  void replayIgnoresARowThatReusedALoggedLocation() throws Exception {
-    table.buildChange(DDL).close();
+  @ParameterizedTest
+  @ValueSource(strings = {DDL, KEY_CONVERSION_DDL})
+  void replayIgnoresARowThatReusedALoggedLocation(String ddl) throws Exception {
+    table.buildChange(ddl).close();
     for (int id = -1; id > -20; id--) {
       table.executeOnBoth(
           "DELETE FROM t WHERE id < 0; INSERT INTO t VALUES (0, %d, '1')".formatted(id % 3 - 1));
@@ -399,8 +394,16 @@ class CaptureHazardTest {
   }
 
   @Test
-  void vacuumFullThatMovesLoggedRowsFailsTheChange() throws Exception {
+  void vacuumFullThatMovesLoggedRowsLosesNothing() throws Exception {
     table.buildChange(DDL).close();
+    table.executeOnBoth("UPDATE t SET n = 1");
+    Jdbc.execute(table.openSession(POSTGRES.getAgentLogin()), "VACUUM FULL p0");
+    table.commitAndCompare(table.reopenChange());
+  }
+
+  @Test
+  void vacuumFullThatMovesLoggedRowsFailsAKeyConversion() throws Exception {
+    table.buildChange(KEY_CONVERSION_DDL).close();
     table.executeOnBoth("UPDATE t SET n = 1");
     Jdbc.execute(table.openSession(POSTGRES.getAgentLogin()), "VACUUM FULL p0");
     ChangeExecution change = table.reopenChange();

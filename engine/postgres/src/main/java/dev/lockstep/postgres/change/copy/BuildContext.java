@@ -5,6 +5,10 @@ import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.plan.RowMapping;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** The collaborators that the background work of one change shares. */
 record BuildContext(
@@ -14,4 +18,19 @@ record BuildContext(
     WriterLocks locks,
     Throttle throttle,
     RowMapping mapping,
-    CopyStreams streams) {}
+    CopyStreams streams,
+    AtomicReference<@Nullable ColumnLineage> cachedLineage) {
+  /** Reads the lineage at its first use, which requires that the live columns fit the mapping. */
+  ColumnLineage getLineage(Connection connection) throws SQLException {
+    ColumnLineage lineage = cachedLineage.get();
+    if (lineage == null) {
+      lineage = ColumnLineage.readLineage(connection, layout, mapping);
+      cachedLineage.set(lineage);
+    }
+    return lineage;
+  }
+
+  CaptureTriggers getTriggers(Connection connection) throws SQLException {
+    return new CaptureTriggers(getLineage(connection));
+  }
+}

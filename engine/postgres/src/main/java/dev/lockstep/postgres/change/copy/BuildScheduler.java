@@ -3,18 +3,19 @@ package dev.lockstep.postgres.change.copy;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.change.BuildProgress.PartitionState;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.copy.BuildFailures.ResumableWork;
 import dev.lockstep.postgres.change.copy.Checkpoints.PartitionCheckpoint;
 import dev.lockstep.postgres.change.plan.ChangeEstimator;
 import dev.lockstep.postgres.change.plan.ChangeEstimator.PartitionSize;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -24,7 +25,9 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the partitions of one change, least written first, and keeps the finished ones caught up.
@@ -45,8 +48,11 @@ final class BuildScheduler {
   /** A quiet shard replays on few connections, because a new backend costs more than it saves. */
   private static final long ENTRIES_PER_REPLAY_THREAD = 100;
 
-  /** Prepare would block writers for about a second to replay a backlog of this size. */
-  private static final long MAX_READY_BACKLOG = 50_000;
+  /** The share of the 1 s stall limit that Prepare's lock wait leaves to the last replay. */
+  private static final Duration MAX_READY_DRAIN_TIME = Duration.ofMillis(300);
+
+  /** A round that runs longer is blocked, and its measurement of the backlog is outdated. */
+  private static final Duration MAX_READY_ROUND_TIME = Duration.ofSeconds(2);
 
   private final BuildContext context;
   private final BuildFailures failures;
@@ -55,7 +61,10 @@ final class BuildScheduler {
   private final Semaphore phaseChanges = new Semaphore(0);
   private final ReentrantLock roundLock = new ReentrantLock(true);
   private volatile boolean loaded;
-  private volatile long lastBacklog;
+  private volatile boolean awaitsFirstRound;
+
+  /** The start of the oldest round that has not succeeded yet. */
+  private volatile @Nullable Long roundStartNanos;
 
   // Guarded by roundLock.
   private final Map<PartitionBuild, Thread> threads = new HashMap<>();
@@ -64,7 +73,9 @@ final class BuildScheduler {
   private boolean partitionsChanged = true;
   private boolean initialized;
   private long lastSizeSampleNanos;
-  private long lastReplayNanos = System.nanoTime();
+  private long lastBacklog;
+  private long lastReplayNanos = System.nanoTime() - MAX_REPLAY_INTERVAL.toNanos();
+  private long lastFullPollNanos = lastReplayNanos;
   private long replayIntervalNanos = MAX_REPLAY_INTERVAL.toNanos();
 
   /**
@@ -88,9 +99,20 @@ final class BuildScheduler {
 
   /** Describes the replay backlog if it is too large for Prepare. */
   Optional<String> findBacklogWait() {
-    long backlog = lastBacklog;
-    return backlog > MAX_READY_BACKLOG
-        ? Optional.of("a replay backlog of " + backlog + " writes to shrink")
+    if (awaitsFirstRound && isReady()) {
+      return Optional.of("the first measurement of the replay backlog");
+    }
+    Duration drainTime = Duration.ZERO;
+    long entryCount = 0;
+    for (LogReplayer replayer : listReplayers()) {
+      drainTime = drainTime.plus(replayer.estimateDrainTime());
+      entryCount += replayer.getBacklog().entryCount();
+    }
+    Long startNanos = roundStartNanos;
+    return drainTime.compareTo(MAX_READY_DRAIN_TIME) > 0
+            || (startNanos != null
+                && System.nanoTime() - startNanos > MAX_READY_ROUND_TIME.toNanos())
+        ? Optional.of("a replay backlog of " + entryCount + " writes to shrink")
         : Optional.empty();
   }
 
@@ -100,12 +122,25 @@ final class BuildScheduler {
             Collectors.toUnmodifiableMap(Map.Entry::getKey, entry -> entry.getValue().getState()));
   }
 
-  List<PartitionBuild> getReadyBuilds() {
-    return builds.values().stream().filter(PartitionBuild::isReady).toList();
+  /** Returns the finished partitions, least written first. Requires {@link #runExclusively}. */
+  List<LogReplayer> listReplayersByWriteRate() {
+    return listReplayers().stream()
+        .sorted(
+            Comparator.comparingLong((LogReplayer replayer) -> replayer.getBacklog().weight())
+                .thenComparingLong(LogReplayer::getRoundCount))
+        .toList();
+  }
+
+  private List<LogReplayer> listReplayers() {
+    return builds.values().stream()
+        .filter(PartitionBuild::isReady)
+        .map(PartitionBuild::getReplayer)
+        .toList();
   }
 
   /** Runs until an interrupt or a permanent failure, and stops every build before it returns. */
   void runUntilInterrupted() {
+    awaitsFirstRound = true;
     failures.runWithRetries(
         () -> {
           while (failures.getPermanentFailure() == null) {
@@ -155,51 +190,66 @@ final class BuildScheduler {
   }
 
   /**
-   * Replays the logs of the finished partitions once, and returns the number of entries. Requires
-   * {@link #runExclusively}.
+   * Runs one round of each of {@code replayers} that has a backlog, the busiest first, and returns
+   * the sum of their weights. Requires {@link #runExclusively}.
    */
-  long replayFinishedPartitions() throws SQLException, InterruptedException {
-    return replayFinishedPartitions(LogReplayer::replayBacklog);
-  }
-
-  /** Applies {@code replay} to each finished partition that has a backlog, the busiest first. */
-  long replayFinishedPartitions(LogReplayer.Operation replay)
+  long replayPartitions(List<LogReplayer> replayers, BooleanSupplier shouldYield)
       throws SQLException, InterruptedException {
-    Queue<PartitionBuild> pending =
-        context.connections().callWithConnection(this::findBuildsWithBacklog).stream()
-            .sorted(Comparator.comparingLong(build -> -build.getReplayer().getPreviousEntryCount()))
+    Queue<LogReplayer> pending =
+        context
+            .connections()
+            .callWithConnection(
+                connection -> LogReplayer.findPendingReplayers(connection, replayers))
+            .stream()
+            .sorted(Comparator.comparingLong(replayer -> -replayer.getBacklog().weight()))
             .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
-    AtomicLong entryCount = new AtomicLong();
+    AtomicLong weight = new AtomicLong();
     ParallelTasks.runTasks(
         Math.min(
             pending.size(),
             Math.clamp(lastBacklog / ENTRIES_PER_REPLAY_THREAD, 2, MAX_REPLAY_THREAD_COUNT)),
         _ -> {
-          for (PartitionBuild build = pending.poll(); build != null; build = pending.poll()) {
+          for (LogReplayer replayer = pending.poll(); replayer != null; replayer = pending.poll()) {
             try {
-              entryCount.addAndGet(replay.applyTo(build.getReplayer()));
+              weight.addAndGet(replayer.replayBacklog(shouldYield));
             } catch (SQLException failure) {
-              throw BuildFailures.addPartitionName(build.getTables().name(), failure);
+              throw BuildFailures.addPartitionName(replayer.getTables().name(), failure);
             }
           }
         });
-    lastBacklog = entryCount.get();
-    return entryCount.get();
+    lastBacklog = weight.get();
+    return lastBacklog;
   }
 
-  List<PartitionBuild> findBuildsWithBacklog(Connection connection) throws SQLException {
-    List<PartitionBuild> ready = getReadyBuilds();
-    return LogReplayer.findPendingLogs(
-            connection, ready.stream().map(PartitionBuild::getTables).toList())
-        .stream()
-        .map(ready::get)
-        .toList();
+  /** Polls the idle partitions less often than the busy ones, because there can be thousands. */
+  private long replayFinishedPartitions() throws SQLException, InterruptedException {
+    long nowNanos = System.nanoTime();
+    boolean pollsAll =
+        awaitsFirstRound || nowNanos - lastFullPollNanos >= MAX_REPLAY_INTERVAL.toNanos() / 2;
+    if (pollsAll) {
+      lastFullPollNanos = nowNanos;
+    }
+    roundStartNanos = Objects.requireNonNullElse(roundStartNanos, nowNanos);
+    long weight =
+        replayPartitions(
+            listReplayers().stream()
+                .filter(replayer -> pollsAll || replayer.getBacklog().weight() > 0)
+                .toList(),
+            roundLock::hasQueuedThreads);
+    roundStartNanos = null;
+    awaitsFirstRound = false;
+    return weight;
   }
 
   private void runRound() throws SQLException, InterruptedException {
     context.throttle().checkFreeDisk(0);
     new DirectPartitionDdl(context).followPartitions(this);
     if (!initialized) {
+      context
+          .connections()
+          .callInTransaction(
+              Durability.ASYNCHRONOUS,
+              new CaptureLifecycle(context.layout(), context.checkpoints())::initializeCapture);
       EmptyPartitions.capturePartitions(context);
       boolean predecessorsStarted = true;
       for (PartitionBuild build : listWaitingBuilds()) {

@@ -6,10 +6,8 @@ import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
-import dev.lockstep.postgres.change.plan.RowMapping;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -18,11 +16,14 @@ import java.util.List;
  * Builds the triggers that follow client writes to a live partition.
  *
  * <p>A partition has one trigger function. Replacing its body, which requires no table lock, moves
- * it from logging keys to mirroring rows, and finally to doing nothing or to refusing writes.
+ * it from logging keys to {@linkplain MirrorFunctions mirroring rows}, or to doing nothing.
  */
 @SuppressWarnings("InlineFormatString") // The SQL templates are too long to inline.
-final class CaptureTriggers {
-  /** The log column that holds an entry's effect on the partition's row count: 1, 0 or -1. */
+record CaptureTriggers(ColumnLineage lineage) {
+  /**
+   * The log column that holds an entry's effect on the partition's row count: 1, 0 or -1. It is
+   * null instead of 0 for an update that changed no out-of-line value.
+   */
   static final String DELTA = "lockstep_row_count_delta";
 
   /** The log column that holds the ctid of the row version that the write created, if any. */
@@ -38,8 +39,8 @@ final class CaptureTriggers {
           INSERT INTO %1$s VALUES (%2$s, -1, NULL);
         ELSIF TG_OP OPERATOR(pg_catalog.=) 'TRUNCATE' THEN
           %4$s
-        ELSIF pg_catalog.record_image_eq(ROW(%2$s), ROW(%3$s)) THEN
-          INSERT INTO %1$s VALUES (%2$s, 0, NEW.ctid);
+        ELSIF %5$s THEN
+          INSERT INTO %1$s VALUES (%2$s, CASE WHEN %6$s THEN NULL ELSE 0 END, NEW.ctid);
         ELSE
           INSERT INTO %1$s VALUES (%2$s, -1, NULL), (%3$s, 1, NEW.ctid);
         END IF;
@@ -47,69 +48,41 @@ final class CaptureTriggers {
       END
       """;
 
-  /** A writer whose snapshot predates Prepare may not see the shadow copy of a row that it sees. */
-  private static final String MIRROR_BODY =
-      """
-      #variable_conflict use_column
-      DECLARE
-        lockstep_deleted_count bigint;
-      BEGIN
-        IF TG_OP = 'TRUNCATE' THEN
-          %3$s
-        END IF;
-        IF TG_OP <> 'INSERT' THEN
-          %1$s;
-          GET DIAGNOSTICS lockstep_deleted_count = ROW_COUNT;
-          IF lockstep_deleted_count <> 1 THEN
-            %4$s
-          END IF;
-        END IF;
-        IF TG_OP <> 'DELETE' THEN
-          %5$s
-          %2$s;
-        END IF;
-        RETURN NULL;
-      END
-      """;
-
   /**
-   * Each row is mirrored by its own statement. An immediate check of a deferrable constraint would
-   * therefore see only a part of the client's statement.
+   * Comparing OLD and NEW would read each large value twice. But a new row version can point only
+   * to values that its own transaction stored or that the same column had before, and the backend
+   * counts its inserts into the TOAST table. The count can include its earlier transactions.
    */
-  private static final String DEFER_CONSTRAINTS =
+  private static final String TOAST_UNCHANGED =
       """
-      EXECUTE (SELECT coalesce(string_agg(
-          format('SET CONSTRAINTS %%s.%%I DEFERRED', connamespace::regnamespace, conname), ';'), '')
-        FROM pg_catalog.pg_constraint WHERE conrelid = %s::regclass AND condeferrable);
+      (pg_catalog.pg_stat_get_xact_tuples_inserted(%d::pg_catalog.oid) OPERATOR(pg_catalog.=) 0
+        AND pg_catalog.current_setting('track_counts') OPERATOR(pg_catalog.=) 'on')
       """;
 
-  private static final String QUERY_HAS_DEFERRABLE_CONSTRAINT =
-      "SELECT EXISTS (SELECT FROM pg_constraint WHERE connamespace = ?::regnamespace AND"
-          + " condeferrable)";
+  static final String EMPTY_BODY = "BEGIN RETURN NULL; END";
 
-  private static final String REFUSE_TRUNCATE =
+  static final String REFUSE_TRUNCATE =
       "RAISE EXCEPTION 'cannot truncate \"%\" during a schema change', TG_TABLE_NAME USING ERRCODE"
           + " = '55006';";
-  private static final String RAISE_SERIALIZATION_FAILURE =
+  static final String RAISE_SERIALIZATION_FAILURE =
       "RAISE EXCEPTION 'could not serialize access due to a concurrent schema change' USING ERRCODE"
           + " = '40001';";
 
-  private CaptureTriggers() {}
-
-  /** Returns the statements that create the log and the logging function. They block no client. */
-  static List<String> buildLogStatements(PartitionTables partition, RowMapping mapping) {
-    return List.of(
+  /** Creates the log and the logging function. It blocks no client. */
+  void createLog(Connection connection, PartitionTables partition) throws SQLException {
+    Jdbc.execute(
+        connection,
         """
         CREATE TABLE %s WITH (autovacuum_enabled = false) AS
         SELECT %s, 0 AS %s, ctid AS %s FROM %s WITH NO DATA
         """
             .formatted(
                 partition.getLogTable(),
-                Sql.joinIdentifiers(mapping.loggedColumns()),
+                Sql.joinIdentifiers(lineage.mapping().loggedColumns()),
                 DELTA,
                 LOCATION,
-                partition.getLiveTable()),
-        buildLogFunction(partition, mapping, partition.getLogTable()));
+                partition.getLiveTable()));
+    startLogging(connection, partition, partition.getLogTable());
   }
 
   /**
@@ -129,71 +102,54 @@ final class CaptureTriggers {
             .formatted(table, rowTrigger, truncateTrigger));
   }
 
-  static String buildLogFunction(PartitionTables partition, RowMapping mapping, String logSegment) {
-    return buildFunction(
-        partition.getTriggerFunction(),
-        "SECURITY DEFINER",
-        LOG_BODY.formatted(
-            logSegment, listFields("OLD", mapping), listFields("NEW", mapping), REFUSE_TRUNCATE));
-  }
-
-  /** Returns the statements that make the triggers of {@code partitions} mirror each write. */
-  static List<String> buildMirrorFunctions(
-      Connection connection,
-      TableLayout layout,
-      RowMapping mapping,
-      List<PartitionTables> partitions)
+  /** Makes the triggers of {@code partition} write to {@code logSegment}. */
+  void startLogging(Connection connection, PartitionTables partition, String logSegment)
       throws SQLException {
-    String keyMatch = new NameBinder(connection, layout).bindKeyMatch(mapping);
-    // Direct DDL can give an adopted table such a constraint later.
-    boolean defersConstraints =
-        layout.sharesNamespace()
-            || Jdbc.queryOne(
-                connection,
-                QUERY_HAS_DEFERRABLE_CONSTRAINT,
-                row -> row.getBoolean(1),
-                quoteIdentifier(layout.shadowNamespace()));
-    return partitions.stream()
-        .map(partition -> buildMirrorFunction(partition, mapping, keyMatch, defersConstraints))
-        .toList();
+    Jdbc.execute(
+        connection,
+        buildFunction(
+            partition.getTriggerFunction(),
+            "SECURITY DEFINER",
+            LOG_BODY.formatted(
+                logSegment,
+                listFields("OLD"),
+                listFields("NEW"),
+                REFUSE_TRUNCATE,
+                buildSameKeyCondition(),
+                buildToastUnchangedCondition(connection, partition))));
   }
 
-  private static String buildMirrorFunction(
-      PartitionTables partition, RowMapping mapping, String keyMatch, boolean defersConstraints) {
-    String delete =
-        "DELETE FROM %s shadow USING (%s) locator WHERE %s"
-            .formatted(
-                partition.getShadowTable(), mapping.locator().applyTo("SELECT OLD.*"), keyMatch);
-    return buildFunction(
-        partition.getTriggerFunction(),
-        "SECURITY DEFINER SET enable_seqscan = off SET jit = off "
-            + SessionSettings.buildFunctionClauses()
-            + (partition.layout().sharesNamespace()
-                ? " SET search_path = " + NameBinder.SEARCH_PATH
-                : ""),
-        MIRROR_BODY.formatted(
-            delete,
-            mapping.buildInsert(partition.getShadowTable(), "SELECT NEW.*"),
-            REFUSE_TRUNCATE,
-            RAISE_SERIALIZATION_FAILURE,
-            defersConstraints
-                ? DEFER_CONSTRAINTS.formatted(quoteLiteral(partition.getShadowTable()))
-                : ""));
+  /** Returns a condition, for a trigger, that an update changed none of the logged columns. */
+  String buildSameKeyCondition() {
+    return "pg_catalog.record_image_eq(ROW(%s), ROW(%s))"
+        .formatted(listFields("OLD"), listFields("NEW"));
+  }
+
+  /**
+   * Returns a condition, for a trigger, which implies that an update stored no out-of-line value.
+   */
+  static String buildToastUnchangedCondition(Connection connection, PartitionTables partition)
+      throws SQLException {
+    long toastOid =
+        Jdbc.queryOne(
+            connection,
+            "SELECT reltoastrelid FROM pg_class WHERE oid = ?::regclass",
+            row -> row.getLong(1),
+            partition.getLiveTable());
+    return toastOid == 0 ? "false" : TOAST_UNCHANGED.formatted(toastOid);
   }
 
   /** Makes every trigger of the change do nothing. */
   static void disableFunctions(Connection connection, TableLayout layout) throws SQLException {
-    replaceFunctions(connection, layout, "BEGIN RETURN NULL; END");
+    replaceFunctions(connection, layout, EMPTY_BODY);
   }
 
-  /**
-   * Makes every trigger of the change refuse writes, so that none can reach only a retired table.
-   */
+  /** Makes the triggers of a change of format version 1 refuse writes, one partition at a time. */
   static void retireFunctions(Connection connection, TableLayout layout) throws SQLException {
     replaceFunctions(connection, layout, "BEGIN " + RAISE_SERIALIZATION_FAILURE + " END");
   }
 
-  /** Returns the qualified names of the change's trigger functions. */
+  /** Returns the qualified names of the change's functions. */
   static List<String> readFunctions(Connection connection, TableLayout layout) throws SQLException {
     return Jdbc.queryList(
         connection,
@@ -211,17 +167,18 @@ final class CaptureTriggers {
     VerbatimSql.executeAll(
         connection,
         readFunctions(connection, layout).stream()
+            .filter(function -> function.contains("." + PartitionTables.FUNCTION_PREFIX))
             .map(function -> buildFunction(function, "", body))
             .toList());
   }
 
-  private static String buildFunction(String function, String clauses, String body) {
+  static String buildFunction(String function, String clauses, String body) {
     return "CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql %s AS %s"
         .formatted(function, clauses, quoteLiteral(body));
   }
 
-  private static String listFields(String row, RowMapping mapping) {
-    return mapping.loggedColumns().stream()
+  private String listFields(String row) {
+    return lineage.mapping().loggedColumns().stream()
         .map(column -> row + "." + quoteIdentifier(column))
         .collect(joining(", "));
   }

@@ -67,13 +67,12 @@ final class ChangeCleanup {
             connection -> checkpoints.lockStage(connection, Set.of(Stage.SWAPPED, Stage.ABORTED)));
     // The copy goes first, because it holds the disk space and no reader delays it.
     dropNamespace(layout.shadowNamespace(), _ -> {});
-    if (stage == Stage.ABORTED) {
-      dropTriggers();
-    } else {
+    if (stage == Stage.SWAPPED) {
       dropNamespace(layout.retiredNamespace(), _ -> {});
       dropLocatorIndexes();
       new ForeignKeyValidation(layout, connections).validateKeys();
     }
+    dropTriggers();
     dropNamespace(layout.workNamespace(), afterDrop);
   }
 
@@ -99,7 +98,7 @@ final class ChangeCleanup {
                   connection,
                   List.of(
                       WriterLocks.SET_LONG_LOCK_TIMEOUT,
-                      "LOCK TABLE " + removal.table() + " IN SHARE UPDATE EXCLUSIVE MODE",
+                      "LOCK TABLE ONLY " + removal.table() + " IN SHARE UPDATE EXCLUSIVE MODE",
                       WriterLocks.SET_SHORT_LOCK_TIMEOUT,
                       removal.script())));
     }

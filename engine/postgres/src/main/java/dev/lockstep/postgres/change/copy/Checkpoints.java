@@ -8,6 +8,7 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.plan.Projection;
 import dev.lockstep.postgres.change.plan.RelationDefinition;
 import dev.lockstep.postgres.change.plan.RowMapping;
@@ -77,7 +78,10 @@ final class Checkpoints {
     }
   }
 
-  static final int FORMAT_VERSION = 1;
+  /** The version that Begin writes. {@link #upgradeFormat} raises it before the first capture. */
+  private static final int BASE_FORMAT_VERSION = 1;
+
+  static final int FORMAT_VERSION = 2;
 
   /** A chunk's range is offset by its partition's oid times 2^32. No block is ever copied twice. */
   private static final String CREATE_TABLES =
@@ -92,6 +96,16 @@ final class Checkpoints {
         partition_oid bigint, name text, fingerprint text, phase text,
         block_count bigint, row_count bigint, index_statements text[], attach_statements text[]);
       CREATE TABLE %1$s.chunks (blocks int8range, EXCLUDE USING gist (blocks WITH &&))
+      """;
+
+  private static final String UPGRADE_TABLES =
+      """
+      ALTER TABLE %1$s.change ADD shadow_signature text;
+      ALTER TABLE %1$s.partitions ADD shadow_signature text, ADD mirror_order bigint;
+      CREATE INDEX ON %1$s.partitions (partition_oid);
+      CREATE INDEX ON %1$s.partitions (name);
+      CREATE INDEX ON %1$s.partitions (mirror_order);
+      UPDATE %1$s.change SET format_version = %2$d
       """;
 
   private static final String IS_EMPTY_AND_PENDING =
@@ -115,7 +129,7 @@ final class Checkpoints {
     Jdbc.update(
         connection,
         "INSERT INTO " + changeTable + " VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
-        FORMAT_VERSION,
+        BASE_FORMAT_VERSION,
         Stage.BUILDING.name(),
         definition.fingerprint(),
         toArray(definition.swapStatements()),
@@ -131,14 +145,36 @@ final class Checkpoints {
         mapping.requiresLocatorIndex());
   }
 
+  boolean hasCurrentFormat(Connection connection) throws SQLException {
+    return Jdbc.queryOne(
+        connection,
+        "SELECT format_version FROM " + changeTable,
+        row -> row.getInt(1) != BASE_FORMAT_VERSION);
+  }
+
+  /** Adds the columns of the current format. Returns false if the tables already had them. */
+  boolean upgradeFormat(Connection connection) throws SQLException {
+    if (hasCurrentFormat(connection)) {
+      return false;
+    }
+    Jdbc.execute(connection, WriterLocks.SET_LONG_LOCK_TIMEOUT + "; LOCK TABLE " + changeTable);
+    if (hasCurrentFormat(connection)) {
+      return false;
+    }
+    Jdbc.execute(
+        connection,
+        UPGRADE_TABLES.formatted(quoteIdentifier(layout.workNamespace()), FORMAT_VERSION));
+    return true;
+  }
+
   ChangeDefinition readDefinition(Connection connection) throws SQLException {
     return Jdbc.queryOne(
         connection,
         "SELECT * FROM " + changeTable,
         row -> {
-          if (row.getInt("format_version") != FORMAT_VERSION) {
+          if (row.getInt("format_version") > FORMAT_VERSION) {
             throw SqlFailures.createRefusal(
-                "%s has format version %d, expected %d"
+                "%s has format version %d, expected at most %d"
                     .formatted(changeTable, row.getInt("format_version"), FORMAT_VERSION));
           }
           RowMapping mapping =
@@ -299,6 +335,40 @@ final class Checkpoints {
         "UPDATE " + partitionTable + " SET block_count = ?, row_count = ? WHERE partition_oid = ?",
         blockCount,
         rowCount,
+        partition.oid());
+  }
+
+  /**
+   * Records that {@code partitions} are mirrored, and numbers them after those that already are.
+   */
+  void recordMirroring(Connection connection, List<PartitionTables> partitions)
+      throws SQLException {
+    Jdbc.update(
+        connection,
+        """
+        UPDATE %1$s SET mirror_order = (SELECT coalesce(max(mirror_order), 0) FROM %1$s) + position
+        FROM unnest(?::bigint[]) WITH ORDINALITY entry(oid, position) WHERE partition_oid = entry.oid
+        """
+            .formatted(partitionTable),
+        (Object) partitions.stream().mapToLong(PartitionTables::oid).toArray());
+  }
+
+  Set<Long> readMirroredOids(Connection connection) throws SQLException {
+    return Set.copyOf(
+        Jdbc.queryList(
+            connection,
+            "SELECT partition_oid FROM " + partitionTable + " WHERE mirror_order IS NOT NULL",
+            row -> row.getLong(1)));
+  }
+
+  /** Returns whether {@code partition} is mirrored, and keeps that from changing. */
+  boolean lockMirroredFlag(Connection connection, PartitionTables partition) throws SQLException {
+    return Jdbc.queryOne(
+        connection,
+        "SELECT mirror_order IS NOT NULL FROM "
+            + partitionTable
+            + " WHERE partition_oid = ? FOR SHARE",
+        row -> row.getBoolean(1),
         partition.oid());
   }
 

@@ -227,7 +227,6 @@ public final class CopyAndSwapChange implements ChangeExecution {
         connection -> {
           hook.run(connection);
           checkpoints.advanceStage(connection, Set.of(Stage.PREPARED), Stage.SWAPPED);
-          CaptureTriggers.retireFunctions(connection, layout);
         };
     Action beforeLock =
         connection -> {
@@ -245,6 +244,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
     Action underLock =
         connection -> {
           definitionCheck.getPlain().run(connection);
+          new CaptureLifecycle(layout, checkpoints).retireCapture(connection);
           VerbatimSql.executeAll(connection, swapStatements);
           swapMethod.exchangeTables(connection, layout);
         };
@@ -425,7 +425,8 @@ public final class CopyAndSwapChange implements ChangeExecution {
                     locks,
                     throttle,
                     mapping,
-                    new CopyStreams(throttle)),
+                    new CopyStreams(throttle),
+                    new AtomicReference<>()),
                 failures,
                 intent.partitions());
         scheduler = current;

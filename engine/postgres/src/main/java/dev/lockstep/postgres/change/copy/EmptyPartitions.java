@@ -46,10 +46,13 @@ final class EmptyPartitions {
       Connection connection, BuildContext context, List<PartitionTables> batch)
       throws SQLException {
     context.checkpoints().lockStage(connection, Set.of(Checkpoints.Stage.BUILDING));
+    new ShadowGuard(context.layout()).guardPartitions(connection, batch);
     List<String> statements = new ArrayList<>();
     for (PartitionTables partition : batch) {
       ShadowIndexes.buildLocatorIndex(partition, context.mapping()).ifPresent(statements::add);
-      statements.addAll(CaptureTriggers.buildLogStatements(partition, context.mapping()));
+      // No verification follows, and the shadow has been unguarded since Begin.
+      statements.add("DELETE FROM " + partition.getShadowTable());
+      context.getTriggers(connection).createLog(connection, partition);
     }
     statements.add(
         batch.stream()

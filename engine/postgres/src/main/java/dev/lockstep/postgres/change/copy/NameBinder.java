@@ -57,11 +57,6 @@ record NameBinder(Connection connection, TableLayout layout) {
         mapping.requiresLocatorIndex());
   }
 
-  /** Returns the condition that compares the locator columns of aliases shadow and locator. */
-  String bindKeyMatch(RowMapping mapping) throws SQLException {
-    return mapping.qualifyOperators(connection, layout).buildLocatorMatch("shadow", "locator");
-  }
-
   private Projection bindProjection(Projection projection) throws SQLException {
     String source = layout.shadowNamespace() + "." + Projection.SOURCE;
     Jdbc.execute(connection, "CREATE VIEW " + source + " AS TABLE " + layout.getLiveTable());

@@ -31,6 +31,9 @@ final class PartitionBuild {
   private static final Duration MAX_SMALL_COPY_DELAY = Duration.ofSeconds(2);
   private static final long SAMPLE_BLOCK_COUNT = 256;
 
+  /** The largest backlog that the verification's transaction replays. */
+  private static final long MAX_VERIFICATION_WEIGHT = 25_000;
+
   private final BuildContext context;
   private final PartitionTables partition;
   private final LogReplayer replayer;
@@ -38,10 +41,13 @@ final class PartitionBuild {
   private volatile PartitionPhase phase;
   private volatile long totalRowCount;
 
+  /** True before {@code phase} is READY, while the backlog of the verification is replayed. */
+  private volatile boolean verified;
+
   PartitionBuild(BuildContext context, PartitionCheckpoint checkpoint, long estimatedRowCount) {
     this.context = context;
     this.partition = checkpoint.tables();
-    this.replayer = new LogReplayer(context, partition);
+    this.replayer = new LogReplayer(context, partition, () -> verified || isReady());
     this.phase = checkpoint.phase();
     this.totalRowCount =
         checkpoint.phase() == PartitionPhase.PENDING ? estimatedRowCount : checkpoint.rowCount();
@@ -131,8 +137,7 @@ final class PartitionBuild {
                             connection, partition, PartitionPhase.PENDING, PartitionPhase.COPYING),
                 connection -> {
                   context.checkpoints().lockStage(connection, Set.of(Checkpoints.Stage.BUILDING));
-                  VerbatimSql.executeAll(
-                      connection, CaptureTriggers.buildLogStatements(partition, context.mapping()));
+                  context.getTriggers(connection).createLog(connection, partition);
                 },
                 connection -> {
                   VerbatimSql.executeAll(
@@ -166,7 +171,7 @@ final class PartitionBuild {
       new ShadowIndexes(context, partition).detachPartition(PartitionPhase.COPYING);
     }
     new ChunkCopier(context, checkpoint, copiedRowCount).copyChunks();
-    replayer.reconcileCopy();
+    new StaleRowRemoval(context, partition).removeStaleRows();
   }
 
   private void copySmallPartition(PartitionCheckpoint checkpoint)
@@ -189,6 +194,7 @@ final class PartitionBuild {
                       .callInSnapshot(
                           Durability.ASYNCHRONOUS,
                           connection -> {
+                            ShadowGuard.lockPartition(connection, partition);
                             context
                                 .checkpoints()
                                 .advancePhase(
@@ -206,19 +212,21 @@ final class PartitionBuild {
 
   private void catchUpAndVerify(PartitionCheckpoint checkpoint)
       throws SQLException, InterruptedException {
-    context
-        .throttle()
-        .runTask(
-            context.throttle().getMaxWorkerCount(),
-            workerCount -> {
-              replayer.catchUp();
-              phase = PartitionPhase.VERIFYING;
-              return replayAndVerify(checkpoint, workerCount);
-            });
+    verified =
+        context
+            .throttle()
+            .runTask(
+                context.throttle().getMaxWorkerCount(),
+                workerCount -> {
+                  replayer.catchUp();
+                  phase = PartitionPhase.VERIFYING;
+                  return replayAndVerify(checkpoint, workerCount);
+                });
     replayer.catchUp();
   }
 
-  private long replayAndVerify(PartitionCheckpoint checkpoint, int workerCount)
+  /** Returns false, and does nothing, if a bulk write has committed since the last round. */
+  private boolean replayAndVerify(PartitionCheckpoint checkpoint, int workerCount)
       throws SQLException, InterruptedException {
     try {
       return context
@@ -226,12 +234,17 @@ final class PartitionBuild {
           .callInSnapshot(
               Durability.REPLICATED,
               connection -> {
+                ShadowGuard.lockPartition(connection, partition);
+                if (replayer.measureWeight(connection) > MAX_VERIFICATION_WEIGHT) {
+                  return false;
+                }
                 context
                     .checkpoints()
                     .advancePhase(
                         connection, partition, PartitionPhase.CATCHING_UP, PartitionPhase.READY);
                 replayer.replayAll(connection);
-                return verifyAndRecord(connection, checkpoint, workerCount);
+                verifyAndRecord(connection, checkpoint, workerCount);
+                return true;
               });
     } catch (SQLException failure) {
       throw replayer.addRowKey(failure);
@@ -243,6 +256,7 @@ final class PartitionBuild {
     long rowCount =
         PartitionVerifier.verifyPartition(connection, partition, context.mapping(), workerCount);
     context.checkpoints().recordSize(connection, partition, checkpoint.blockCount(), rowCount);
+    new ShadowGuard(context.layout()).guardPartitions(connection, List.of(partition));
     return rowCount;
   }
 

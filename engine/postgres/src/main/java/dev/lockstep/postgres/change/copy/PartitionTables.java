@@ -10,6 +10,8 @@ import java.sql.SQLException;
  * partition.
  */
 record PartitionTables(TableLayout layout, long oid, String name) {
+  static final String FUNCTION_PREFIX = "capture_";
+
   static long readBlockCount(Connection connection, String table) throws SQLException {
     return Jdbc.queryOne(
         connection,
@@ -36,6 +38,6 @@ record PartitionTables(TableLayout layout, long oid, String name) {
   }
 
   String getTriggerFunction() {
-    return layout.qualifyWork("capture_" + oid);
+    return layout.qualifyWork(FUNCTION_PREFIX + oid);
   }
 }

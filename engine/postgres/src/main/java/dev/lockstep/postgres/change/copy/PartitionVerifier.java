@@ -21,7 +21,7 @@ final class PartitionVerifier {
       throws SQLException {
     String script =
         """
-        SET LOCAL max_parallel_workers_per_gather = %4$d;
+        SET LOCAL enable_seqscan = on; SET LOCAL max_parallel_workers_per_gather = %4$d;
         SELECT * FROM (SELECT count(*), coalesce(sum(%1$s), 0) FROM (%2$s) converted) live,
                       (SELECT count(*), coalesce(sum(%1$s), 0) FROM %3$s) shadow
         """

@@ -1,102 +1,245 @@
 package dev.lockstep.postgres.change.copy;
 
-import dev.lockstep.core.Sql;
+import static dev.lockstep.core.Sql.joinIdentifiers;
+import static dev.lockstep.core.Sql.quoteIdentifier;
+import static dev.lockstep.core.Sql.quoteLiteral;
+import static dev.lockstep.postgres.change.copy.CaptureTriggers.DELTA;
+import static dev.lockstep.postgres.change.copy.CaptureTriggers.LOCATION;
+import static java.util.stream.Collectors.joining;
+
 import dev.lockstep.postgres.change.plan.RowMapping;
+import java.util.List;
 
 /**
  * Builds the statements that consume a partition's log.
  *
- * <p>The invariant: a shadow row differs from its live row only if the log has an entry for it.
- * Each statement deletes exactly the entries that its snapshot sees and recopies their rows from
- * that snapshot, so the order of entries is irrelevant.
+ * <p>The invariant: a shadow row differs from its live row only if the log has an entry for it. A
+ * transaction deletes all the entries of a locator that its snapshot sees and recopies the row from
+ * that snapshot, so the order of entries is irrelevant. A {@code filter} selects such entries.
+ *
+ * <p>Work is measured as a weight: 1 for each entry, and 1 for each {@value #BYTES_PER_WEIGHT}
+ * bytes of the values that must be read.
  */
 @SuppressWarnings("InlineFormatString") // The SQL templates are too long to inline.
-record ReplayStatements(PartitionTables partition, RowMapping mapping) {
-  /**
-   * The reference to "removed" makes the delete finish before the first insert, so a unique value
-   * can move between rows.
-   */
+record ReplayStatements(PartitionTables partition, ColumnLineage lineage) {
+  /** Limits a transaction to 2,000 entries or 8 MiB, plus the entries and bytes of one row. */
+  static final long BATCH_WEIGHT = 2_000;
+
+  static final long BYTES_PER_WEIGHT = 4_096;
+
+  static final String ALL_ENTRIES = "true";
+
+  /** The statistics of a new or fast-growing partition would select a sequential scan per key. */
+  static final String USE_INDEX_LOOKUPS =
+      "SET LOCAL enable_seqscan = off; SET LOCAL enable_hashjoin = off;"
+          + " SET LOCAL enable_mergejoin = off; SET LOCAL enable_memoize = off;";
+
+  /** Each data-modifying step refers to its predecessor, which fixes their order. */
   private static final String REPLAY =
       """
       WITH entries AS (DELETE FROM %s WHERE %s RETURNING *),
-        removed AS (%s RETURNING 1),
-        added AS (%s RETURNING 1)
-      SELECT count(*) AS entry_count, coalesce(sum(%s), 0) AS expected_growth,
-        (SELECT count(*) FROM added) - (SELECT count(*) FROM removed) AS actual_growth
-      FROM entries
+        live_rows AS MATERIALIZED (%s),
+        updated AS (%s RETURNING live.lockstep_row_number, matched.ctid AS location),
+        removed AS (DELETE FROM %s WHERE ctid = ANY (ARRAY(%s EXCEPT SELECT location FROM updated)) RETURNING 1)
+      %s
       """;
 
-  /** Replays the keys that hash to {@code bucket}, by index lookups. */
-  String buildIndexedReplay(int bucket, int bucketCount) {
-    String filter =
-        bucketCount == 1
-            ? "true"
-            : "(hashtext(ROW(%s)::text) & 2147483647) %% %d = %d"
-                .formatted(Sql.joinIdentifiers(mapping.sourceKey()), bucketCount, bucket);
-    // The statistics of a new or fast-growing partition would select a sequential scan per key.
-    return "SET LOCAL enable_seqscan = off; "
-        + buildReplay(filter, buildIndexedDelete("entries"))
-        + "; SET LOCAL enable_seqscan = on";
+  private static final String UNMATCHED_ROWS =
+      """
+      SELECT * FROM live_rows WHERE (SELECT count(*) FROM removed) >= 0
+        AND lockstep_row_number NOT IN (SELECT lockstep_row_number FROM updated)
+      """;
+
+  /** Returns the number of entries, and whether the partition has out-of-line values. */
+  String buildEntryCount() {
+    return """
+    SELECT count(*), (SELECT pg_relation_size(nullif(reltoastrelid, 0)) > 0 FROM pg_class WHERE oid = %d)
+    FROM %s
+    """
+        .formatted(partition.oid(), partition.getLogTable());
+  }
+
+  /** Returns the weight of the log. */
+  String buildWeightSum() {
+    return "SELECT coalesce(sum(weight), 0) FROM (%s) keys".formatted(buildKeyWeights(true));
+  }
+
+  /** Divides the log into batches of adjacent locators, and returns the filter of each. */
+  String buildBatchFilters(boolean hasToast) {
+    return """
+    SELECT format('tableoid = %%1$s AND ctid = ANY (%%2$L) OR tableoid <> %%1$s AND ctid = ANY (%%3$L)',
+      %s::regclass::oid, concat('{', string_agg(main, ','), '}'), concat('{', string_agg(alternate, ','), '}'))
+    FROM (%s) keys GROUP BY batch ORDER BY batch
+    """
+        .formatted(quoteLiteral(partition.getLogTable()), buildKeyWeights(hasToast));
+  }
+
+  /** Updates, deletes and inserts shadow rows. A unique value that moves can make it fail. */
+  String buildReplay(String filter) {
+    String shadow = partition.getShadowTable();
+    String update =
+        lineage.buildUpdate(
+            shadow,
+            "live_rows live, LATERAL (%s) locator, %s, LATERAL (%s) converted"
+                .formatted(
+                    getMapping().locator().applyTo("SELECT live.*"),
+                    buildShadowLookup(),
+                    getMapping().row().applyTo("SELECT live.*")),
+            "live.lockstep_only_updated AND shadow.ctid = matched.ctid",
+            "live.lockstep_toast_unchanged");
+    return REPLAY.formatted(
+        partition.getLogTable(),
+        filter,
+        buildLoggedRows("entries"),
+        update,
+        shadow,
+        buildStaleLocations("SELECT * FROM entries"),
+        getMapping().buildInsert(shadow, UNMATCHED_ROWS));
+  }
+
+  /** Deletes the shadow rows of the entries, which stay in the log. */
+  String buildEviction(String filter) {
+    return "DELETE FROM %s WHERE ctid = ANY (ARRAY(%s))"
+        .formatted(partition.getShadowTable(), buildStaleLocations(buildEntries(filter)));
+  }
+
+  /** Consumes entries whose shadow rows have been evicted. */
+  String buildReinsertion(String filter) {
+    return "WITH entries AS (DELETE FROM %s WHERE %s RETURNING *) %s"
+        .formatted(
+            partition.getLogTable(),
+            filter,
+            getMapping().buildInsert(partition.getShadowTable(), buildLoggedRows("entries")));
   }
 
   /**
-   * Replays the log into a shadow without indexes, in one scan. It also removes the duplicates of
-   * rows that moved between chunks.
+   * Returns a locator that has a live row which the entries do not lead to: a replay would lose
+   * that row. It requires that the shadow was complete before the first entry.
    */
-  String buildScanningReplay() {
-    return "SET LOCAL enable_nestloop = off; SET LOCAL enable_mergejoin = off; "
-        + buildReplay("true", buildScanningDelete("entries"));
-  }
-
-  /** Deletes the shadow rows of every entry in {@code entries}. */
-  String buildScanningDelete(String entries) {
-    return "DELETE FROM %s shadow WHERE EXISTS (SELECT FROM (%s) locator WHERE %s)"
-        .formatted(
-            partition.getShadowTable(),
-            mapping.locator().applyTo("SELECT * FROM " + entries),
-            mapping.buildLocatorMatch("shadow", "locator"));
-  }
-
-  /** Deletes the shadow rows of updated and deleted keys. An inserted key has no shadow row yet. */
-  String buildIndexedDelete(String entries) {
+  String buildCollisionSearch() {
     return """
-    DELETE FROM %1$s WHERE ctid = ANY (ARRAY(
-      SELECT matched.ctid FROM (SELECT DISTINCT * FROM (%2$s) converted) locator,
-        LATERAL (SELECT ctid FROM %1$s shadow WHERE %3$s OFFSET 0) matched))
+    SELECT ROW(%2$s)::text FROM (
+      SELECT %2$s, sum(%3$s) AS %3$s FROM (
+        SELECT converted.*, coalesce(source.%3$s, 0) AS %3$s FROM %1$s source, LATERAL (%4$s) converted
+        UNION ALL SELECT converted.*, -1 FROM (%5$s) source, LATERAL (%4$s) converted) effects
+      GROUP BY %2$s) locator
+    WHERE %3$s + (SELECT count(*) FROM %6$s) > 0 LIMIT 1
     """
         .formatted(
-            partition.getShadowTable(),
-            mapping
-                .locator()
-                .applyTo("SELECT * FROM " + entries + " WHERE " + CaptureTriggers.DELTA + " <= 0"),
-            mapping.buildLocatorMatch("shadow", "locator"));
+            partition.getLogTable(),
+            joinIdentifiers(getMapping().locator().columns()),
+            DELTA,
+            getMapping().locator().applyTo("SELECT source.*"),
+            buildLoggedRows(partition.getLogTable()),
+            buildShadowLookup());
   }
 
   /**
-   * Selects the visible row versions that the {@code entries} which satisfy {@code condition}
-   * created. A lookup by ctid avoids the index; the key comparison excludes another row that has
-   * since reused the ctid.
+   * Scans a shadow without indexes for the copies of updated and deleted rows, and returns a tid
+   * array for each batch of them.
+   *
+   * @param minCopyCount 2 selects only the rows that moved between chunks and were copied by both
    */
-  String buildLoggedRowQuery(String entries, String condition) {
+  String buildStaleRowBatches(int minCopyCount) {
     return """
-    SELECT live.* FROM (SELECT DISTINCT %1$s, %2$s FROM %3$s WHERE %4$s ORDER BY 1) logged,
-      LATERAL (SELECT * FROM %5$s version WHERE ctid = logged.%1$s OFFSET 0) live
-    WHERE %6$s
+    SELECT array_agg(location)::text FROM (
+      SELECT location, div(sum(weight) OVER (ORDER BY location), %d) AS batch FROM (
+        SELECT shadow.ctid AS location, 1 + %s / %d AS weight, count(*) OVER (PARTITION BY %s) AS copy_count
+        FROM %s shadow WHERE EXISTS (SELECT FROM (%s) locator WHERE %s)) copies
+      WHERE copy_count >= %d) stale
+    GROUP BY batch ORDER BY batch
     """
         .formatted(
-            CaptureTriggers.LOCATION,
-            Sql.joinIdentifiers(mapping.sourceKey()),
+            BATCH_WEIGHT,
+            lineage.buildShadowRowSize("shadow"),
+            BYTES_PER_WEIGHT,
+            joinIdentifiers(getMapping().locator().columns()),
+            partition.getShadowTable(),
+            getMapping().locator().applyTo(buildEntries("coalesce(" + DELTA + ", 0) <= 0")),
+            getMapping().buildLocatorMatch("shadow", "locator"),
+            minCopyCount);
+  }
+
+  /**
+   * Selects the visible live rows of the relation {@code entries}. If the locator of a row can
+   * change, only the versions that these entries created belong to them; the key comparison
+   * excludes another row that has since reused a ctid.
+   */
+  String buildLoggedRows(String entries) {
+    String keyMatch = getMapping().buildSourceKeyMatch("live", "logged");
+    boolean usesIndex = lineage.preservesKey();
+    return """
+    SELECT live.*, row_number() OVER () AS lockstep_row_number, lockstep_only_updated, lockstep_toast_unchanged
+    FROM (SELECT %1$s, array_agg(%2$s) AS %2$s, bool_and(coalesce(%3$s, 0) = 0) AS lockstep_only_updated,
+            bool_and(%3$s IS NULL) AS lockstep_toast_unchanged
+          FROM %4$s GROUP BY %1$s ORDER BY %1$s) logged,
+      LATERAL (SELECT * FROM %5$s live WHERE %6$s OFFSET 0) live
+    WHERE %7$s
+    """
+        .formatted(
+            joinIdentifiers(getMapping().sourceKey()),
+            LOCATION,
+            DELTA,
             entries,
-            condition,
             partition.getLiveTable(),
-            mapping.buildSourceKeyMatch("live", "logged"));
+            usesIndex ? keyMatch : "ctid = ANY (logged." + LOCATION + ")",
+            usesIndex ? "true" : keyMatch);
   }
 
-  private String buildReplay(String filter, String delete) {
-    String insert =
-        mapping.buildInsert(
-            partition.getShadowTable(),
-            buildLoggedRowQuery("entries", "(SELECT count(*) FROM removed) >= 0"));
-    return REPLAY.formatted(partition.getLogTable(), filter, delete, insert, CaptureTriggers.DELTA);
+  /** The window frame includes the peers of a row, so equal locators share a batch. */
+  private String buildKeyWeights(boolean hasToast) {
+    String weight = "count(*)" + (hasToast ? " + " + buildValueWeight() : "");
+    return """
+    SELECT %1$s AS weight, div(sum(%1$s) OVER (ORDER BY %2$s) - 1, %3$d) AS batch,
+      string_agg('"' || entry.ctid || '"', ',') FILTER (WHERE entry.tableoid = %4$s::regclass) AS main,
+      string_agg('"' || entry.ctid || '"', ',') FILTER (WHERE entry.tableoid <> %4$s::regclass) AS alternate
+    FROM %5$s entry, LATERAL (%6$s) locator GROUP BY %2$s, %7$s
+    """
+        .formatted(
+            weight,
+            qualifyColumns("locator", getMapping().locator().columns()),
+            BATCH_WEIGHT,
+            quoteLiteral(partition.getLogTable()),
+            partition.getLogTable(),
+            getMapping().locator().applyTo("SELECT entry.*"),
+            qualifyColumns("entry", getMapping().sourceKey()));
+  }
+
+  /** An update that changed no out-of-line value reads only the values that need a conversion. */
+  private String buildValueWeight() {
+    return """
+    coalesce((SELECT CASE WHEN bool_and(entry.%s IS NULL) AND EXISTS (SELECT FROM %s) THEN %s ELSE %s END
+      FROM %s live WHERE %s) / %d, 0)
+    """
+        .formatted(
+            DELTA,
+            buildShadowLookup(),
+            lineage.buildConvertedSize("live"),
+            lineage.buildLiveRowSize("live"),
+            partition.getLiveTable(),
+            getMapping().buildSourceKeyMatch("live", "entry"),
+            BYTES_PER_WEIGHT);
+  }
+
+  private String buildEntries(String filter) {
+    return "SELECT * FROM " + partition.getLogTable() + " WHERE " + filter;
+  }
+
+  private String buildStaleLocations(String entryQuery) {
+    return "SELECT matched.ctid FROM (SELECT DISTINCT * FROM (%s) converted) locator, %s"
+        .formatted(getMapping().locator().applyTo(entryQuery), buildShadowLookup());
+  }
+
+  private String buildShadowLookup() {
+    return "LATERAL (SELECT ctid FROM %s shadow WHERE %s OFFSET 0) matched"
+        .formatted(partition.getShadowTable(), getMapping().buildLocatorMatch("shadow", "locator"));
+  }
+
+  private RowMapping getMapping() {
+    return lineage.mapping();
+  }
+
+  private static String qualifyColumns(String alias, List<String> columns) {
+    return columns.stream().map(name -> alias + "." + quoteIdentifier(name)).collect(joining(", "));
   }
 }

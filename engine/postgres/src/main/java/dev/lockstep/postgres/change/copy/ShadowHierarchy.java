@@ -104,7 +104,8 @@ final class ShadowHierarchy {
    * Follows a new live partition. It is READY, unless a direct client attached it during the build.
    */
   void addPartition(Connection connection, String name) throws SQLException {
-    Stage stage = checkpoints.lockStage(connection, OPEN_STAGES);
+    CaptureLifecycle capture = new CaptureLifecycle(layout, checkpoints);
+    Stage stage = capture.initializeCapture(connection);
     if (checkpoints.findPartition(connection, name).isPresent()) {
       return;
     }
@@ -134,12 +135,7 @@ final class ShadowHierarchy {
       return;
     }
     ShadowIndexes.buildLocatorIndex(partition, mapping).ifPresent(statements::add);
-    statements.addAll(CaptureTriggers.buildLogStatements(partition, mapping));
-    if (stage == Stage.PREPARED) {
-      statements.addAll(
-          CaptureTriggers.buildMirrorFunctions(connection, layout, mapping, List.of(partition)));
-    }
-    statements.addAll(CaptureTriggers.buildTriggerStatements(partition));
+    statements.add("LOCK TABLE " + partition.getLiveTable() + " IN SHARE ROW EXCLUSIVE MODE");
     statements.add(
         mapping.buildInsert(
             partition.getShadowTable(), "SELECT * FROM " + partition.getLiveTable()));
@@ -154,6 +150,7 @@ final class ShadowHierarchy {
     }
     checkpoints.addPartitions(
         connection, List.of(relation), Map.of(name, fingerprint), PartitionPhase.READY);
+    capture.captureNewPartition(connection, partition);
   }
 
   private static boolean testPartition(

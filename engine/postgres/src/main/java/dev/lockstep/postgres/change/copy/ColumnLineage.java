@@ -1,0 +1,177 @@
+package dev.lockstep.postgres.change.copy;
+
+import static dev.lockstep.core.Sql.quoteIdentifier;
+import static java.util.stream.Collectors.joining;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.plan.RowMapping;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row mapping, and which live column each shadow column repeats. PostgreSQL's planner simplifies
+ * the mapping's expressions; anything but a plain column or a widened integer counts as converted.
+ *
+ * @param columns the columns of the shadow, except the generated ones
+ * @param variableSourceColumns the live columns of variable length
+ */
+@SuppressWarnings("InlineFormatString") // The SQL template is too long to inline.
+record ColumnLineage(RowMapping mapping, List<Column> columns, List<String> variableSourceColumns) {
+  /**
+   * One column of the shadow.
+   *
+   * @param source the live column that has the same value, or null
+   */
+  record Column(
+      String name, @Nullable String source, boolean isVariableLength, boolean isAlwaysIdentity) {}
+
+  private static final String QUERY_COLUMNS =
+      """
+      WITH output AS (
+        SELECT name, plan -> 'Output' ->> (position::integer - 1) AS expression
+        FROM (SELECT ?::jsonb -> 0 -> 'Plan') explained(plan),
+          unnest(?::text[]) WITH ORDINALITY names(name, position)
+        WHERE plan ->> 'Node Type' = 'Function Scan')
+      SELECT target.attname, (
+          SELECT source.attname FROM pg_attribute source,
+            unnest(ARRAY[quote_ident(source.attname), 'lockstep_row.' || quote_ident(source.attname)]) reference
+          WHERE source.attrelid = ?::regclass AND source.attnum > 0 AND (
+            expression = reference AND (source.atttypid, source.atttypmod, source.attcollation)
+              = (target.atttypid, target.atttypmod, target.attcollation)
+            OR expression = format('(%s)::%s', reference, target.atttypid::regtype)
+              AND ARRAY[source.atttypid, target.atttypid]::regtype[] <@ '{int2,int4,int8}')),
+        target.attlen = -1, target.attidentity = 'a'
+      FROM pg_attribute target LEFT JOIN output ON name = target.attname
+      WHERE target.attrelid = ?::regclass AND target.attname = ANY (?::text[]) ORDER BY target.attnum
+      """;
+
+  /**
+   * Assigning a column its own value keeps the TOAST pointer. A value that exceeds the largest
+   * block size is certainly stored out of line.
+   */
+  private static final String KEEP_EQUAL_VALUE =
+      """
+      CASE WHEN (pg_column_size(shadow.%1$s) > 2000 AND converted.%1$s IS NOT NULL) IS NOT TRUE THEN converted.%1$s
+        WHEN pg_column_size(converted.%1$s) > 32768 AND %2$s THEN shadow.%1$s
+        WHEN record_image_eq(ROW(CASE WHEN true THEN shadow.%1$s ELSE converted.%1$s END),
+                             ROW(CASE WHEN false THEN shadow.%1$s ELSE converted.%1$s END)) THEN shadow.%1$s
+        ELSE converted.%1$s END
+      """;
+
+  /** Analyzes {@code mapping}, and qualifies its operators. */
+  static ColumnLineage readLineage(Connection connection, TableLayout layout, RowMapping mapping)
+      throws SQLException {
+    String source =
+        "SELECT * FROM unnest(ARRAY[]::%s[]) lockstep_row".formatted(layout.getLiveTable());
+    String plan =
+        VerbatimSql.queryOne(
+            connection,
+            "EXPLAIN (VERBOSE, FORMAT JSON) " + mapping.verified().applyTo(source),
+            row -> row.getString(1));
+    return new ColumnLineage(
+        mapping.qualifyOperators(connection, layout),
+        Jdbc.queryList(
+            connection,
+            QUERY_COLUMNS,
+            row ->
+                new Column(
+                    row.getString(1), row.getString(2), row.getBoolean(3), row.getBoolean(4)),
+            plan,
+            mapping.verified().columns().toArray(String[]::new),
+            layout.getLiveTable(),
+            layout.getShadowTable(),
+            mapping.row().columns().toArray(String[]::new)),
+        Jdbc.queryList(
+            connection,
+            "SELECT attname FROM pg_attribute WHERE attrelid = ?::regclass AND attlen = -1 AND NOT"
+                + " attisdropped",
+            row -> row.getString(1),
+            layout.getLiveTable()));
+  }
+
+  /**
+   * Returns whether both primary keys have the same values, so that no two rows share a locator.
+   */
+  boolean preservesKey() {
+    List<String> sources =
+        columns.stream()
+            .filter(column -> mapping.locator().columns().contains(column.name()))
+            .map(Column::source)
+            .filter(Objects::nonNull)
+            .toList();
+    return !mapping.requiresLocatorIndex()
+        && sources.size() == mapping.locator().columns().size()
+        && Set.copyOf(sources).equals(Set.copyOf(mapping.sourceKey()));
+  }
+
+  /**
+   * Returns an UPDATE that overwrites rows of {@code shadowTable}, aliased shadow, without storing
+   * their unchanged large values again. It skips a row whose GENERATED ALWAYS identity differs.
+   *
+   * @param from supplies the new values under the alias converted
+   * @param toastUnchanged a condition that no out-of-line value of the live row has changed
+   */
+  String buildUpdate(String shadowTable, String from, String condition, String toastUnchanged) {
+    String assignments =
+        columns.stream()
+            .filter(column -> !column.isAlwaysIdentity())
+            .map(column -> buildAssignment(column, toastUnchanged))
+            .collect(joining(", "));
+    String identityMatch =
+        columns.stream()
+            .filter(Column::isAlwaysIdentity)
+            .map(Column::name)
+            .filter(mapping.verified().columns()::contains)
+            .map(name -> " AND shadow.%1$s = converted.%1$s".formatted(quoteIdentifier(name)))
+            .collect(joining());
+    return "UPDATE %s shadow SET %s FROM %s WHERE %s"
+        .formatted(
+            shadowTable,
+            assignments.isEmpty()
+                ? quoteIdentifier(columns.getFirst().name()) + " = DEFAULT"
+                : assignments,
+            from,
+            assignments.isEmpty() ? "false" : condition + identityMatch);
+  }
+
+  /** Returns an expression for the stored bytes of the variable-length values of a live row. */
+  String buildLiveRowSize(String alias) {
+    return buildSize(alias, variableSourceColumns.stream());
+  }
+
+  /** Like {@link #buildLiveRowSize}, but omits the values that the shadow stores unconverted. */
+  String buildConvertedSize(String alias) {
+    return buildSize(
+        alias,
+        variableSourceColumns.stream()
+            .filter(name -> columns.stream().noneMatch(column -> name.equals(column.source()))));
+  }
+
+  /** Returns an expression for the stored bytes of the variable-length values of a shadow row. */
+  String buildShadowRowSize(String alias) {
+    return buildSize(alias, columns.stream().filter(Column::isVariableLength).map(Column::name));
+  }
+
+  private static String buildSize(String alias, Stream<String> names) {
+    return names
+        .map(
+            name -> " + coalesce(pg_column_size(%s.%s), 0)".formatted(alias, quoteIdentifier(name)))
+        .collect(joining("", "(0::bigint", ")"));
+  }
+
+  private static String buildAssignment(Column column, String toastUnchanged) {
+    String name = quoteIdentifier(column.name());
+    return name
+        + " = "
+        + (column.isVariableLength()
+            ? KEEP_EQUAL_VALUE.formatted(name, column.source() == null ? "false" : toastUnchanged)
+            : "converted." + name);
+  }
+}

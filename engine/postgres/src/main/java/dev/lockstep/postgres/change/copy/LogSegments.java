@@ -1,0 +1,83 @@
+package dev.lockstep.postgres.change.copy;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.VerbatimSql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Set;
+
+/**
+ * Keeps one partition's log small. VACUUM cannot remove replayed entries while any long query runs,
+ * and Prepare scans the log while it blocks writers. So the trigger alternates between two
+ * segments, and the idle one is truncated. Replay always reads both, so correctness does not depend
+ * on which is active. Not thread-safe.
+ */
+final class LogSegments {
+  private static final long ENTRIES_PER_SEGMENT = 20_000;
+
+  private final BuildContext context;
+  private final PartitionTables partition;
+  private long entriesSinceRotation;
+  private boolean alternateSegmentActive;
+  private boolean truncationPending;
+
+  LogSegments(BuildContext context, PartitionTables partition) {
+    this.context = context;
+    this.partition = partition;
+  }
+
+  /** Counts replayed entries, and rotates or truncates if that is due and needs no lock wait. */
+  void reclaimSpace(long replayedEntryCount) throws SQLException, InterruptedException {
+    entriesSinceRotation += replayedEntryCount;
+    try {
+      if (!truncationPending && entriesSinceRotation >= ENTRIES_PER_SEGMENT) {
+        context.connections().runInTransaction(Durability.ASYNCHRONOUS, this::activateIdleSegment);
+        alternateSegmentActive = !alternateSegmentActive;
+        truncationPending = true;
+        entriesSinceRotation = 0;
+      }
+      if (truncationPending) {
+        truncationPending =
+            !context
+                .connections()
+                .callInTransaction(Durability.ASYNCHRONOUS, this::truncateIfEmpty);
+      }
+    } catch (SQLException failure) {
+      if (!SqlFailures.isLockFailure(failure)) {
+        throw failure;
+      }
+    }
+  }
+
+  private String getIdleSegment() {
+    return alternateSegmentActive ? partition.getLogTable() : partition.getAlternateLogTable();
+  }
+
+  private void activateIdleSegment(Connection connection) throws SQLException {
+    Jdbc.execute(connection, "SET LOCAL lock_timeout = '1ms'");
+    // The function must not return to logging after Prepare has made it mirror.
+    context.checkpoints().lockStage(connection, Set.of(Checkpoints.Stage.BUILDING));
+    if (!context.checkpoints().lockMirroredFlag(connection, partition)) {
+      Jdbc.execute(
+          connection,
+          "CREATE TABLE IF NOT EXISTS %s () INHERITS (%s) WITH (autovacuum_enabled = false)"
+              .formatted(partition.getAlternateLogTable(), partition.getLogTable()));
+      context.getTriggers(connection).startLogging(connection, partition, getIdleSegment());
+    }
+  }
+
+  private boolean truncateIfEmpty(Connection connection) throws SQLException {
+    boolean isEmpty =
+        VerbatimSql.queryOne(
+            connection,
+            "LOCK TABLE ONLY %1$s NOWAIT; SELECT NOT EXISTS (SELECT FROM ONLY %1$s)"
+                .formatted(getIdleSegment()),
+            row -> row.getBoolean(1));
+    if (isEmpty) {
+      Jdbc.execute(connection, "TRUNCATE ONLY " + getIdleSegment());
+    }
+    return isEmpty;
+  }
+}

@@ -1,0 +1,121 @@
+package dev.lockstep.postgres.change.copy;
+
+import static dev.lockstep.core.Sql.quoteLiteral;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.SessionSettings;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.plan.RowMapping;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * Makes the {@link CaptureTriggers} repeat each write on the shadow, in the writer's transaction.
+ * Every method runs in the caller's transaction.
+ */
+@SuppressWarnings("InlineFormatString") // The SQL templates are too long to inline.
+record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
+  /** A writer whose snapshot predates Prepare may not see the shadow copy of a row that it sees. */
+  private static final String MIRROR_BODY =
+      """
+      #variable_conflict use_column
+      DECLARE
+        lockstep_row_count bigint;
+      BEGIN
+        IF %1$s() THEN
+          %2$s
+        ELSIF TG_OP = 'TRUNCATE' THEN
+          %3$s
+        END IF;
+        %4$s
+        IF TG_OP = 'UPDATE' AND %5$s THEN
+          %6$s;
+          GET DIAGNOSTICS lockstep_row_count = ROW_COUNT;
+          IF lockstep_row_count = 1 THEN
+            RETURN NULL;
+          END IF;
+        END IF;
+        IF TG_OP <> 'INSERT' THEN
+          %7$s;
+          GET DIAGNOSTICS lockstep_row_count = ROW_COUNT;
+          IF lockstep_row_count <> 1 THEN
+            %2$s
+          END IF;
+        END IF;
+        IF TG_OP <> 'DELETE' THEN
+          %8$s;
+        END IF;
+        RETURN NULL;
+      END
+      """;
+
+  /**
+   * Each row is mirrored by its own statement. An immediate check of a deferrable constraint would
+   * therefore see only a part of the client's statement.
+   */
+  private static final String DEFER_CONSTRAINTS =
+      """
+      EXECUTE (SELECT coalesce(string_agg(
+          format('SET CONSTRAINTS %%s.%%I DEFERRED', connamespace::regnamespace, conname), ';'), '')
+        FROM pg_catalog.pg_constraint WHERE conrelid = %s::regclass AND condeferrable);
+      """;
+
+  private static final String QUERY_HAS_DEFERRABLE_CONSTRAINT =
+      "SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = ?::regclass AND condeferrable)";
+
+  /** Sets whether every mirror refuses writes. Cached plans hold the value as a constant. */
+  static void setRetired(Connection connection, TableLayout layout, boolean retired)
+      throws SQLException {
+    Jdbc.execute(
+        connection,
+        "CREATE OR REPLACE FUNCTION %s() RETURNS boolean LANGUAGE sql IMMUTABLE RETURN %b"
+            .formatted(getRetiredFunction(layout), retired));
+  }
+
+  /**
+   * Replaces the trigger functions of {@code partitions}. The caller must block their writers and
+   * replay their logs before it commits; a writer sees the new body when it next acquires its lock.
+   */
+  void startMirroring(Connection connection, List<PartitionTables> partitions) throws SQLException {
+    new Checkpoints(layout).recordMirroring(connection, partitions);
+    for (PartitionTables partition : partitions) {
+      Jdbc.execute(connection, buildMirrorFunction(connection, partition));
+    }
+  }
+
+  private String buildMirrorFunction(Connection connection, PartitionTables partition)
+      throws SQLException {
+    RowMapping mapping = lineage.mapping();
+    String shadow = partition.getShadowTable();
+    // Direct DDL can give an adopted table such a constraint later.
+    boolean defersConstraints =
+        layout.sharesNamespace()
+            || Jdbc.queryOne(
+                connection, QUERY_HAS_DEFERRABLE_CONSTRAINT, row -> row.getBoolean(1), shadow);
+    String locator = "(" + mapping.locator().applyTo("SELECT OLD.*") + ") locator";
+    String keyMatch = mapping.buildLocatorMatch("shadow", "locator");
+    return CaptureTriggers.buildFunction(
+        partition.getTriggerFunction(),
+        "SECURITY DEFINER SET enable_seqscan = off SET jit = off "
+            + SessionSettings.buildFunctionClauses()
+            + (layout.sharesNamespace() ? " SET search_path = " + NameBinder.SEARCH_PATH : ""),
+        MIRROR_BODY.formatted(
+            getRetiredFunction(layout),
+            CaptureTriggers.RAISE_SERIALIZATION_FAILURE,
+            CaptureTriggers.REFUSE_TRUNCATE,
+            defersConstraints ? DEFER_CONSTRAINTS.formatted(quoteLiteral(shadow)) : "",
+            new CaptureTriggers(lineage).buildSameKeyCondition(),
+            lineage.buildUpdate(
+                shadow,
+                locator + ", (" + mapping.row().applyTo("SELECT NEW.*") + ") converted",
+                keyMatch,
+                CaptureTriggers.buildToastUnchangedCondition(connection, partition)),
+            "DELETE FROM %s shadow USING %s WHERE %s".formatted(shadow, locator, keyMatch),
+            mapping.buildInsert(shadow, "SELECT NEW.*")));
+  }
+
+  private static String getRetiredFunction(TableLayout layout) {
+    return layout.qualifyWork("is_retired");
+  }
+}

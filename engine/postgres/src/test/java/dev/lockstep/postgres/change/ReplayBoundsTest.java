@@ -1,0 +1,172 @@
+package dev.lockstep.postgres.change;
+
+import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
+import static dev.lockstep.postgres.change.TableFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.postgres.Jdbc;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The size of the transactions that replay, prepare and swap, whatever the size of the data. */
+class ReplayBoundsTest extends CutoverTestBase {
+  private static final String BULK_INSERT =
+      "INSERT INTO t SELECT 0, -i, i FROM generate_series(1, 30000) i";
+  private static final String ADD_LARGE_VALUES =
+      """
+      ALTER TABLE t ADD payload text; ALTER TABLE t ALTER payload SET STORAGE EXTERNAL;
+      INSERT INTO t SELECT 0, -i, i, 0, repeat('a', 1 << 20) FROM generate_series(1, 20) i
+      """;
+
+  @ParameterizedTest
+  @ValueSource(strings = {DDL, "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (day, v)"})
+  void bulkUpdateIsReplayedInBoundedTransactions(String ddl) throws Exception {
+    table.executeOnBoth("DELETE FROM p0; " + BULK_INSERT);
+    ChangeExecution change = table.buildChange(ddl);
+    table.executeOnBoth("UPDATE p0 SET n = 1, v = 30001 + id");
+    waitUntil(() -> queryShadow("SELECT sum(n) FROM %s") == 30_000);
+    assertThat(getLargestTransactionRowCount()).isLessThanOrEqualTo(2_000);
+    table.commitAndCompare(change);
+  }
+
+  @Test
+  void largeValuesAreReplayedInBoundedTransactions() throws Exception {
+    table.executeOnBoth(ADD_LARGE_VALUES);
+    ChangeExecution change = table.buildChange(DDL);
+    table.executeOnBoth("UPDATE t SET n = 1, payload = repeat('b', 1 << 20) WHERE id < 0");
+    waitUntil(() -> queryShadow("SELECT sum(n) FROM %s") == 20);
+    assertThat(getLargestTransactionRowCount()).isLessThanOrEqualTo(8);
+    table.commitAndCompare(change);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        DDL,
+        "ALTER TABLE t ALTER id TYPE numeric",
+        "ALTER TABLE t ALTER payload TYPE bytea USING payload::bytea"
+      })
+  void unchangedLargeValuesAreNotStoredAgain(String ddl) throws Exception {
+    table.executeOnBoth(ADD_LARGE_VALUES + "; DELETE FROM t WHERE id < -3");
+    ChangeExecution change = table.buildChange(ddl);
+    List<Long> valueIds = readShadowValueIds();
+    assertThat(valueIds).hasSize(3);
+    Connection client = table.openClient();
+    String increment = table.duplicateStatement("UPDATE t SET n = n + 1 WHERE id < 0");
+    Jdbc.execute(client, increment);
+    waitUntil(() -> queryShadow("SELECT sum(n) FROM %s") == 3);
+    change.prepare(NO_HOOK);
+    Jdbc.execute(client, increment);
+    assertThat(readShadowValueIds()).isEqualTo(valueIds);
+
+    Jdbc.execute(
+        client,
+        table.duplicateStatement("UPDATE t SET payload = repeat('b', 1 << 20) WHERE id = -1")
+            + ";"
+            + increment);
+    assertThat(readShadowValueIds()).filteredOn(valueIds::contains).hasSize(2);
+    table.swapAndCompare(change);
+  }
+
+  @Test
+  void lockTimeoutRepeatsOnlyItsOwnBatch() throws Exception {
+    table.executeOnBoth(BULK_INSERT);
+    ChangeExecution change = table.buildChange(DDL);
+    Connection blocker = table.openSession(POSTGRES.getAgentLogin());
+    blocker.setAutoCommit(false);
+    Jdbc.execute(
+        blocker, "SELECT FROM %s WHERE id = -30000 FOR UPDATE".formatted(getShadowPartition()));
+    table.executeOnBoth("UPDATE t SET n = 1 WHERE id < 0");
+    waitUntil(() -> queryShadow("SELECT sum(n) FROM %s") == 28_000);
+    String waiters = "SELECT virtualtransaction FROM pg_locks WHERE NOT granted";
+    List<String> firstWaiters = table.queryValues(waiters);
+    waitUntil(() -> !firstWaiters.containsAll(table.queryValues(waiters)));
+    assertThat(change.getProgress().ready()).isFalse();
+    blocker.close();
+    table.commitAndCompare(change);
+  }
+
+  @Test
+  void bulkWriteThatCommitsDuringTheLockWaitIsNotReplayedUnderTheLock() throws Exception {
+    table.executeOnBoth(BULK_INSERT);
+    ChangeExecution change = table.buildChange(DDL);
+    Connection writer = table.openTransaction(table.duplicateStatement("UPDATE t SET n = 1"));
+    FutureTask<Boolean> commit =
+        new FutureTask<>(
+            () -> {
+              Jdbc.execute(
+                  writer,
+                  "DO 'BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND relation"
+                      + " = ''t''::regclass) LOOP END LOOP; END'; COMMIT");
+              return true;
+            });
+    Thread.ofVirtual().start(commit);
+    change.prepare(NO_HOOK);
+    commit.get();
+    assertThat(getLargestTransactionRowCount()).isLessThanOrEqualTo(2_000);
+    table.swapAndCompare(change);
+  }
+
+  @Test
+  void voteAndSwapModifyABoundedNumberOfPartitions() throws Exception {
+    table.executeOnBoth(
+        IntStream.range(3, 150)
+            .mapToObj(
+                "CREATE TABLE p%1$d PARTITION OF t FOR VALUES FROM (%1$d) TO (%1$d + 1)"::formatted)
+            .collect(Collectors.joining(";")));
+    ChangeExecution change = table.buildChange(DDL);
+    ConcurrentWriters writers =
+        new ConcurrentWriters(
+            table,
+            2,
+            random ->
+                table.duplicateStatement(
+                    "INSERT INTO t VALUES (%d, 0) ON CONFLICT (day, id) DO UPDATE SET n = t.n + 1"
+                        .formatted(random.nextInt(150))),
+            _ -> false);
+    writers.waitForCommits(200);
+    String functionsPerTransaction =
+        "SELECT count(*) FROM pg_proc WHERE pronamespace = '%s'::regnamespace GROUP BY xmin ORDER BY 1 DESC"
+            .formatted(table.getLayout().workNamespace());
+    change.prepare(NO_HOOK);
+    assertThat(table.queryNumber(functionsPerTransaction)).isLessThanOrEqualTo(64);
+    writers.waitForCommits(200);
+    writers.close();
+    change.swap(NO_HOOK, SwapGate.NONE);
+    assertThat(table.queryNumber(functionsPerTransaction)).isLessThanOrEqualTo(64);
+    table.executeOnBoth("UPDATE t SET n = n + 1; UPDATE p100 SET n = 0");
+    table.compareSwappedChange(change);
+  }
+
+  private List<Long> readShadowValueIds() throws SQLException {
+    String toastTable =
+        table
+            .queryValues(
+                "SELECT reltoastrelid::regclass FROM pg_class WHERE oid = '%s'::regclass"
+                    .formatted(getShadowPartition()))
+            .getFirst();
+    return Jdbc.queryList(
+        table.openSession(POSTGRES.getAdminLogin()),
+        "SELECT DISTINCT chunk_id FROM " + toastTable + " ORDER BY 1",
+        row -> row.getLong(1));
+  }
+
+  private long getLargestTransactionRowCount() throws SQLException {
+    return queryShadow("SELECT count(*) FROM %s WHERE n > 0 GROUP BY xmin ORDER BY 1 DESC");
+  }
+
+  private long queryShadow(String template) throws SQLException {
+    return table.queryNumber(template.formatted(getShadowPartition()));
+  }
+
+  private String getShadowPartition() {
+    return table.getLayout().qualifyShadow("p0");
+  }
+}
