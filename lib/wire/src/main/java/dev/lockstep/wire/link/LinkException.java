@@ -9,6 +9,8 @@ public final class LinkException extends RuntimeException {
   public enum Kind {
     /** Not executed: its versions are outdated. The transaction remains open. */
     STALE,
+    /** Not executed: its snapshot barrier failed. The transaction remains open. */
+    SNAPSHOT_LOST,
     /** Not committed, and the shard's part of the transaction is rolled back. */
     ABORTED,
     /** Not executed: the shard is at a connection or queue limit. */
@@ -42,6 +44,11 @@ public final class LinkException extends RuntimeException {
 
   public Kind getKind() {
     return kind;
+  }
+
+  /** Returns whether the session and its transaction can continue. */
+  public boolean keepsTransaction() {
+    return kind == Kind.STALE || kind == Kind.SNAPSHOT_LOST;
   }
 
   static LinkException decode(Message message) {

@@ -3,6 +3,7 @@ package dev.lockstep.wire.link;
 import dev.lockstep.wire.PayloadReader;
 import dev.lockstep.wire.PayloadWriter;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -12,15 +13,15 @@ import java.util.stream.Collectors;
  * link id.
  *
  * <p>On a <em>session link</em> the agent answers requests in order, each with PostgreSQL's
- * messages up to ReadyForQuery, or up to a {@link #FAILURE}. After a failure other than STALE it
- * executes nothing more on that link. On a <em>write link</em> replies carry request ids and have
- * no order.
+ * messages up to ReadyForQuery, or up to a {@link #FAILURE}. After a failure that ends the
+ * transaction it executes nothing more on that link. On a <em>write link</em> replies carry request
+ * ids and have no order.
  */
 public final class LinkProtocol {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
-  /** The oldest version that an agent accepts. It has no heartbeats. */
-  public static final int OLDEST_VERSION = 1;
+  /** The oldest version that an agent accepts. It has no snapshot barriers. */
+  public static final int OLDEST_VERSION = 2;
 
   public static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
@@ -41,8 +42,8 @@ public final class LinkProtocol {
   public static final byte PING = 'g';
 
   /**
-   * From the agent: the reply to the first message, unless that is a {@link #FAILURE}. Since
-   * version 2 it carries the number of sessions that the shard can serve at once.
+   * From the agent: the reply to the first message, unless that is a {@link #FAILURE}. It carries
+   * the number of sessions that the shard can serve at once.
    */
   public static final byte LINK_ACCEPTED = 'a';
 
@@ -52,7 +53,10 @@ public final class LinkProtocol {
   /** Session link: the settings of the following requests. No response. */
   public static final byte SETTINGS = 'S';
 
-  /** Session link: the client of the following requests. No response. */
+  /**
+   * Session link: the client of the following requests and, since version 3, the number of its
+   * other sessions. No response.
+   */
   public static final byte CLIENT_ID = 'i';
 
   /** Session link: keeps one PostgreSQL connection until the link closes. No response. */
@@ -73,11 +77,31 @@ public final class LinkProtocol {
   /** Session link: the template of a COPY statement. PostgreSQL's COPY messages follow. */
   public static final byte COPY = 'Y';
 
-  /** Session link: a {@link TransactionAction} and its argument. */
+  /**
+   * Session link: a {@link TransactionAction}, its argument and, since version 3, the written
+   * shards.
+   */
   public static final byte END_TRANSACTION = 'T';
 
   /** Session link: the global id of a transaction that every shard has committed. No response. */
   public static final byte DELETE_DECISION = 'G';
+
+  /** Session link: whether to wait for a connection. The command tag is empty if there is none. */
+  public static final byte RESERVE_CONNECTION = 'R';
+
+  /** Session link: a {@link BarrierRequest}, which also reserves a connection, or its reply. */
+  public static final byte BARRIER = 'B';
+
+  /** Session link: the number of statements whose snapshots the barrier covers. No response. */
+  public static final byte RELEASE_BARRIER_AFTER = 'n';
+
+  /** Session link: whether the connection stays reserved. No response. */
+  public static final byte RELEASE_BARRIER = 'b';
+
+  /**
+   * The row limit of an {@link #EXECUTE} that takes the snapshot and leaves the portal suspended.
+   */
+  public static final int BIND_ONLY = -1;
 
   /** Write link: slot index, template, settings. No response. */
   public static final byte DEFINE_TEMPLATE = 'P';
@@ -103,5 +127,9 @@ public final class LinkProtocol {
   static void encodeSettings(PayloadWriter payload, Map<String, String> settings) {
     payload.writeShort(settings.size());
     settings.forEach((name, value) -> payload.writeString(name).writeString(value));
+  }
+
+  public static BitSet decodeShardIds(PayloadReader payload) {
+    return BitSet.valueOf(payload.readBytes(payload.readInt()));
   }
 }

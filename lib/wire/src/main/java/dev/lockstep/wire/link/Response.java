@@ -65,8 +65,7 @@ public final class Response {
       receiveMessage();
     }
     nextMessage = null;
-    if (failure instanceof LinkException linkFailure
-        && linkFailure.getKind() != LinkException.Kind.STALE) {
+    if (failure instanceof LinkException linkFailure && !linkFailure.keepsTransaction()) {
       throw linkFailure;
     }
   }

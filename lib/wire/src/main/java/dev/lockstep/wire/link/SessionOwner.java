@@ -13,9 +13,9 @@ public interface SessionOwner {
 
   void handleNotice(Message notice);
 
-  /** Returns whether the client holds a session on any shard. */
-  default boolean hasOpenSession() {
-    return false;
+  /** Returns the number of sessions that the client holds on all shards. */
+  default int countOpenSessions() {
+    return 0;
   }
 
   /**

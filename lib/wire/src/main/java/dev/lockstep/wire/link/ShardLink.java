@@ -54,7 +54,7 @@ public final class ShardLink implements AutoCloseable {
 
   /** Returns a session for exclusive use; closing it returns its connection to the pool. */
   public ShardSession openSession(SessionOwner owner) {
-    return new ShardSession(this, sessionLinks.acquireLink(!owner.hasOpenSession()), owner);
+    return new ShardSession(this, sessionLinks.acquireLink(owner.countOpenSessions() == 0), owner);
   }
 
   /**
@@ -134,9 +134,7 @@ public final class ShardLink implements AutoCloseable {
       if (reply.type() != LinkProtocol.LINK_ACCEPTED) {
         throw new IOException(LinkException.decode(reply).getMessage());
       }
-      if (reply.body().length > 0) {
-        sessionLinks.raiseCapacity(reply.openPayload().readInt());
-      }
+      sessionLinks.raiseCapacity(reply.openPayload().readInt());
       socket.setSoTimeout(0);
       return new LinkConnection(linkId, socket, reader, tls.getOutputStream());
     } catch (IOException failure) {

@@ -9,7 +9,9 @@ import dev.lockstep.wire.MessageWriter;
 import dev.lockstep.wire.PostgresException;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ public final class ShardSession implements AutoCloseable {
   private final LinkConnection connection;
   private final SessionOwner owner;
   private final MessageWriter writer;
+  private final int heldSessionCount;
   private final Deque<Response> pendingResponses = new ArrayDeque<>();
 
   /** Set by the first of close and cancel: a cancelled link must not serve another client. */
@@ -46,6 +49,10 @@ public final class ShardSession implements AutoCloseable {
   private boolean inTransaction;
   private boolean transactionIdAssigned;
   private boolean reusable = true;
+
+  /** The statements to send before the agent has released its barrier and its reservation. */
+  private int unsentStatementCount;
+
   private volatile boolean closed;
 
   ShardSession(ShardLink link, SessionLinkPool.Lease lease, SessionOwner owner) {
@@ -54,7 +61,23 @@ public final class ShardSession implements AutoCloseable {
     this.connection = lease.connection();
     this.owner = owner;
     this.writer = new MessageWriter(connection.output());
-    writer.beginMessage(LinkProtocol.CLIENT_ID).writeLong(owner.getClientId()).endMessage();
+    this.heldSessionCount = owner.countOpenSessions();
+    writer
+        .beginMessage(LinkProtocol.CLIENT_ID)
+        .writeLong(owner.getClientId())
+        .writeInt(heldSessionCount)
+        .endMessage();
+  }
+
+  public static BitSet collectShardIds(List<ShardSession> sessions) {
+    BitSet shardIds = new BitSet();
+    sessions.forEach(session -> shardIds.set(session.getShardId()));
+    return shardIds;
+  }
+
+  /** Returns the number of sessions that the client held when it opened this one. */
+  int getHeldSessionCount() {
+    return heldSessionCount;
   }
 
   public int getShardId() {
@@ -123,10 +146,46 @@ public final class ShardSession implements AutoCloseable {
 
   /** Sends the request at once. */
   public Response endTransaction(TransactionAction action, String argument) {
+    return endTransaction(action, argument, new BitSet());
+  }
+
+  /** Sends one step of a two-phase commit on {@code shardIds} at once. */
+  public Response endTransaction(TransactionAction action, String argument, BitSet shardIds) {
     writer
         .beginMessage(LinkProtocol.END_TRANSACTION)
         .writeString(action.name())
-        .writeString(argument);
+        .writeString(argument)
+        .writeValue(shardIds.toByteArray());
+    return sendRequest();
+  }
+
+  Response reserveConnection(boolean waits) {
+    unsentStatementCount = 1;
+    writer.beginMessage(LinkProtocol.RESERVE_CONNECTION).writeBoolean(waits);
+    return sendRequest();
+  }
+
+  Response pollBarrier(BarrierRequest request) {
+    unsentStatementCount = 1;
+    request.encode(writer.beginMessage(LinkProtocol.BARRIER));
+    return sendRequest();
+  }
+
+  void releaseBarrierAfter(int statementCount) {
+    unsentStatementCount = statementCount;
+    writer.beginMessage(LinkProtocol.RELEASE_BARRIER_AFTER).writeInt(statementCount).endMessage();
+  }
+
+  /** Releases the barrier, and optionally the connection, of statements that will not be sent. */
+  public void releaseBarrier(boolean keepsConnection) {
+    if (unsentStatementCount > 0) {
+      unsentStatementCount = keepsConnection ? 1 : 0;
+      writer.beginMessage(LinkProtocol.RELEASE_BARRIER).writeBoolean(keepsConnection).endMessage();
+      flush();
+    }
+  }
+
+  private Response sendRequest() {
     Response response = endRequest();
     flush();
     return response;
@@ -169,6 +228,9 @@ public final class ShardSession implements AutoCloseable {
       LinkProtocol.encodeSettings(writer.beginMessage(LinkProtocol.SETTINGS), settings);
       writer.endMessage();
       sentSettings = settings;
+    }
+    if (unsentStatementCount > 0 && template.versions().dependsOnCatalog()) {
+      unsentStatementCount--;
     }
     template.encode(writer.beginMessage(type));
   }
@@ -221,7 +283,7 @@ public final class ShardSession implements AutoCloseable {
   }
 
   private LinkException failResponse(LinkException failure) {
-    reusable &= failure.getKind() == LinkException.Kind.STALE;
+    reusable &= failure.keepsTransaction();
     pendingResponses.remove();
     return failure;
   }
@@ -266,6 +328,7 @@ public final class ShardSession implements AutoCloseable {
     if (closed) {
       return;
     }
+    releaseBarrier(false);
     closed = true;
     if (reservedBytes > 0) {
       owner.reserveMemory(-reservedBytes);

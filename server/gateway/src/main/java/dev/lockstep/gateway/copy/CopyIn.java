@@ -115,6 +115,7 @@ public final class CopyIn {
   }
 
   private ShardCopy startCopy(int shardId) {
+    session.getTransaction().getParticipants().markAppendOnly();
     ShardSession shardSession = session.getTransaction().getParticipants().getWriteSession(shardId);
     // Partitions can change during a long COPY; its schema version cannot.
     Versions versions =

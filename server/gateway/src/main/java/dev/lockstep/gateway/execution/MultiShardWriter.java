@@ -50,6 +50,9 @@ final class MultiShardWriter {
                 insert,
                 context,
                 batch -> {
+                  if (query.access() == Access.APPEND) {
+                    participants.markAppendOnly();
+                  }
                   executeBatch(batch);
                   participants.markAttemptApplied();
                 });
@@ -80,6 +83,8 @@ final class MultiShardWriter {
   }
 
   private void executeBatch(Route route) {
+    participants.joinForWrites(
+        Route.getWriteStatements(route).stream().map(ShardStatement::shardId).toList());
     int firstRowIndex = rows.size();
     Map<Integer, Integer> pendingBytes = new HashMap<>();
     for (ShardStatement target : Route.getWriteStatements(route)) {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Routes and runs the SELECT, INSERT, UPDATE and DELETE statements of one session. */
@@ -110,6 +111,13 @@ final class QueryExecutor {
           .getParticipants()
           .markSequenceUse(shardId -> mayUseSequence(execution.getTraits(), query.plan(), shardId));
     }
+    if (route instanceof Route.CrossShard read) {
+      transaction.getParticipants().joinForQuery(getReadShardIds(read));
+    } else if (route instanceof Route.InsertSelect insert) {
+      transaction.getParticipants().joinForQuery(getReadShardIds(insert.source()));
+    } else if (query.access() == Access.APPEND && query.batchKey() != null) {
+      transaction.getParticipants().markAppendOnly();
+    }
     Result result;
     try {
       result =
@@ -134,6 +142,10 @@ final class QueryExecutor {
       transaction.getParticipants().commitShards();
     }
     return result;
+  }
+
+  private static List<Integer> getReadShardIds(Route.CrossShard read) {
+    return Stream.concat(read.getShardIds().stream(), Stream.of(read.getMergeShardId())).toList();
   }
 
   /** Views and routines, which can call nextval, exist on shard 0 and on adopted servers. */
@@ -197,6 +209,7 @@ final class QueryExecutor {
       return null;
     }
     participants.completeDeferredWrites();
+    participants.joinForQuery(List.of(shardId));
     boolean mayWrite =
         query.access() != Access.READ
             || (traits.callsUnknownFunction() && shardId == Session.HOME_SHARD_ID);

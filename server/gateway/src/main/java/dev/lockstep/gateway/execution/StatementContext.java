@@ -37,6 +37,20 @@ record StatementContext(Session session, Versions versions) implements QueryCont
   }
 
   @Override
+  public void synchronizeSnapshots(List<Integer> shardIds, @Nullable ShardSession scratch) {
+    session
+        .getTransaction()
+        .getParticipants()
+        .getSnapshot()
+        .synchronizeStatements(shardIds, scratch);
+  }
+
+  @Override
+  public boolean hasLostSnapshot() {
+    return session.hasLostSnapshot();
+  }
+
+  @Override
   public ShardSession openScratchSession(int shardId) {
     return session.openShardSession(shardId);
   }

@@ -10,6 +10,7 @@ import dev.lockstep.wire.Field;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -67,6 +68,7 @@ final class CrossShardRead {
   private RowCursor openStream(ReadPlan.Stream stream) {
     Window window = stream.shardQuery().rowLimit().evaluateWindow(route.evaluator());
     String sql = window.limitQuery(stream.shardQuery().sql());
+    context.synchronizeSnapshots(route.getShardIds(), null);
     List<ShardPortal> portals =
         openPortals(route.getShardIds(), sql, getFormats(stream.sortKeys().size()), fetchSize);
     return new RowCursor(fields, portals, stream.sortKeys(), window, null);
@@ -80,13 +82,16 @@ final class CrossShardRead {
 
   private List<ShardPortal> openPortals(
       List<Integer> shardIds, String sql, Formats formats, int maxBatchSize) {
-    Access access = route.query().syntax().locksRows() ? Access.WRITE : Access.READ;
-    BoundStatement statement =
-        binder.bindTemplate(binder.createTemplate(sql, access, repeated), formats);
+    BoundStatement statement = bindShardQuery(sql, formats);
     int batchSize = ShardPortal.getBatchSize(maxBatchSize, shardIds.size());
     return context.getSessions(shardIds, batchSize > 0).stream()
         .map(session -> new ShardPortal(session, statement, batchSize))
         .toList();
+  }
+
+  private BoundStatement bindShardQuery(String sql, Formats formats) {
+    Access access = route.query().syntax().locksRows() ? Access.WRITE : Access.READ;
+    return binder.bindTemplate(binder.createTemplate(sql, access, repeated), formats);
   }
 
   private RowCursor openMerge(ReadPlan.Merge merge) {
@@ -107,15 +112,61 @@ final class CrossShardRead {
   }
 
   private List<String> collectSources(ReadPlan.Merge merge, FragmentCollector collector) {
+    List<String> queries =
+        merge.fragments().stream()
+            .map(ReadPlan.Fragment::shardQuery)
+            .map(
+                query -> query.rowLimit().evaluateWindow(route.evaluator()).limitQuery(query.sql()))
+            .toList();
+    synchronizeFragments(collector);
+    List<List<ShardPortal>> portals = new ArrayList<>();
+    for (String sql : queries) {
+      List<Integer> shardIds = route.shardIdsBySource().get(portals.size());
+      portals.add(
+          queries.size() == 1
+              ? openPortals(shardIds, sql, Formats.BINARY, 0)
+              : bindPortals(shardIds, sql));
+    }
     List<String> sources = new ArrayList<>();
     for (ReadPlan.Fragment fragment : merge.fragments()) {
-      ReadPlan.ShardQuery query = fragment.shardQuery();
-      String sql = query.rowLimit().evaluateWindow(route.evaluator()).limitQuery(query.sql());
-      List<Integer> shardIds = route.shardIdsBySource().get(sources.size());
-      RowMerger rows = new RowMerger(openPortals(shardIds, sql, Formats.BINARY, 0), List.of());
-      sources.add(collector.collectFragment(fragment, rows));
+      sources.add(
+          collector.collectFragment(
+              fragment, new RowMerger(portals.get(sources.size()), List.of())));
+    }
+    if (queries.size() > 1) {
+      portals.stream()
+          .flatMap(List::stream)
+          .map(ShardPortal::dropPortal)
+          .toList()
+          .forEach(Response::awaitCompletion);
     }
     return sources;
+  }
+
+  private List<ShardPortal> bindPortals(List<Integer> shardIds, String sql) {
+    BoundStatement statement = bindShardQuery(sql, Formats.BINARY);
+    return context.getSessions(shardIds, true).stream()
+        .map(session -> ShardPortal.bindPortal(session, statement))
+        .toList();
+  }
+
+  /**
+   * A final query that reads unpartitioned tables needs the fragments' snapshot too. The merge
+   * shard keeps its barrier until then; if that has failed, the merge tables' session takes the
+   * snapshot early.
+   */
+  private void synchronizeFragments(FragmentCollector collector) {
+    List<Integer> shardIds = new ArrayList<>();
+    route.shardIdsBySource().forEach(shardIds::addAll);
+    ShardSession scratch = null;
+    if (route.query().hasUnmanagedRelations()) {
+      if (context.hasLostSnapshot() && !requiresClientSession()) {
+        scratch = collector.openTables().beginRepeatableRead();
+      } else {
+        shardIds.add(route.getMergeShardId());
+      }
+    }
+    context.synchronizeSnapshots(shardIds, scratch);
   }
 
   private RowCursor openFinalQuery(String sql, FragmentCollector collector) {
@@ -145,7 +196,17 @@ final class CrossShardRead {
       }
     }
     List<ShardPortal> portals = List.of(new ShardPortal(session, statement, fetchSize));
-    return new RowCursor(fields, portals, List.of(), new Window(0, Long.MAX_VALUE), tables);
+    RowCursor cursor =
+        new RowCursor(fields, portals, List.of(), new Window(0, Long.MAX_VALUE), tables);
+    if (tables != null && route.query().hasUnmanagedRelations() && !context.hasLostSnapshot()) {
+      // This replaces the final query as the last statement of the client session's barrier.
+      context
+          .getSessions(List.of(route.getMergeShardId()), false)
+          .getFirst()
+          .executeStatement(binder.bindStatement("SELECT WHERE false", Formats.TEXT))
+          .awaitCompletion();
+    }
+    return cursor;
   }
 
   private boolean requiresClientSession() {

@@ -42,8 +42,7 @@ final class FragmentCollector {
       bufferedRows.add(row);
       inlineBytes += row.body().length;
       if (bufferedRows.size() > maxRowCount || inlineBytes > MAX_INLINE_BYTES) {
-        tables = tables == null ? tablesFactory.get() : tables;
-        return tables.createTable(fragment, binder, bufferedRows, rows);
+        return openTables().createTable(fragment, binder, bufferedRows, rows);
       }
     }
     return "((" + fragment.emptyQuery() + ")" + renderRows(fragment, bufferedRows) + ")";
@@ -76,6 +75,11 @@ final class FragmentCollector {
 
   /** Returns the tables, which the caller must close, or null if no fragment needed one. */
   @Nullable MergeTables getTables() {
+    return tables;
+  }
+
+  MergeTables openTables() {
+    tables = tables == null ? tablesFactory.get() : tables;
     return tables;
   }
 }

@@ -45,6 +45,12 @@ final class MergeTables implements AutoCloseable {
     return session;
   }
 
+  /** Makes the session's first snapshot last until the final query. */
+  ShardSession beginRepeatableRead() {
+    session.executeSql("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ").awaitCompletion();
+    return session;
+  }
+
   /** Copies binary rows to a new table and returns its name. */
   String createTable(
       Fragment fragment, StatementBinder binder, List<Message> firstRows, RowMerger otherRows) {

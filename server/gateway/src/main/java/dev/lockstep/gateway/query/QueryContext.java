@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The client session on whose behalf one cross-shard statement runs. */
 public interface QueryContext extends RoutingContext {
@@ -23,6 +24,18 @@ public interface QueryContext extends RoutingContext {
    * @param needsTransaction whether they must be in a transaction even in autocommit mode
    */
   List<ShardSession> getSessions(List<Integer> shardIds, boolean needsTransaction);
+
+  /**
+   * Makes the next statements of {@link #getSessions} see each cross-shard transaction on all
+   * shards or on none. Cross-shard commits wait until those statements are bound.
+   *
+   * @param shardIds the shard of each statement
+   * @param scratch a scratch session in REPEATABLE READ that takes its snapshot with them
+   */
+  void synchronizeSnapshots(List<Integer> shardIds, @Nullable ShardSession scratch);
+
+  /** Returns whether an earlier attempt of the statement has lost its snapshot barrier. */
+  boolean hasLostSnapshot();
 
   /** Opens a session with the client's settings, outside its transaction. The caller closes it. */
   ShardSession openScratchSession(int shardId);

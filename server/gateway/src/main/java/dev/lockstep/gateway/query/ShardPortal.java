@@ -2,6 +2,7 @@ package dev.lockstep.gateway.query;
 
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.LinkProtocol;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import java.util.ArrayDeque;
@@ -32,6 +33,20 @@ final class ShardPortal {
     this.batchSize = batchSize;
     this.response = session.openPortal(statement, name, batchSize);
     session.flush();
+  }
+
+  /** Takes the statement's snapshot now and runs it at the first read. Requires a transaction. */
+  static ShardPortal bindPortal(ShardSession session, BoundStatement statement) {
+    ShardPortal portal = new ShardPortal(session, statement, LinkProtocol.BIND_ONLY);
+    portal.setBatchSize(0);
+    return portal;
+  }
+
+  /** Frees a portal of {@link #bindPortal} after its last row. */
+  Response dropPortal() {
+    Response closing = session.closePortal(name);
+    session.flush();
+    return closing;
   }
 
   /** Returns the rows to request from each of {@code portalCount} shards for one client fetch. */

@@ -7,6 +7,7 @@ import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.TransactionAction;
+import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import org.slf4j.Logger;
@@ -25,16 +26,21 @@ record AtomicCommit(Session session) {
     if (writers.size() == 1) {
       awaitDecision(writers.getFirst().endTransaction(TransactionAction.COMMIT, ""));
     } else if (writers.size() > 1) {
-      commitInTwoPhases(writers.getFirst(), writers.subList(1, writers.size()));
+      commitInTwoPhases(
+          writers.getFirst(),
+          writers.subList(1, writers.size()),
+          ShardSession.collectShardIds(writers));
     }
   }
 
-  private void commitInTwoPhases(ShardSession decider, List<ShardSession> others) {
+  private void commitInTwoPhases(ShardSession decider, List<ShardSession> others, BitSet shardIds) {
     String commitToken = UUID.randomUUID().toString();
     GlobalTransactionId globalId = GlobalTransactionId.fromToken(decider.getShardId(), commitToken);
     try {
-      sendToAll(others, TransactionAction.PREPARE, globalId).forEach(Response::awaitCompletion);
-      awaitDecision(decider.endTransaction(TransactionAction.COMMIT_WITH_DECISION, commitToken));
+      sendToAll(others, TransactionAction.PREPARE, globalId, shardIds)
+          .forEach(Response::awaitCompletion);
+      awaitDecision(
+          decider.endTransaction(TransactionAction.COMMIT_WITH_DECISION, commitToken, shardIds));
     } catch (LinkException failure) {
       rollBackPrepared(others, globalId);
       throw failure;
@@ -50,7 +56,8 @@ record AtomicCommit(Session session) {
       throw error;
     }
     long startNanos = System.nanoTime();
-    List<Response> responses = sendToAll(others, TransactionAction.COMMIT_PREPARED, globalId);
+    List<Response> responses =
+        sendToAll(others, TransactionAction.COMMIT_PREPARED, globalId, shardIds);
     for (int index = 0; index < others.size(); index++) {
       try {
         responses.get(index).awaitCompletion();
@@ -63,9 +70,12 @@ record AtomicCommit(Session session) {
   }
 
   private static List<Response> sendToAll(
-      List<ShardSession> sessions, TransactionAction action, GlobalTransactionId globalId) {
+      List<ShardSession> sessions,
+      TransactionAction action,
+      GlobalTransactionId globalId,
+      BitSet shardIds) {
     return sessions.stream()
-        .map(shardSession -> shardSession.endTransaction(action, globalId.toString()))
+        .map(shardSession -> shardSession.endTransaction(action, globalId.toString(), shardIds))
         .toList();
   }
 

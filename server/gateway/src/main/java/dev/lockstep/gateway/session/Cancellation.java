@@ -45,9 +45,9 @@ public final class Cancellation {
     shardSessions.add(shardSession);
   }
 
-  synchronized boolean hasOpenSession() {
+  synchronized int countOpenSessions() {
     shardSessions.removeIf(ShardSession::isClosed);
-    return !shardSessions.isEmpty();
+    return shardSessions.size();
   }
 
   synchronized void closeSessions() {

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.ConnectionReservation;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.TransactionAction;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +48,8 @@ public final class Participants {
   private final Map<Integer, Participant> participants = new TreeMap<>();
   private final List<String> controlStatements = new ArrayList<>();
   private @Nullable IntPredicate attemptSequenceShards;
+  private @Nullable TransactionSnapshot snapshot;
+  private boolean attemptReadsRows = true;
   private int attempt;
   private int attemptWriteCount;
   private boolean attemptUndoable = true;
@@ -56,12 +60,52 @@ public final class Participants {
 
   /** Returns the session on a shard, in a transaction block if {@code needsTransaction}. */
   public ShardSession getSession(int shardId, boolean needsTransaction) {
-    Participant participant = participants.get(shardId);
-    if (participant == null) {
-      participant = joinShard(shardId);
+    if (requiresSnapshot()) {
+      getSnapshot().addShards(List.of(shardId));
     }
-    session.getCancellation().checkNotRequested();
-    participant.lastAttempt = attempt;
+    return beginSession(shardId, needsTransaction);
+  }
+
+  /**
+   * Declares that the current attempt only appends rows, so its shards' snapshots do not matter.
+   */
+  public void markAppendOnly() {
+    attemptReadsRows = false;
+  }
+
+  private boolean requiresSnapshot() {
+    return attemptReadsRows && session.getTransaction().isRepeatableRead();
+  }
+
+  public TransactionSnapshot getSnapshot() {
+    if (snapshot == null) {
+      snapshot = new TransactionSnapshot(session, this);
+      session.getTransaction().addEndListener(snapshot::endTransaction);
+    }
+    return snapshot;
+  }
+
+  /** Must precede a query on {@code shardIds}, so that they join a snapshot together. */
+  public void joinForQuery(Collection<Integer> shardIds) {
+    if (requiresSnapshot()) {
+      getSnapshot().addQueryShards(shardIds);
+    }
+  }
+
+  /** Must precede writes that run concurrently on {@code shardIds}. */
+  public void joinForWrites(Collection<Integer> shardIds) {
+    joinForQuery(shardIds);
+    List<Integer> joiningIds =
+        shardIds.stream().filter(shardId -> !hasJoined(shardId)).distinct().sorted().toList();
+    if (joiningIds.size() > 1) {
+      ConnectionReservation.reserveConnections(joiningIds.stream().map(this::joinShard).toList());
+    }
+  }
+
+  /** Like {@link #getSession}, without regard to snapshots. */
+  ShardSession beginSession(int shardId, boolean needsTransaction) {
+    joinShard(shardId);
+    Participant participant = requireNonNull(participants.get(shardId));
     participant.mayHaveUsedSequence |=
         attemptSequenceShards != null && attemptSequenceShards.test(shardId);
     if ((needsTransaction || participant.mayHaveUsedSequence) && !participant.inTransaction) {
@@ -80,7 +124,27 @@ public final class Participants {
     return shardSession;
   }
 
-  private Participant joinShard(int shardId) {
+  /** Returns the session on a shard without sending a request. */
+  ShardSession joinShard(int shardId) {
+    Participant participant = participants.get(shardId);
+    if (participant == null) {
+      participant = addParticipant(shardId);
+    }
+    session.getCancellation().checkNotRequested();
+    participant.lastAttempt = attempt;
+    return participant.session;
+  }
+
+  boolean isInTransaction(int shardId) {
+    return requireNonNull(participants.get(shardId)).inTransaction;
+  }
+
+  /** Releases the barriers that a failed statement has left. */
+  void releaseBarriers() {
+    participants.values().forEach(participant -> participant.session.releaseBarrier(false));
+  }
+
+  private Participant addParticipant(int shardId) {
     if (!participants.isEmpty()
         && session.getTransaction().getIsolationLevel().equals("serializable")) {
       throw SqlException.createUnsupported(
@@ -186,8 +250,10 @@ public final class Participants {
     List<Response> responses = new ArrayList<>();
     for (Participant participant : participants.values()) {
       participant.session.discardResponses();
-      responses.add(participant.session.executeSql(sql));
-      participant.session.flush();
+      if (participant.inTransaction) {
+        responses.add(participant.session.executeSql(sql));
+        participant.session.flush();
+      }
     }
     responses.forEach(Response::awaitCompletion);
   }
@@ -200,14 +266,15 @@ public final class Participants {
   void beginAttempt() {
     attempt++;
     attemptSequenceShards = null;
+    attemptReadsRows = true;
     attemptWriteCount = 0;
     attemptUndoable = true;
   }
 
   /** Removes the effects of the current attempt; returns false if that is impossible. */
   boolean undoAttempt(LinkException failure) {
-    boolean refusedWithoutEffect =
-        failure.getKind() == LinkException.Kind.STALE && attemptWriteCount <= 1;
+    releaseBarriers();
+    boolean refusedWithoutEffect = failure.keepsTransaction() && attemptWriteCount <= 1;
     List<Participant> joined = new ArrayList<>();
     for (Participant participant : participants.values()) {
       if (!attemptUndoable) {
@@ -266,11 +333,15 @@ public final class Participants {
   }
 
   void rollBackShards() {
+    releaseBarriers();
     releaseParticipants(List.copyOf(participants.values()), TransactionAction.ROLLBACK);
   }
 
   private void releaseParticipants(List<Participant> released, TransactionAction action) {
     participants.values().removeAll(Set.copyOf(released));
+    if (snapshot != null) {
+      snapshot.retainShards(participants.keySet());
+    }
     ShardSession pinned = session.getPinnedSession();
     Map<ShardSession, Response> responses = new HashMap<>();
     for (Participant participant : released) {

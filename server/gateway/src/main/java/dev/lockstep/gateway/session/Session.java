@@ -39,10 +39,12 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
   private final String login;
   private final RequestMetrics.Timer requestTimer;
   private final Cancellation cancellation = new Cancellation();
+  private final SnapshotShards snapshotShards = new SnapshotShards();
   private SessionSettings settings = new SessionSettings(Map.of());
   private @Nullable Transaction transaction;
   private @Nullable ShardSession pinnedSession;
   private int retryCount;
+  private boolean snapshotLost;
 
   public Session(GatewayServices services, ClientChannel channel, String login) {
     this.services = services;
@@ -109,8 +111,12 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
   }
 
   @Override
-  public boolean hasOpenSession() {
-    return cancellation.hasOpenSession();
+  public int countOpenSessions() {
+    return cancellation.countOpenSessions();
+  }
+
+  SnapshotShards getSnapshotShards() {
+    return snapshotShards;
   }
 
   @Override
@@ -192,8 +198,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
   @Override
   public List<@Nullable String> evaluateVolatileQuery(String sql, List<Parameter> parameters) {
     Participants participants = getTransaction().getParticipants();
-    if (!participants.hasJoined(HOME_SHARD_ID)
-        && !getTransaction().getIsolationLevel().equals("repeatable read")) {
+    if (!participants.hasJoined(HOME_SHARD_ID) && !getTransaction().isRepeatableRead()) {
       Optional<List<@Nullable String>> values = evaluateOutsideTransaction(sql, parameters, true);
       if (values.isPresent()) {
         return values.get();
@@ -208,8 +213,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
     return values;
   }
 
-  private BoundStatement bindQuery(
-      String sql, List<Parameter> parameters, boolean dependsOnCatalog) {
+  BoundStatement bindQuery(String sql, List<Parameter> parameters, boolean dependsOnCatalog) {
     Versions versions =
         dependsOnCatalog
             ? PlannedQuery.getVersions(services.statements().getRouter().getCatalog(), List.of())
@@ -250,6 +254,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
     Transaction current = getTransaction();
     long startNanos = System.nanoTime();
     Backoff backoff = null;
+    snapshotLost = false;
     for (retryCount = 0; ; retryCount++) {
       Router router = services.statements().getRouter();
       current.checkPinnedVersions(router.getCatalog());
@@ -257,6 +262,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
       try {
         return attempt.apply(router);
       } catch (LinkException failure) {
+        snapshotLost |= failure.getKind() == LinkException.Kind.SNAPSHOT_LOST;
         if (!current.getParticipants().undoAttempt(failure)) {
           throw failure;
         }
@@ -264,6 +270,11 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
         awaitRetry(backoff, failure, router.getCatalog().version());
       }
     }
+  }
+
+  /** Returns whether an attempt of the current statement has failed with SNAPSHOT_LOST. */
+  public boolean hasLostSnapshot() {
+    return snapshotLost;
   }
 
   /** Returns the number of failed attempts of the current statement. */

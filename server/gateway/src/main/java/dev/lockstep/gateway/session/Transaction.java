@@ -88,6 +88,10 @@ public final class Transaction {
     return isolationLevel != null ? isolationLevel : initialSettings.getDefaultIsolationLevel();
   }
 
+  boolean isRepeatableRead() {
+    return getIsolationLevel().equals("repeatable read");
+  }
+
   public boolean isReadOnly() {
     return readOnly != null ? readOnly : initialSettings.isReadOnlyByDefault();
   }
@@ -242,6 +246,7 @@ public final class Transaction {
       return;
     }
     failed = true;
+    participants.releaseBarriers();
     if (savepoints.isEmpty()) {
       participants.rollBackShards();
     }

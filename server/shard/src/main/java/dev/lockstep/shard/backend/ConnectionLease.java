@@ -2,6 +2,7 @@ package dev.lockstep.shard.backend;
 
 import dev.lockstep.wire.link.LinkException;
 import java.io.IOException;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,9 +35,16 @@ public final class ConnectionLease implements AutoCloseable {
 
   public ConnectionLease(ConnectionPool pool, Admission admission)
       throws IOException, InterruptedException {
+    this(pool, admission, 0, ConnectionPool.ACQUIRE_TIMEOUT);
+  }
+
+  /** Acquires a connection for a client that holds {@code heldSessionCount} other sessions. */
+  public ConnectionLease(
+      ConnectionPool pool, Admission admission, int heldSessionCount, Duration timeout)
+      throws IOException, InterruptedException {
     this.pool = pool;
     this.admission = admission;
-    this.connection = pool.acquireConnection();
+    this.connection = pool.acquireConnection(heldSessionCount, timeout);
   }
 
   public BackendConnection getConnection() {

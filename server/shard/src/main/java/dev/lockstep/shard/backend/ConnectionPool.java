@@ -6,15 +6,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 
 /** A bounded LIFO pool of connections to the local PostgreSQL. Thread-safe. */
 public final class ConnectionPool implements AutoCloseable {
-  private static final Duration ACQUIRE_TIMEOUT = Duration.ofSeconds(10);
+  public static final Duration ACQUIRE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
 
   private record IdleConnection(BackendConnection connection, long releaseNanos) {}
@@ -29,33 +29,43 @@ public final class ConnectionPool implements AutoCloseable {
   private final PostgresLogin login;
   private final TableGate gate;
   private final int capacity;
-  private final Semaphore permits;
+  private final PoolPermits permits;
+  private final Map<BackendConnection, PoolPermits.Permit> heldPermits = new ConcurrentHashMap<>();
   private final Set<BackendConnection> connections = ConcurrentHashMap.newKeySet();
   private final Deque<IdleConnection> idleConnections = new ConcurrentLinkedDeque<>();
   private volatile long retirementNanos = System.nanoTime();
   private volatile boolean closed;
 
   public ConnectionPool(int shardId, PostgresLogin login, TableGate gate, int capacity) {
+    this(shardId, login, gate, capacity, 0);
+  }
+
+  /** Reserves {@code reservedCount} connections for clients that hold another session. */
+  public ConnectionPool(
+      int shardId, PostgresLogin login, TableGate gate, int capacity, int reservedCount) {
     this.gate = gate;
     this.shardId = shardId;
     this.login = login;
     this.capacity = capacity;
-    this.permits = new Semaphore(capacity, true);
+    this.permits = new PoolPermits(capacity, reservedCount);
   }
 
   public int getCapacity() {
     return capacity;
   }
 
-  BackendConnection acquireConnection() throws IOException, InterruptedException {
-    if (!permits.tryAcquire(ACQUIRE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+  BackendConnection acquireConnection(int heldSessionCount, Duration timeout)
+      throws IOException, InterruptedException {
+    PoolPermits.Permit permit = permits.acquirePermit(heldSessionCount, timeout);
+    if (permit == null) {
       throw new LinkException(
           LinkException.Kind.OVERLOADED,
           "all %d sessions of shard %d have been in use for %d s"
-              .formatted(capacity, shardId, ACQUIRE_TIMEOUT.toSeconds()));
+              .formatted(capacity, shardId, timeout.toSeconds()));
     }
     IdleConnection idle = idleConnections.pollFirst();
     if (idle != null) {
+      heldPermits.put(idle.connection(), permit);
       return idle.connection();
     }
     try {
@@ -64,16 +74,17 @@ public final class ConnectionPool implements AutoCloseable {
       if (closed) {
         connection.close();
       }
+      heldPermits.put(connection, permit);
       return connection;
     } catch (IOException | RuntimeException failure) {
-      permits.release();
+      permits.releasePermit(permit);
       throw failure;
     }
   }
 
   public <T> T callWithConnection(ConnectionAction<T> action)
       throws IOException, InterruptedException {
-    BackendConnection connection = acquireConnection();
+    BackendConnection connection = acquireConnection(0, ACQUIRE_TIMEOUT);
     try {
       return action.apply(connection);
     } catch (IOException failure) {
@@ -86,12 +97,13 @@ public final class ConnectionPool implements AutoCloseable {
 
   /** Returns {@code connection} to the pool, or discards it if it is closed or in a transaction. */
   void releaseConnection(BackendConnection connection) {
+    PoolPermits.Permit permit = Objects.requireNonNull(heldPermits.remove(connection));
     if (connection.isClosed() || connection.isInTransaction()) {
       discardConnection(connection);
     } else {
       idleConnections.addFirst(new IdleConnection(connection, System.nanoTime()));
     }
-    permits.release();
+    permits.releasePermit(permit);
   }
 
   /** Makes each connection that has been in use since before {@code nanos} close on release. */

@@ -8,6 +8,7 @@ import dev.lockstep.rpc.RpcServer;
 import dev.lockstep.shard.backend.ServingAuthority;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.resources.RequestMemory;
+import dev.lockstep.shard.resources.ShardResources;
 import dev.lockstep.shard.transaction.DecisionCollector;
 import dev.lockstep.shard.transaction.PreparedTransactionResolver;
 import dev.lockstep.wire.Message;
@@ -89,11 +90,12 @@ public final class DataServer implements AutoCloseable {
 
   private PreparedTransactionResolver.Resolution resolveTransaction(GlobalTransactionId globalId)
       throws SQLException {
-    return new PreparedTransactionResolver.Resolution(
-        getService(globalId.decisionShardId())
-            .getResources()
-            .getDecisions()
-            .resolveOutcome(globalId.tokenHash()));
+    ShardResources resources = getService(globalId.decisionShardId()).getResources();
+    boolean committed = resources.getDecisions().resolveOutcome(globalId.tokenHash());
+    if (committed) {
+      resources.getCommits().recordLateDecision();
+    }
+    return new PreparedTransactionResolver.Resolution(committed);
   }
 
   private DataService getService(int shardId) {
@@ -131,7 +133,7 @@ public final class DataServer implements AutoCloseable {
           .endMessage();
       writer.flush();
       service.serveLink(
-          new DataService.LinkHeader(opening.type(), version, payload.readLong()),
+          new DataService.LinkHeader(opening.type(), payload.readLong()),
           socket,
           reader,
           tls.getOutputStream());

@@ -39,7 +39,7 @@ public final class DataService implements AutoCloseable {
   private static final Duration SWAP_GRACE = Duration.ofMillis(50);
 
   /** The first message of a link. */
-  record LinkHeader(byte type, int version, long linkId) {}
+  record LinkHeader(byte type, long linkId) {}
 
   private final ShardResources resources;
   private final TableGate gate;
@@ -78,6 +78,8 @@ public final class DataService implements AutoCloseable {
     return new SwapGate() {
       @Override
       public void closeGate() throws InterruptedException {
+        // A reader that waits at the gate must not defer a commit that the swap waits for.
+        resources.getCommits().revokeBarriers();
         gate.closeTable(tableId, SWAP_GRACE);
         Thread.startVirtualThread(() -> expirePreparedBlockers(tableId));
       }
@@ -129,8 +131,7 @@ public final class DataService implements AutoCloseable {
       LinkHeader header, Socket socket, MessageReader reader, OutputStream output)
       throws IOException, InterruptedException {
     try (GatedSession session = new GatedSession(resources)) {
-      sessions.addSession(
-          header.linkId(), new SessionRegistry.Registration(session, socket, header.version() > 1));
+      sessions.addSession(header.linkId(), new SessionRegistry.Registration(session, socket));
       new SessionLinkHandler(resources, session, reader, new MessageWriter(output)).serveRequests();
     } finally {
       sessions.removeSession(header.linkId());

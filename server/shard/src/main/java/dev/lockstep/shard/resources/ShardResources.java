@@ -11,6 +11,7 @@ import dev.lockstep.shard.backend.ServingAuthority;
 import dev.lockstep.shard.backend.TableGate;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.routine.IndirectAccessGuard;
+import dev.lockstep.shard.transaction.CrossShardCommits;
 import dev.lockstep.shard.transaction.DecisionCollector;
 import dev.lockstep.shard.transaction.DecisionStore;
 import dev.lockstep.shard.transaction.PeerShards;
@@ -39,6 +40,7 @@ public final class ShardResources implements AutoCloseable {
   private final ConnectionPool batchPool;
   private final RequestMemory requestMemory;
   private final DecisionStore decisions;
+  private final CrossShardCommits commits = new CrossShardCommits();
   private final PreparedTransactionResolver resolver;
   private final AtomicLong ddlGeneration = new AtomicLong();
   private final DecisionCollector collector;
@@ -59,6 +61,7 @@ public final class ShardResources implements AutoCloseable {
     int maxConnections;
     try (Connection connection = primary.agentLogin().openConnection()) {
       DecisionStore.createSchema(connection);
+      DecisionStore.readPreparedIds(connection).forEach(id -> commits.markPrepared(id.toString()));
       maxConnections = Jdbc.queryOne(connection, "SHOW max_connections", row -> row.getInt(1));
     }
     this.shardId = primary.shardId();
@@ -68,14 +71,11 @@ public final class ShardResources implements AutoCloseable {
     this.requestMemory = requestMemory;
     admission = new Admission(primary, authority);
     PostgresLogin login = primary.applicationLogin();
-    sessionPool =
-        new ConnectionPool(
-            shardId,
-            login,
-            gate,
-            primary.isExternal()
-                ? maxConnections / 4
-                : Math.max(maxConnections / 4, maxConnections - RESERVED_CONNECTIONS));
+    int sessionCount =
+        primary.isExternal()
+            ? maxConnections / 4
+            : Math.max(maxConnections / 4, maxConnections - RESERVED_CONNECTIONS);
+    sessionPool = new ConnectionPool(shardId, login, gate, sessionCount, (sessionCount + 1) / 8);
     batchPool = new ConnectionPool(shardId, login, gate, batchConnectionCount);
     catalogPool = new ConnectionPool(shardId, login, gate, CATALOG_CONNECTIONS);
     routinePool =
@@ -83,7 +83,7 @@ public final class ShardResources implements AutoCloseable {
     accessGuard = primary.isExternal() ? new IndirectAccessGuard(catalogPool, authority) : null;
     decisions = new DecisionStore(primary);
     PeerShards peers = new PeerShards(node);
-    resolver = new PreparedTransactionResolver(peers, primary);
+    resolver = new PreparedTransactionResolver(peers, primary, commits);
     collector = new DecisionCollector(shardId, decisions, peers);
     resolver.start();
     collector.start();
@@ -162,6 +162,10 @@ public final class ShardResources implements AutoCloseable {
   /** Returns the connections that log in as the {@link RoutineRole}. */
   public ConnectionPool getRoutinePool() {
     return routinePool;
+  }
+
+  public CrossShardCommits getCommits() {
+    return commits;
   }
 
   public DecisionStore getDecisions() {

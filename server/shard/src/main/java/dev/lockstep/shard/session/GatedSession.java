@@ -3,6 +3,7 @@ package dev.lockstep.shard.session;
 import dev.lockstep.shard.backend.Admission;
 import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.shard.backend.ConnectionLease;
+import dev.lockstep.shard.backend.ConnectionPool;
 import dev.lockstep.shard.backend.ServingAuthority;
 import dev.lockstep.shard.resources.ShardResources;
 import dev.lockstep.wire.PostgresException;
@@ -57,6 +58,7 @@ public final class GatedSession implements AutoCloseable {
   private @Nullable ConnectionLease suspendedLease;
 
   private long swapCountAtSnapshot = NO_SNAPSHOT;
+  private int heldSessionCount;
   private boolean pinned;
   private boolean requiresReset;
   private volatile long clientId;
@@ -68,7 +70,8 @@ public final class GatedSession implements AutoCloseable {
     this.routines = new RoutineIsolation(resources);
   }
 
-  void setClientId(long clientId) {
+  void setClient(long clientId, int heldSessionCount) {
+    this.heldSessionCount = heldSessionCount;
     this.clientId = clientId;
   }
 
@@ -120,9 +123,25 @@ public final class GatedSession implements AutoCloseable {
   }
 
   ConnectionLease acquireLease() throws IOException, InterruptedException {
+    return acquireLease(ConnectionPool.ACQUIRE_TIMEOUT);
+  }
+
+  /** Returns false if the session has no connection and the pool has none for it now. */
+  boolean tryAcquireLease() throws IOException, InterruptedException {
+    try {
+      acquireLease(Duration.ZERO);
+      return true;
+    } catch (LinkException overloaded) {
+      return false;
+    }
+  }
+
+  private ConnectionLease acquireLease(Duration timeout) throws IOException, InterruptedException {
     ConnectionLease current = lease;
     if (current == null) {
-      current = new ConnectionLease(resources.getSessionPool(), resources.getAdmission());
+      current =
+          new ConnectionLease(
+              resources.getSessionPool(), resources.getAdmission(), heldSessionCount, timeout);
       lease = current;
     }
     return current;

@@ -14,6 +14,7 @@ import dev.lockstep.wire.MessageWriter;
 import dev.lockstep.wire.PayloadReader;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.BarrierRequest;
 import dev.lockstep.wire.link.GlobalTransactionId;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.LinkProtocol;
@@ -22,6 +23,7 @@ import dev.lockstep.wire.link.TransactionAction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,7 @@ public final class SessionLinkHandler {
   private final ShardResources resources;
   private final GatedSession session;
   private final TransactionFinisher finisher;
+  private final SessionBarrier barrier;
   private final MessageReader reader;
   private final MessageWriter writer;
   private Map<String, String> settings = Map.of();
@@ -67,13 +70,15 @@ public final class SessionLinkHandler {
     this.resources = resources;
     this.session = session;
     this.finisher = new TransactionFinisher(resources, session);
+    this.barrier = new SessionBarrier(resources.getCommits(), session);
     this.reader = reader;
     this.writer = writer;
   }
 
   /** Runs until the link fails or closes. */
   public void serveRequests() throws IOException, InterruptedException {
-    try (finisher) {
+    try (finisher;
+        barrier) {
       while (true) {
         receiveRequest();
         if (!reader.hasBufferedInput()) {
@@ -81,7 +86,7 @@ public final class SessionLinkHandler {
         }
         // A prepared transaction keeps the connection: statements that wait for its locks could
         // otherwise occupy the whole pool and block its second phase.
-        if (!finisher.hasPreparedTransaction()) {
+        if (!finisher.hasPreparedTransaction() && !barrier.isConnectionReserved()) {
           session.releaseIdleConnection();
         }
       }
@@ -109,7 +114,14 @@ public final class SessionLinkHandler {
   private void dispatchRequest(Message request) throws InterruptedException {
     switch (request.type()) {
       case LinkProtocol.SETTINGS -> settings = LinkProtocol.decodeSettings(request.openPayload());
-      case LinkProtocol.CLIENT_ID -> session.setClientId(request.openPayload().readLong());
+      case LinkProtocol.CLIENT_ID -> {
+        PayloadReader payload = request.openPayload();
+        session.setClient(payload.readLong(), payload.hasRemaining() ? payload.readInt() : 0);
+      }
+      case LinkProtocol.RELEASE_BARRIER ->
+          barrier.releaseBarrier(request.openPayload().readBoolean());
+      case LinkProtocol.RELEASE_BARRIER_AFTER ->
+          barrier.releaseBarrierAfter(request.openPayload().readInt());
       case LinkProtocol.PIN -> session.pinConnection();
       case LinkProtocol.DELETE_DECISION ->
           GlobalTransactionId.parse(request.openPayload().readString())
@@ -121,7 +133,8 @@ public final class SessionLinkHandler {
 
   private void sendFailure(LinkException failure) {
     writer.writeMessage(failure.toMessage());
-    if (failure.getKind() != LinkException.Kind.STALE) {
+    if (!failure.keepsTransaction()) {
+      barrier.close();
       terminalFailure = failure;
       session.close();
     }
@@ -147,6 +160,8 @@ public final class SessionLinkHandler {
     if (failure != null) {
       sendFailure(failure);
     }
+    barrier.completeBind();
+
     answerSkippedRequests(failure);
     unconfirmedTemplate = null;
     session.exitAfterResponse();
@@ -189,7 +204,18 @@ public final class SessionLinkHandler {
   private void executeRequest(Message request) throws IOException, InterruptedException {
     PayloadReader payload = request.openPayload();
     if (request.type() == LinkProtocol.END_TRANSACTION) {
-      endTransaction(TransactionAction.valueOf(payload.readString()), payload.readString());
+      endTransaction(
+          TransactionAction.valueOf(payload.readString()),
+          payload.readString(),
+          payload.hasRemaining() ? LinkProtocol.decodeShardIds(payload) : new BitSet());
+      return;
+    } else if (request.type() == LinkProtocol.BARRIER) {
+      writer.writeMessage(barrier.pollBarrier(BarrierRequest.decode(payload)).toMessage());
+      return;
+    } else if (request.type() == LinkProtocol.RESERVE_CONNECTION) {
+      if (barrier.reserveConnection(payload.readBoolean())) {
+        writer.beginMessage(BackendType.COMMAND_COMPLETE).writeString("RESERVE").endMessage();
+      }
       return;
     }
     BackendConnection connection = session.acquireLease().getConnection();
@@ -243,6 +269,7 @@ public final class SessionLinkHandler {
   private StatementTemplate admitTemplate(PayloadReader payload)
       throws IOException, InterruptedException {
     StatementTemplate template = StatementTemplate.decode(payload);
+    barrier.beginStatement(template);
     session.admitStatement(template, settings, ddlExecuted);
     unconfirmedTemplate = template;
     beginPending = template.sql().startsWith("BEGIN");
@@ -283,8 +310,16 @@ public final class SessionLinkHandler {
       StatementTemplate template,
       String portalName,
       int rowLimit,
-      byte[] bindings) {
+      byte[] bindings)
+      throws IOException {
     connection.sendBind(template, resources.getDdlGeneration().get(), portalName, bindings);
+    if ((barrier.releasesAtBind() || rowLimit == LinkProtocol.BIND_ONLY)
+        && !awaitSnapshot(connection, portalName)) {
+      return;
+    } else if (rowLimit == LinkProtocol.BIND_ONLY) {
+      writer.writeEmptyMessage(BackendType.PORTAL_SUSPENDED);
+      return;
+    }
     connection.sendDescribe(FrontendType.TARGET_PORTAL, portalName);
     if (template.access() == Access.READ && !template.versions().tables().isEmpty()) {
       // BindComplete releases the gate, so it must not wait for the rows of a long query.
@@ -299,10 +334,7 @@ public final class SessionLinkHandler {
         message = readAfterLargeRows(connection)) {
       checkPartitions(message);
       switch (message.type()) {
-        case BackendType.ERROR_RESPONSE -> {
-          resources.recordError(message);
-          relayMessage(session.isDeadlocked() ? DEADLOCK_ERROR : message);
-        }
+        case BackendType.ERROR_RESPONSE -> relayError(message);
         case BackendType.BIND_COMPLETE -> session.exitAfterBind();
         case BackendType.COPY_IN_RESPONSE -> relayCopyInput(connection, message);
         case BackendType.COMMAND_COMPLETE -> {
@@ -343,6 +375,44 @@ public final class SessionLinkHandler {
       unconfirmedTemplate = null;
       resources.getAdmission().checkPartitions(template.versions());
     }
+  }
+
+  /**
+   * Waits for the result of a Bind; returns false after relaying its error.
+   *
+   * @throws LinkException SNAPSHOT_LOST if the barrier did not last until the snapshot
+   */
+  private boolean awaitSnapshot(BackendConnection connection, String portalName)
+      throws IOException {
+    connection.sendFlush();
+    Message message;
+    do {
+      message = connection.readMessage();
+      checkPartitions(message);
+      if (message.type() == BackendType.ERROR_RESPONSE) {
+        relayError(message);
+        return false;
+      } else if (message.type() == BackendType.NOTICE_RESPONSE) {
+        relayMessage(message);
+      }
+    } while (message.type() != BackendType.BIND_COMPLETE);
+    session.exitAfterBind();
+    if (barrier.completeBind()) {
+      return true;
+    }
+    connection.sendClose(FrontendType.TARGET_PORTAL, portalName);
+    connection.sendSync();
+    connection.awaitReady();
+    throw new LinkException(
+        LinkException.Kind.SNAPSHOT_LOST,
+        "shard "
+            + resources.getShardId()
+            + " took no snapshot within the time that a cross-shard commit can wait");
+  }
+
+  private void relayError(Message error) {
+    resources.recordError(error);
+    relayMessage(session.isDeadlocked() ? DEADLOCK_ERROR : error);
   }
 
   /** Streams the rows that are too large to buffer, and returns the next other message. */
@@ -395,13 +465,13 @@ public final class SessionLinkHandler {
     }
   }
 
-  private void endTransaction(TransactionAction action, String argument)
+  private void endTransaction(TransactionAction action, String argument, BitSet shardIds)
       throws IOException, InterruptedException {
     ConnectionLease lease = session.acquireLease();
 
     session.getRoutines().restoreRole(lease.getConnection(), settings);
     try {
-      finisher.endTransaction(lease, action, argument);
+      finisher.endTransaction(lease, action, argument, shardIds);
     } catch (PostgresException error) {
       lease.getConnection().recordRollback();
       writer.writeMessage(error.toMessage(BackendType.ERROR_RESPONSE));

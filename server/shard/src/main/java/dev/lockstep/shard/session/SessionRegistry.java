@@ -21,8 +21,7 @@ public final class SessionRegistry {
    */
   private static final Duration SOCKET_TIMEOUT = Duration.ofMinutes(3);
 
-  /** {@code sendsHeartbeats} is false for a gateway of link protocol version 1. */
-  public record Registration(GatedSession session, Socket socket, boolean sendsHeartbeats) {}
+  public record Registration(GatedSession session, Socket socket) {}
 
   private final Map<Long, Registration> registrations = new ConcurrentHashMap<>();
 
@@ -61,12 +60,11 @@ public final class SessionRegistry {
    */
   public void expireSilentSessions(Duration interval) {
     for (Registration registration : registrations.values()) {
-      if (registration.sendsHeartbeats()
-          && registration
-                  .session()
-                  .addSilence(interval, LinkProtocol.HEARTBEAT_TIMEOUT)
-                  .compareTo(SOCKET_TIMEOUT)
-              > 0) {
+      if (registration
+              .session()
+              .addSilence(interval, LinkProtocol.HEARTBEAT_TIMEOUT)
+              .compareTo(SOCKET_TIMEOUT)
+          > 0) {
         Sockets.closeQuietly(registration.socket());
       }
     }

@@ -14,6 +14,7 @@ import dev.lockstep.wire.link.GlobalTransactionId;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.TransactionAction;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -54,9 +55,10 @@ final class TransactionFinisher implements AutoCloseable {
   }
 
   /** Throws {@link PostgresException} for the error that rolled the transaction back. */
-  void endTransaction(ConnectionLease lease, TransactionAction action, String argument)
-      throws IOException {
-    String literal = Sql.quoteLiteral(argument);
+  void endTransaction(
+      ConnectionLease lease, TransactionAction action, String argument, BitSet shardIds)
+      throws IOException, InterruptedException {
+
     switch (action) {
       case ROLLBACK -> {
         lease.getConnection().runScript("ROLLBACK");
@@ -68,11 +70,25 @@ final class TransactionFinisher implements AutoCloseable {
             lease,
             () -> runSynchronously(lease, (mayLackWal ? REPLICATE_SEQUENCES : "") + "COMMIT"));
       }
-      case PREPARE -> prepareTransaction(lease, GlobalTransactionId.parse(argument).orElseThrow());
-      case COMMIT_WITH_DECISION ->
-          commitTransaction(lease, () -> commitWithDecision(lease.getConnection(), argument));
-      case COMMIT_PREPARED -> finishPrepared(lease, "COMMIT PREPARED " + literal);
-      case ROLLBACK_PREPARED -> finishPrepared(lease, "ROLLBACK PREPARED " + literal);
+      case PREPARE ->
+          prepareTransaction(lease, GlobalTransactionId.parse(argument).orElseThrow(), shardIds);
+      case COMMIT_WITH_DECISION -> decideTransaction(lease, argument, shardIds);
+      case COMMIT_PREPARED -> {
+        resources.getCommits().awaitBarriers(argument);
+        finishPrepared(lease, "COMMIT", argument);
+      }
+      case ROLLBACK_PREPARED -> finishPrepared(lease, "ROLLBACK", argument);
+    }
+  }
+
+  private void decideTransaction(ConnectionLease lease, String commitToken, BitSet shardIds)
+      throws IOException, InterruptedException {
+    String globalId = GlobalTransactionId.fromToken(resources.getShardId(), commitToken).toString();
+    try {
+      resources.getCommits().beginCommit(globalId, shardIds);
+      commitTransaction(lease, () -> commitWithDecision(lease.getConnection(), commitToken));
+    } finally {
+      resources.getCommits().endCommit(globalId);
     }
   }
 
@@ -110,11 +126,13 @@ final class TransactionFinisher implements AutoCloseable {
     }
   }
 
-  private void prepareTransaction(ConnectionLease lease, GlobalTransactionId globalId)
-      throws IOException {
+  private void prepareTransaction(
+      ConnectionLease lease, GlobalTransactionId globalId, BitSet shardIds)
+      throws IOException, InterruptedException {
     String command = "PREPARE TRANSACTION " + Sql.quoteLiteral(globalId.toString());
     preparedId = globalId;
     try {
+      resources.getCommits().beginCommit(globalId.toString(), shardIds);
       commitTransaction(lease, () -> runSynchronously(lease, command));
     } catch (PostgresException error) {
       if (error.getSqlState().equals(SqlState.OUT_OF_MEMORY)) {
@@ -125,6 +143,7 @@ final class TransactionFinisher implements AutoCloseable {
       }
       throw error;
     } finally {
+      resources.getCommits().markPrepared(globalId.toString());
       resources.getResolver().requestScan();
     }
   }
@@ -137,7 +156,9 @@ final class TransactionFinisher implements AutoCloseable {
     }
   }
 
-  private void finishPrepared(ConnectionLease lease, String command) throws IOException {
+  private void finishPrepared(ConnectionLease lease, String outcome, String globalId)
+      throws IOException {
+    String command = outcome + " PREPARED " + Sql.quoteLiteral(globalId);
     try {
       lease.runUnpausedCommit(() -> lease.getConnection().runScript(command));
     } catch (PostgresException error) {
@@ -149,6 +170,7 @@ final class TransactionFinisher implements AutoCloseable {
       resources.getAdmission().recordUnreplicatedCommit();
       resources.getAdmission().checkServing();
     }
+    resources.getCommits().endCommit(globalId);
     preparedId = null;
   }
 

@@ -104,7 +104,8 @@ public final class DecisionStore {
     return globalIds;
   }
 
-  static Set<GlobalTransactionId> readPreparedIds(Connection connection) throws SQLException {
+  public static Set<GlobalTransactionId> readPreparedIds(Connection connection)
+      throws SQLException {
     return Jdbc.queryList(
             connection,
             "SELECT gid FROM pg_catalog.pg_prepared_xacts WHERE database = current_database()",

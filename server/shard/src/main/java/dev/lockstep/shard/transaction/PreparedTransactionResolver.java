@@ -36,6 +36,7 @@ public final class PreparedTransactionResolver implements AutoCloseable {
 
   private final PeerShards peers;
   private final PrimaryContext primary;
+  private final CrossShardCommits commits;
   private final AtomicBoolean scanRequested = new AtomicBoolean(true);
   private final AtomicBoolean allExpired = new AtomicBoolean();
   private final Set<GlobalTransactionId> expiredIds = ConcurrentHashMap.newKeySet();
@@ -44,7 +45,9 @@ public final class PreparedTransactionResolver implements AutoCloseable {
   /** When a scan first saw each prepared transaction. Used only by the scanning thread. */
   private final Map<GlobalTransactionId, Long> firstSeenNanos = new HashMap<>();
 
-  public PreparedTransactionResolver(PeerShards peers, PrimaryContext primary) {
+  public PreparedTransactionResolver(
+      PeerShards peers, PrimaryContext primary, CrossShardCommits commits) {
+    this.commits = commits;
     this.peers = peers;
     this.primary = primary;
     task =
@@ -91,7 +94,10 @@ public final class PreparedTransactionResolver implements AutoCloseable {
     Set<GlobalTransactionId> expired = Set.copyOf(expiredIds);
     expiredIds.removeAll(expired);
     try (Connection connection = primary.applicationLogin().openConnection()) {
+      Set<String> endedIds = commits.getPreparedIds();
       Set<GlobalTransactionId> globalIds = DecisionStore.readPreparedIds(connection);
+      globalIds.forEach(globalId -> endedIds.remove(globalId.toString()));
+      endedIds.forEach(commits::endCommit);
       firstSeenNanos.keySet().retainAll(globalIds);
       long now = System.nanoTime();
       Map<GlobalTransactionId, CompletableFuture<Resolution>> outcomes = new HashMap<>();
@@ -114,8 +120,12 @@ public final class PreparedTransactionResolver implements AutoCloseable {
       Connection connection, GlobalTransactionId globalId, CompletableFuture<Resolution> outcome) {
     try {
       String command = outcome.join().committed() ? "COMMIT" : "ROLLBACK";
+      commits.awaitBarriers(globalId.toString());
       Jdbc.execute(connection, command + " PREPARED " + Sql.quoteLiteral(globalId.toString()));
+      commits.endCommit(globalId.toString());
       LOG.info("shard={} resolved transaction {}: {}", primary.shardId(), globalId, command);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
     } catch (SQLException | CompletionException failure) {
       LOG.warn(
           "shard={} transaction {} is unresolved: {}",

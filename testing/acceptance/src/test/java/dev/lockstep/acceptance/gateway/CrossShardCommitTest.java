@@ -35,6 +35,7 @@ class CrossShardCommitTest {
   private final AtomicLong lastWriteId = new AtomicLong();
   private final Set<Long> acknowledgedIds = ConcurrentHashMap.newKeySet();
   private final Set<Long> rolledBackIds = ConcurrentHashMap.newKeySet();
+  private final Set<Long> observedRowCounts = ConcurrentHashMap.newKeySet();
   private volatile boolean stopped;
 
   @Test
@@ -133,6 +134,7 @@ class CrossShardCommitTest {
                   "id int PRIMARY KEY", "id int, write_id bigint, PRIMARY KEY (id, write_id)"));
       try (ExecutorService executor = Executors.newCachedThreadPool()) {
         IntStream.range(0, WRITER_COUNT).forEach(_ -> executor.execute(() -> writeRows(table)));
+        List.of(0, 1).forEach(index -> executor.execute(() -> countRows(table, index)));
         try {
           for (int iteration = 0; iteration < 3; iteration++) {
             awaitMoreWrites();
@@ -144,6 +146,7 @@ class CrossShardCommitTest {
       }
       awaitEmptyOnAllShards("pg_prepared_xacts");
       awaitEmptyOnAllShards("lockstep_transaction.decision_v1");
+      assertThat(observedRowCounts).hasSizeGreaterThan(3).allMatch(count -> count % 3 == 0);
       assertThat(
               Jdbc.queryList(
                   connection,
@@ -181,6 +184,19 @@ class CrossShardCommitTest {
         if ("40001".equals(failure.getSQLState())) {
           rolledBackIds.add(writeId);
         }
+        LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+      }
+    }
+  }
+
+  private void countRows(String table, int gatewayIndex) {
+    while (!stopped) {
+      try (Connection connection = GATEWAY.openConnection(gatewayIndex)) {
+        while (!stopped) {
+          observedRowCounts.add(
+              Long.valueOf(queryText(connection, "SELECT count(*) FROM " + table)));
+        }
+      } catch (SQLException failure) {
         LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
       }
     }

@@ -30,6 +30,9 @@ final class ChaosTable {
   private static final int HOT_PARTITION_COUNT = 12;
   private static final int HOT_KEYS_PER_PARTITION = 2;
 
+  private static final List<List<Integer>> GROUP_DAYS =
+      List.of(List.of(0, 1), List.of(1, 2), List.of(2, 0), List.of(1, 0, 2));
+
   private final int initialPartitionCount;
   private final AtomicInteger partitionCount;
   private final AtomicLong writeCount = new AtomicLong();
@@ -125,5 +128,15 @@ final class ChaosTable {
             ? initialPartitionCount
             : Math.min(HOT_PARTITION_COUNT, initialPartitionCount);
     return random.nextLong(HOT_KEYS_PER_PARTITION) * DAY_LIMIT + random.nextInt(dayCount);
+  }
+
+  /** Returns the keys of initial rows on different shards that are always written together. */
+  List<Long> selectKeyGroup(Random random) {
+    int groupIndex = random.nextInt(GROUP_DAYS.size());
+    long firstKey = (long) (HOT_KEYS_PER_PARTITION + groupIndex) * DAY_LIMIT;
+    return GROUP_DAYS.get(groupIndex).stream()
+        .map(day -> firstKey + day % initialPartitionCount)
+        .distinct()
+        .toList();
   }
 }

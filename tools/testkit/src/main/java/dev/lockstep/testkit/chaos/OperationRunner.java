@@ -9,8 +9,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -79,8 +81,8 @@ final class OperationRunner {
         rows);
   }
 
-  void upsertRow(Row row) throws SQLException {
-    insertRows(List.of(row), " ON CONFLICT (id, day) DO UPDATE SET value = excluded.value");
+  void upsertRows(List<Row> rows) throws SQLException {
+    insertRows(rows, " ON CONFLICT (id, day) DO UPDATE SET value = excluded.value");
   }
 
   void updateRow(Row row) throws SQLException {
@@ -113,6 +115,24 @@ final class OperationRunner {
             ChaosTable.getDay(key));
     (values.isEmpty() ? List.of(Row.ABSENT) : values)
         .forEach(value -> reads.add(new Row(key, value)));
+  }
+
+  /** Reads {@code keys} in one statement. */
+  void readRows(List<Long> keys) throws SQLException {
+    Map<Long, Long> values = new HashMap<>();
+    markers.addAll(
+        Jdbc.queryList(
+            connection,
+            "SELECT marker, id, value FROM chaos WHERE "
+                + String.join(" OR ", Collections.nCopies(keys.size(), "(id = ? AND day = ?)")),
+            row -> {
+              values.put(row.getLong(2), row.getLong(3));
+              return row.getLong(1);
+            },
+            keys.stream()
+                .flatMap(key -> Stream.<Object>of(key, ChaosTable.getDay(key)))
+                .toArray()));
+    keys.forEach(key -> reads.add(new Row(key, values.getOrDefault(key, Row.ABSENT))));
   }
 
   void scanPartitions(boolean aggregated) throws SQLException {

@@ -69,9 +69,24 @@ final class SqlClient {
             new Profile(List.of(Kind.UPDATE, Kind.LATE_INSERT), List.of(gateway), _ -> key));
       }
     }
-    return profiles.stream()
-        .map(profile -> new SqlClient(table, profile, recorder, new Random(seeds.nextLong())))
-        .toList();
+    List<SqlClient> clients = new ArrayList<>();
+    long seed = 0;
+    for (Profile profile : profiles) {
+      seed = seeds.nextLong();
+      clients.add(new SqlClient(table, profile, recorder, new Random(seed)));
+    }
+    // These clients take no value from seeds, which also selects the faults.
+    for (SqlEndpoint gateway : gateways) {
+      for (Kind kind : List.of(Kind.CROSS_SHARD_UPSERT, Kind.SNAPSHOT_READ)) {
+        clients.add(
+            new SqlClient(
+                table,
+                new Profile(List.of(kind), List.of(gateway), table::selectSharedKey),
+                recorder,
+                new Random(++seed)));
+      }
+    }
+    return clients;
   }
 
   void runOperations(BooleanSupplier stopped) throws InterruptedException {
@@ -116,12 +131,29 @@ final class SqlClient {
         runner.insertRows(List.of(table.createWrite(table.allocateKey(day))));
       }
       case UPDATE -> runner.updateRow(table.createWrite(sharedKeys.applyAsLong(random)));
-      case UPSERT -> runner.upsertRow(table.createWrite(sharedKeys.applyAsLong(random)));
+      case UPSERT -> runner.upsertRows(List.of(table.createWrite(sharedKeys.applyAsLong(random))));
+      case CROSS_SHARD_UPSERT ->
+          runner.upsertRows(table.selectKeyGroup(random).stream().map(table::createWrite).toList());
+      case SNAPSHOT_READ -> readSnapshot(runner, table.selectKeyGroup(random));
       case DELETE -> runner.deleteRow(deletableKeys.remove());
       case READ -> runner.readRow(sharedKeys.applyAsLong(random));
       case SCAN -> runner.scanPartitions(random.nextBoolean());
       case TRANSACTION -> runTransaction(runner);
     }
+  }
+
+  private void readSnapshot(OperationRunner runner, List<Long> keys)
+      throws SQLException, InterruptedException {
+    if (random.nextInt(4) > 0) {
+      runner.readRows(keys);
+      return;
+    }
+    runner.beginTransaction("REPEATABLE READ");
+    for (long key : keys) {
+      runner.readRow(key);
+      Thread.sleep(random.nextInt(MAX_THINK_MILLIS));
+    }
+    runner.commitTransaction();
   }
 
   /** Adjacent days are on different shards. The delays let a swap fall between the statements. */

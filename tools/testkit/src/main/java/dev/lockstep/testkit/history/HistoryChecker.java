@@ -17,6 +17,7 @@ public final class HistoryChecker {
     new DecisionCheck(history, violations).checkDecisions();
     new TimeoutCheck(history, violations).checkTimeouts();
     new RowCheck(history, violations).checkRows();
+    new SnapshotCheck(history, violations).checkSnapshots();
     new ShardCheck(history, violations).checkShards();
     history.livenessFailures().forEach(failure -> violations.add(new Violation("P9", failure)));
     for (Operation operation : history.operations()) {

@@ -31,7 +31,10 @@ public record Operation(
     MULTI_ROW_INSERT,
     TRANSACTION,
     READ,
-    SCAN
+    SCAN,
+    CROSS_SHARD_UPSERT,
+    /** One query, or a REPEATABLE READ transaction, that reads keys of several shards. */
+    SNAPSHOT_READ
   }
 
   /** A FAILED operation must have no effect; an UNKNOWN one may take effect at any later time. */

@@ -74,6 +74,20 @@ final class HistoryBuilder {
     return this;
   }
 
+  void addSnapshotRead(Row... rows) {
+    operations.add(
+        new Operation(
+            1,
+            Operation.Kind.SNAPSHOT_READ,
+            createInterval(5, 9),
+            Outcome.OK,
+            "",
+            List.of(),
+            List.of(rows),
+            Set.of(),
+            0));
+  }
+
   void addScan(Outcome outcome, String error, int partitionCount) {
     operations.add(
         new Operation(

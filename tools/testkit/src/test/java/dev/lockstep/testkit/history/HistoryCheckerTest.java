@@ -44,6 +44,25 @@ class HistoryCheckerTest {
     assertViolatedPromises();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "10, -1, false",
+    "11, 21, false",
+    "12, 22, false",
+    "11, -1, true",
+    "10, 21, true",
+    "12, 21, true"
+  })
+  void detectsAReadOfAPartOfATransaction(long firstValue, long secondValue, boolean partial) {
+    history
+        .addWrite(5, 8, OK, new Row(1, 11), new Row(2, 21))
+        .addWrite(6, 9, OK, new Row(1, 12), new Row(2, 22))
+        .addSnapshotRead(new Row(1, firstValue), new Row(2, secondValue));
+    history.finalRows.set(0, new Row(1, 12));
+    history.finalRows.add(new Row(2, 22));
+    assertViolatedPromises(partial ? new String[] {"P9"} : new String[0]);
+  }
+
   @Test
   void detectsAnOldSchemaAfterTheCommit() {
     history.addRead(21, 10, 0L);

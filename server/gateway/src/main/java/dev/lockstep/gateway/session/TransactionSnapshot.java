@@ -1,0 +1,154 @@
+package dev.lockstep.gateway.session;
+
+import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.Response;
+import dev.lockstep.wire.link.ShardSession;
+import dev.lockstep.wire.link.SnapshotBarrier;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the shards' snapshots agree on every cross-shard transaction: those of one statement in
+ * READ COMMITTED, and those of the whole transaction in REPEATABLE READ. Not thread-safe.
+ */
+public final class TransactionSnapshot {
+  private final Session session;
+  private final Participants participants;
+
+  /** The shards whose REPEATABLE READ snapshots agree. */
+  private final Set<Integer> memberIds = new HashSet<>();
+
+  /** The members that a statement has used, as opposed to the predicted ones. */
+  private final Set<Integer> usedIds = new HashSet<>();
+
+  TransactionSnapshot(Session session, Participants participants) {
+    this.session = session;
+    this.participants = participants;
+  }
+
+  /**
+   * Must directly precede the statements of a cross-shard read.
+   *
+   * @param shardIds the shard of each statement
+   * @param scratch a REPEATABLE READ session outside the transaction that needs the same snapshot
+   */
+  public void synchronizeStatements(List<Integer> shardIds, @Nullable ShardSession scratch) {
+    if (session.getTransaction().isRepeatableRead()) {
+      addShards(shardIds);
+    } else if (shardIds.size() > 1 || scratch != null) {
+      Map<ShardSession, Integer> statementCounts = new HashMap<>();
+      shardIds.stream()
+          .sorted()
+          .forEachOrdered(
+              shardId -> statementCounts.merge(participants.joinShard(shardId), 1, Integer::sum));
+      if (scratch != null) {
+        statementCounts.put(scratch, 1);
+      }
+      new SnapshotBarrier(statementCounts, Map.of()).acquireBarrier();
+      if (scratch != null) {
+        takeSnapshots(List.of(scratch));
+      }
+    }
+  }
+
+  /**
+   * Adds the shards of a query in REPEATABLE READ; the first query also adds the predicted ones.
+   */
+  void addQueryShards(Collection<Integer> shardIds) {
+    if (memberIds.isEmpty()) {
+      Set<Integer> initialIds = new TreeSet<>(shardIds);
+      initialIds.addAll(session.getSnapshotShards().getShardIds());
+      extendSnapshot(initialIds);
+    }
+    addShards(shardIds);
+  }
+
+  /** Throws ABORTED if {@code shardIds} cannot have snapshots that agree with the earlier ones. */
+  void addShards(Collection<Integer> shardIds) {
+    usedIds.addAll(shardIds);
+    if (!memberIds.containsAll(shardIds)) {
+      Set<Integer> allIds = new TreeSet<>(shardIds);
+      allIds.addAll(memberIds);
+      extendSnapshot(allIds);
+    }
+  }
+
+  private void extendSnapshot(Set<Integer> allIds) {
+    Set<Integer> joiningIds = new HashSet<>(allIds);
+    joiningIds.removeAll(memberIds);
+    memberIds.addAll(joiningIds);
+    try {
+      if (allIds.size() <= 1 || synchronizeShards(allIds, joiningIds)) {
+        return;
+      }
+    } catch (RuntimeException failure) {
+      memberIds.removeAll(joiningIds);
+      if (!(failure instanceof LinkException refusal && refusal.keepsTransaction())) {
+        // The unavailable shard may be one that the transaction does not need.
+        session.getSnapshotShards().clearPrediction();
+      }
+      throw failure;
+    }
+    memberIds.removeAll(joiningIds);
+    session
+        .getSnapshotShards()
+        .recordLateJoin(allIds, session.getServices().shards().getShardCount());
+    throw new LinkException(
+        LinkException.Kind.ABORTED,
+        "could not serialize access to shards %s: a cross-shard transaction has committed since the snapshot"
+            .formatted(joiningIds));
+  }
+
+  private boolean synchronizeShards(Set<Integer> allIds, Set<Integer> joiningIds) {
+    participants.completeDeferredWrites();
+    Map<ShardSession, Integer> statementCounts = new HashMap<>();
+    Map<ShardSession, BitSet> newPeerIds = new HashMap<>();
+    for (int shardId : allIds) {
+      ShardSession shardSession = participants.joinShard(shardId);
+      statementCounts.put(shardSession, 1);
+      if (participants.isInTransaction(shardId)) {
+        BitSet peerIds = new BitSet();
+        (joiningIds.contains(shardId) ? allIds : joiningIds).forEach(peerIds::set);
+        peerIds.clear(shardId);
+        newPeerIds.put(shardSession, peerIds);
+      }
+    }
+    if (!new SnapshotBarrier(statementCounts, newPeerIds).acquireBarrier()) {
+      return false;
+    }
+    takeSnapshots(
+        allIds.stream().map(shardId -> participants.beginSession(shardId, true)).toList());
+    return true;
+  }
+
+  /** The catalog version makes each shard confirm that it is still the primary. */
+  private void takeSnapshots(List<ShardSession> sessions) {
+    BoundStatement query = session.bindQuery("SELECT WHERE false", List.of(), true);
+    List<Response> responses = new ArrayList<>();
+    for (ShardSession shardSession : sessions) {
+      responses.add(shardSession.executeStatement(query));
+      shardSession.flush();
+    }
+    responses.forEach(Response::awaitCompletion);
+  }
+
+  /** Forgets the shards that have left the transaction. */
+  void retainShards(Set<Integer> shardIds) {
+    memberIds.retainAll(shardIds);
+  }
+
+  void endTransaction() {
+    if (usedIds.size() == 1) {
+      session.getSnapshotShards().clearPrediction();
+    }
+  }
+}

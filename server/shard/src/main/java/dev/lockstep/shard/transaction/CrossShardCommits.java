@@ -1,0 +1,202 @@
+package dev.lockstep.shard.transaction;
+
+import dev.lockstep.wire.link.BarrierReply;
+import dev.lockstep.wire.link.BarrierReply.State;
+import dev.lockstep.wire.link.BarrierRequest;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/**
+ * The two-phase commits in progress on one primary, by global id, and the shard's side of {@link
+ * dev.lockstep.wire.link.SnapshotBarrier}. A commit is in progress from before its PREPARE or its
+ * decision until its outcome is visible here. Thread-safe.
+ */
+public final class CrossShardCommits {
+  /** Twice this is below the age at which the resolver aborts a prepared transaction. */
+  private static final Duration MAX_COMMIT_DELAY = Duration.ofMillis(400);
+
+  /** One reader's barrier. It is revoked once it has been removed. */
+  public static final class Barrier {
+    private final long priority;
+    private final BitSet shardIds;
+    private final Set<String> deferredIds = new HashSet<>();
+
+    private Barrier(BarrierRequest request) {
+      priority = request.priority();
+      shardIds = request.shardIds();
+    }
+  }
+
+  private static final class Commit {
+    /** The written shards; empty if they are unknown, which conflicts with every barrier. */
+    final BitSet shardIds;
+
+    /**
+     * While the commit waits, a new barrier up to this priority also defers it, and any other waits
+     * for it. So the wait ends, and priorities decrease along every chain of waits.
+     */
+    long maxPriority = Long.MIN_VALUE;
+
+    boolean prepared;
+
+    Commit(BitSet shardIds) {
+      this.shardIds = shardIds;
+    }
+
+    boolean conflictsWith(Barrier barrier) {
+      BitSet commonIds = (BitSet) shardIds.clone();
+      commonIds.and(barrier.shardIds);
+      return shardIds.isEmpty() || commonIds.cardinality() > 1;
+    }
+  }
+
+  private final Map<String, Commit> commits = new HashMap<>();
+  private final Set<Barrier> barriers = new HashSet<>();
+  private final AtomicLong endCount = new AtomicLong();
+
+  /** The value of {@link #endCount} after the last commit that included a shard. */
+  private final Map<Integer, Long> endCountsByShardId = new HashMap<>();
+
+  private long endCountOfUnknownShards;
+
+  /** Returns the number of ended commits. A session reads it before it takes a snapshot. */
+  public long getEndCount() {
+    return endCount.get();
+  }
+
+  /** Must precede PREPARE TRANSACTION, and the commit that records a decision. */
+  public synchronized void beginCommit(String globalId, BitSet shardIds)
+      throws InterruptedException {
+    Commit commit = new Commit(shardIds);
+    commits.put(globalId, commit);
+    for (Barrier barrier : barriers) {
+      if (commit.conflictsWith(barrier)) {
+        barrier.deferredIds.add(globalId);
+        commit.maxPriority = Math.max(commit.maxPriority, barrier.priority);
+      }
+    }
+    awaitBarriers(globalId);
+    commit.maxPriority = Long.MIN_VALUE;
+  }
+
+  /** Must precede COMMIT PREPARED. Revokes the barriers that exceed the maximum delay. */
+  public synchronized void awaitBarriers(String globalId) throws InterruptedException {
+    if (!waitUntil(
+        () -> barriers.stream().noneMatch(barrier -> barrier.deferredIds.contains(globalId)),
+        MAX_COMMIT_DELAY)) {
+      barriers.removeIf(barrier -> barrier.deferredIds.contains(globalId));
+      notifyAll();
+    }
+  }
+
+  /** Records that PREPARE TRANSACTION has ended, possibly under an earlier primary. */
+  public synchronized void markPrepared(String globalId) {
+    commits.computeIfAbsent(globalId, _ -> new Commit(new BitSet())).prepared = true;
+  }
+
+  synchronized Set<String> getPreparedIds() {
+    return commits.entrySet().stream()
+        .filter(entry -> entry.getValue().prepared)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /** Records that a transaction has committed or rolled back here. */
+  public synchronized void endCommit(String globalId) {
+    Commit commit = commits.remove(globalId);
+    if (commit != null) {
+      recordEnd(commit.shardIds);
+      notifyAll();
+    }
+  }
+
+  /** A decision can become visible after its connection has failed, and so after its endCommit. */
+  public synchronized void recordLateDecision() {
+    recordEnd(new BitSet());
+  }
+
+  private void recordEnd(BitSet shardIds) {
+    long count = endCount.incrementAndGet();
+    if (shardIds.isEmpty()) {
+      endCountOfUnknownShards = count;
+    }
+    shardIds.stream().forEach(shardId -> endCountsByShardId.put(shardId, count));
+  }
+
+  public synchronized Barrier addBarrier(BarrierRequest request) {
+    Barrier barrier = new Barrier(request);
+    commits.forEach(
+        (globalId, commit) -> {
+          if (barrier.priority <= commit.maxPriority && commit.conflictsWith(barrier)) {
+            barrier.deferredIds.add(globalId);
+          }
+        });
+    barriers.add(barrier);
+    return barrier;
+  }
+
+  /** Answers {@code request}; {@code snapshotEndCount} precedes the session's snapshot, if any. */
+  public synchronized BarrierReply pollBarrier(
+      Barrier barrier, BarrierRequest request, long snapshotEndCount) throws InterruptedException {
+    barrier.deferredIds.addAll(request.deferredIds());
+    boolean drained =
+        waitUntil(() -> isDrained(barrier), Duration.ofMillis(request.timeoutMillis()));
+    State state = drained ? State.DRAINED : State.DRAINING;
+    if (request.newPeerIds().stream()
+        .anyMatch(peerId -> getLastEndCount(peerId) > snapshotEndCount)) {
+      state = State.OUTDATED;
+    } else if (!barriers.contains(barrier)) {
+      state = State.REVOKED;
+    }
+    Set<String> knownIds = Set.copyOf(request.deferredIds());
+    return new BarrierReply(
+        state, barrier.deferredIds.stream().filter(id -> !knownIds.contains(id)).toList());
+  }
+
+  private long getLastEndCount(int shardId) {
+    return Math.max(endCountOfUnknownShards, endCountsByShardId.getOrDefault(shardId, 0L));
+  }
+
+  private boolean isDrained(Barrier barrier) {
+    return commits.entrySet().stream()
+        .allMatch(
+            entry ->
+                barrier.deferredIds.contains(entry.getKey())
+                    || !entry.getValue().conflictsWith(barrier));
+  }
+
+  /** Returns false if {@code barrier} had been revoked. */
+  public synchronized boolean removeBarrier(Barrier barrier) {
+    if (!barrier.deferredIds.isEmpty()) {
+      notifyAll();
+    }
+    return barriers.remove(barrier);
+  }
+
+  /** Lets every deferred commit continue. */
+  public synchronized void revokeBarriers() {
+    barriers.clear();
+    notifyAll();
+  }
+
+  private boolean waitUntil(BooleanSupplier condition, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      if (remainingNanos <= 0) {
+        return false;
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,201 @@
+package dev.lockstep.acceptance.gateway;
+
+import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
+import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.common.Parallel;
+import dev.lockstep.postgres.Jdbc;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads see each cross-shard transaction on all shards or on none. */
+@Timeout(300)
+class TransactionIsolationTest {
+  @RegisterExtension static final GatewayFixture GATEWAY = new GatewayFixture();
+
+  private static final int WRITER_COUNT = 8;
+  private static final String UPDATE = "UPDATE account SET amount = amount + %d WHERE id = %d;";
+
+  private final AtomicInteger transferCount = new AtomicInteger();
+
+  @BeforeAll
+  static void createAccounts() throws SQLException {
+    try (Connection connection = GATEWAY.createTable("account")) {
+      Jdbc.execute(
+          connection,
+          """
+          INSERT INTO account (id) SELECT generate_series(0, 2999);
+          CREATE TABLE reserve AS SELECT generate_series(0, 9) AS id, 0 AS amount
+          """);
+      GATEWAY.createTable("payment").close();
+      Jdbc.execute(connection, "INSERT INTO payment (id) SELECT generate_series(1000, 2999)");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(amount) FROM account",
+        "SELECT amount FROM account WHERE amount <> 0 ORDER BY id",
+        "SELECT amount FROM account WHERE id < 1010 UNION ALL SELECT amount FROM account WHERE id"
+            + " BETWEEN 2000 AND 2999"
+      })
+  void readsAConstantSumDuringTransfers(String query) throws Exception {
+    runWithWriters(
+        false,
+        () -> {
+          try (Connection reader = GATEWAY.openConnection(0)) {
+            for (int index = 0; index < 60 || transferCount.get() < 100; index++) {
+              reader.setAutoCommit(index % 3 == 0);
+              if (index % 3 == 2) {
+                Jdbc.execute(reader, UPDATE.formatted(0, 1999));
+              }
+              assertThat(querySum(reader, query)).isZero();
+            }
+          }
+          return null;
+        });
+  }
+
+  /** The second query outlasts the time for which a shard defers a commit. */
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "id <> 1500 OR length(md5(repeat(id::text, 100000000))) > 0"})
+  void readsAnUnpartitionedTableInTheSameSnapshot(String condition) throws Exception {
+    String query =
+        "SELECT amount FROM payment WHERE %s UNION ALL SELECT amount FROM reserve"
+            .formatted(condition);
+    runWithWriters(
+        true,
+        () -> {
+          try (Connection reader = GATEWAY.openConnection(0)) {
+            do {
+              assertThat(querySum(reader, query)).isZero();
+            } while (transferCount.get() < 300);
+          }
+          return null;
+        });
+  }
+
+  @Test
+  void completesARepeatableReadTransactionWithinThreeAttemptsDuringTransfers() throws Exception {
+    runWithWriters(
+        false,
+        () -> {
+          int failureCount = 0;
+          try (Connection reader = beginRepeatableRead()) {
+            for (int index = 0; index < 40 || transferCount.get() < 100; index++) {
+              try {
+                assertThat(
+                        querySum(reader, "SELECT sum(amount) FROM account_2")
+                            + querySum(reader, "SELECT sum(amount) FROM account_0")
+                            + querySum(reader, "SELECT sum(amount) FROM account_1"))
+                    .isZero();
+              } catch (SQLException error) {
+                assertThat(error.getSQLState()).isEqualTo("40001");
+                assertThat(++failureCount).isLessThan(3);
+              }
+              reader.rollback();
+            }
+          }
+          return null;
+        });
+  }
+
+  @Test
+  void refusesALateShardOnlyAfterATransactionThatIncludedAnEarlierOne() throws Exception {
+    try (Connection reader = beginRepeatableRead();
+        Connection writer = GATEWAY.openConnection(1)) {
+      assertThat(queryText(reader, "SELECT amount FROM account WHERE id = 500")).isEqualTo("0");
+      Jdbc.execute(writer, UPDATE.formatted(-50, 500) + UPDATE.formatted(50, 2500));
+
+      assertThat(queryText(reader, "SELECT amount FROM account WHERE id = 1500")).isEqualTo("0");
+      assertSqlState(
+          "40001", () -> queryText(reader, "SELECT amount FROM account WHERE id = 2500"));
+    }
+  }
+
+  @Test
+  void commitsTheCrossShardTransactionsOfMoreClientsThanSessions() throws Exception {
+    int clientCount = 600;
+    CyclicBarrier allConnected = new CyclicBarrier(clientCount);
+    try (Connection connection = GATEWAY.createTable("entry")) {
+      Parallel.forEach(
+          IntStream.range(0, clientCount).boxed().toList(),
+          index -> {
+            try (Connection client =
+                GATEWAY.getEndpoint(index % 2).openConnection(Map.of("sslmode", "disable"))) {
+              client.setAutoCommit(false);
+              allConnected.await();
+              Jdbc.update(client, "INSERT INTO entry (id) VALUES (?)", index % 3 * 1000 + index);
+              // The first statements of the other clients exhaust every pool meanwhile.
+              Thread.sleep(2000);
+              Jdbc.update(
+                  client, "INSERT INTO entry (id) VALUES (?)", (index + 1) % 3 * 1000 + index);
+              client.commit();
+            }
+          });
+
+      assertThat(queryText(connection, "SELECT count(*) FROM entry")).isEqualTo("1200");
+    }
+  }
+
+  private static Connection beginRepeatableRead() throws SQLException {
+    Connection connection = GATEWAY.openConnection(0);
+    connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    connection.setAutoCommit(false);
+    return connection;
+  }
+
+  private static long querySum(Connection connection, String query) throws SQLException {
+    return Jdbc.queryList(connection, query, row -> row.getLong(1)).stream().reduce(0L, Long::sum);
+  }
+
+  private void runWithWriters(boolean usesReserve, Callable<Void> reader) throws Exception {
+    AtomicBoolean stopped = new AtomicBoolean();
+    Parallel.forEach(
+        IntStream.rangeClosed(0, WRITER_COUNT).boxed().toList(),
+        index -> {
+          try (Connection writer = GATEWAY.openConnection(index % 2)) {
+            if (index == WRITER_COUNT) {
+              reader.call();
+            }
+            while (index < WRITER_COUNT && !stopped.get()) {
+              Jdbc.execute(writer, usesReserve ? buildPayment(index) : buildTransfer(index));
+              transferCount.incrementAndGet();
+            }
+          } finally {
+            stopped.set(true);
+          }
+        });
+  }
+
+  private static String buildPayment(int index) {
+    return "UPDATE reserve SET amount = amount - 1 WHERE id = "
+        + index
+        + ";"
+        + UPDATE.replace("account", "payment").formatted(1, 1000 + index);
+  }
+
+  /** The writers cover each pair of shards, and all three. */
+  private static String buildTransfer(int index) {
+    return index < 6
+        ? UPDATE.formatted(-1, index % 3 * 1000 + index)
+            + UPDATE.formatted(1, (index + 1) % 3 * 1000 + index)
+        : UPDATE.formatted(-3, index)
+            + UPDATE.formatted(1, 1000 + index)
+            + UPDATE.formatted(2, 2000 + index);
+  }
+}
