@@ -21,4 +21,8 @@ public record ChangePlan(
   /** The plan of a tombstone. */
   public static final ChangePlan EMPTY =
       new ChangePlan(List.of(), Map.of(), Strategy.COPY, "", Map.of(), TableSchema.EMPTY);
+
+  public ChangePlan withStrategy(Strategy newStrategy, String reason) {
+    return new ChangePlan(statements, settings, newStrategy, reason, constants, resultingSchema);
+  }
 }

@@ -5,6 +5,7 @@ import dev.lockstep.common.Parallel;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.ShardEstimate;
+import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.Topology;
 import dev.lockstep.rpc.RpcException;
@@ -29,6 +30,22 @@ record ChangePreflight(CatalogCache cache, ShardClient shards) {
   ChangePreview previewChange(Table table, ChangeRequest request) throws InterruptedException {
     Topology topology = cache.refreshTopology();
     ChangePlan plan = planChange(table, request, topology.shards().size());
+    try {
+      return estimateChange(table, plan, topology);
+    } catch (SqlException refusal) {
+      // The partitions of any shard can require a copy, and all shards run the same strategy.
+      if (request.options().strategy() != Strategy.AUTO
+          || plan.strategy() != Strategy.IN_PLACE
+          || !refusal.getSqlState().equals(SqlState.FEATURE_NOT_SUPPORTED)) {
+        throw refusal;
+      }
+      return estimateChange(
+          table, plan.withStrategy(Strategy.COPY, String.valueOf(refusal.getMessage())), topology);
+    }
+  }
+
+  private ChangePreview estimateChange(Table table, ChangePlan plan, Topology topology)
+      throws InterruptedException {
     List<Integer> shardIds = IntStream.range(0, topology.shards().size()).boxed().toList();
     List<Optional<ShardMethods.EstimateResult>> results;
     try {

@@ -33,9 +33,6 @@ public interface ChangeExecution extends AutoCloseable {
 
   void setControls(ChangeControls controls);
 
-  /** Reports that the vote is open and will time out. Idempotent; never blocks. */
-  default void observeOpenVote() {}
-
   /** Returns whether the vote should wait for {@link #drainSnapshots}. Never blocks. */
   default boolean requiresDrain() {
     return false;
@@ -49,12 +46,16 @@ public interface ChangeExecution extends AutoCloseable {
   default void drainSnapshots(TransactionHook hook) throws SQLException, InterruptedException {}
 
   /**
-   * Makes the yes vote true under every later write, and ends the background work. It may end write
-   * transactions that block it for longer than a grace period.
+   * Makes the yes vote true under every later write. It may end write transactions that block it
+   * for longer than a grace period.
    *
    * @throws SQLException with state 55000 if the build is not ready, or 55P03 after lock timeouts
+   *     and while the swap would be blocked
    */
   void prepare(TransactionHook hook) throws SQLException, InterruptedException;
+
+  /** Takes back a yes vote that was not counted. The finished work is kept for the next vote. */
+  void withdrawVote(TransactionHook hook) throws SQLException, InterruptedException;
 
   /** Makes the new schema live. It closes {@code gate} only for the last part of an attempt. */
   void swap(TransactionHook hook, SwapGate gate) throws SQLException, InterruptedException;

@@ -27,7 +27,7 @@ public record OnlineIndexBuild(String table, String index, String statement) {
     if (queryCondition(
         connections, "pg_relation_size(?::regclass) <= " + MAX_LOCKED_BUILD_BYTES, table)) {
       new WriterLocks(connections)
-          .runWithGrace(
+          .runTransaction(
               new WriterLocks.LockedTransaction(
                   table,
                   "SHARE",
@@ -36,7 +36,7 @@ public record OnlineIndexBuild(String table, String index, String statement) {
                   _ -> {},
                   connection ->
                       Jdbc.execute(connection, "DROP INDEX IF EXISTS " + index + "; " + statement)),
-              BLOCKER_GRACE);
+              LockPolicy.terminateAfter(BLOCKER_GRACE));
     } else {
       connections.callWithConnection(
           connection -> {

@@ -8,20 +8,23 @@ import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs transactions that need a table lock which blocks writers. Thread-safe.
+ * Runs the transactions of a change's steps, and any other that blocks writers. It alone calls
+ * their hooks, closes the gate and applies the {@link LockPolicy}. Thread-safe.
  *
  * <p>Each attempt is a new transaction. It first takes SHARE UPDATE EXCLUSIVE, which displaces
  * autovacuum and blocks no client, and then upgrades with a short timeout. After a timeout, the
@@ -72,37 +75,6 @@ public final class WriterLocks {
    */
   private static final Duration PARTITION_LOCK_ALLOWANCE = Duration.ofNanos(100_000);
 
-  /** A younger transaction may be an ordinary write on a saturated server. Below MAX_TIMEOUT. */
-  private static final Duration MIN_BLOCKER_AGE = Duration.ofMillis(500);
-
-  private static final String FIND_BLOCKERS =
-      """
-      SELECT DISTINCT virtualtransaction, coalesce(pid, 0) FROM pg_locks
-      WHERE granted AND mode NOT IN ('ShareUpdateExclusiveLock', 'SIReadLock')
-        AND (? OR mode NOT IN ('AccessShareLock', 'RowShareLock'))
-        AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-        AND relation IN (SELECT relid FROM pg_partition_tree(?::regclass))
-      """;
-
-  /**
-   * A backend that waits for a standby has committed; ending it would expose that commit. One that
-   * waits for the WAL cannot be interrupted, and would only lose the reply to its commit. DDL on
-   * the table is never terminated.
-   */
-  private static final String TERMINATE_BLOCKERS =
-      """
-      SELECT pid, pg_terminate_backend(pid) FROM pg_stat_activity
-      WHERE pid = ANY (pg_blocking_pids(?)) AND backend_type = 'client backend'
-        AND (wait_event = 'SyncRep' OR wait_event ILIKE 'WAL%') IS NOT TRUE
-        AND (? OR state <> 'active' AND state_change < clock_timestamp() - interval '40 ms')
-        AND coalesce(xact_start <= clock_timestamp() - ? * interval '1 ms', true)
-        AND pid <> ALL (ARRAY(SELECT pid FROM pg_locks WHERE granted AND pid IS NOT NULL
-          AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')
-          AND relation IN (SELECT ?::regclass::oid UNION SELECT inhrelid FROM pg_inherits WHERE inhparent = ?::regclass)))
-      """;
-
-  private record Blocker(String transactionId, int pid) {}
-
   /** On a saturated server, each partition would otherwise repeat the same failing attempts. */
   private record TimeoutIncrease(Duration timeout, long timeNanos) {
     private static final Duration LIFETIME = Duration.ofSeconds(30);
@@ -132,70 +104,109 @@ public final class WriterLocks {
     return waitsByTable.values().stream().findFirst();
   }
 
-  /** Repeats {@code transaction} with growing timeouts until it commits. Ends no other session. */
-  public void runWhenUnblocked(LockedTransaction transaction)
+  /** Runs a step that needs no lock which blocks clients. */
+  public void runUnlocked(TransactionHook hook, Action action)
       throws SQLException, InterruptedException {
+    runWithHook(Durability.LOCAL, hook, action);
+  }
+
+  /**
+   * Repeats {@code transaction} until it commits.
+   *
+   * @throws SQLException with state 55P03, naming the blockers, if the final attempt of {@code
+   *     policy} fails
+   */
+  public void runTransaction(LockedTransaction transaction, LockPolicy policy)
+      throws SQLException, InterruptedException {
+    long startNanos = System.nanoTime();
+    BooleanSupplier expired = () -> System.nanoTime() - startNanos >= policy.grace().toNanos();
+    // With no final attempt, only a longer timeout gets the lock on a saturated server.
+    boolean increasesTimeout = policy.equals(LockPolicy.WAIT);
+    Duration timeout = increasesTimeout ? lastIncrease.getInitialTimeout() : SHORT_TIMEOUT;
     try {
-      Duration timeout = lastIncrease.getInitialTimeout();
-      for (int attempt = 1; !tryTransaction(transaction, timeout); attempt++) {
-        awaitBlockers(transaction, () -> false);
-        // Writers run unblocked for at least 80% of the time.
-        Thread.sleep(timeout.multipliedBy(4));
-        if (attempt % ATTEMPTS_PER_TIMEOUT == 0 && timeout.compareTo(MAX_TIMEOUT) < 0) {
+      for (int attempt = 1; !expired.getAsBoolean(); attempt++) {
+        if (tryTransaction(transaction, timeout)) {
+          return;
+        }
+        awaitBlockers(transaction, expired);
+        // Writers run unblocked for most of the time.
+        Thread.sleep(timeout.multipliedBy(increasesTimeout ? 4 : 2));
+        if (increasesTimeout
+            && attempt % ATTEMPTS_PER_TIMEOUT == 0
+            && timeout.compareTo(MAX_TIMEOUT) < 0) {
           timeout = timeout.multipliedBy(2);
           lastIncrease = new TimeoutIncrease(timeout, System.nanoTime());
         }
       }
+      runFinalAttempt(transaction, policy);
     } finally {
       waitsByTable.remove(transaction.table());
     }
   }
 
-  /**
-   * Repeats {@code transaction} during {@code grace}, and then makes one attempt that terminates
-   * the sessions which block the lock.
-   *
-   * @throws SQLException with state 55P03 if that attempt times out too
-   */
-  public void runWithGrace(LockedTransaction transaction, Duration grace)
+  /** Runs {@code transaction} with {@code gate} closed from its first request for the lock. */
+  public void runTransaction(LockedTransaction transaction, LockPolicy policy, SwapGate gate)
       throws SQLException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + grace.toNanos();
-    BooleanSupplier expired = () -> System.nanoTime() - deadlineNanos >= 0;
+    AtomicBoolean gateClosed = new AtomicBoolean();
+    CommitObserver observer = new CommitObserver(connections);
+    LockedTransaction gated =
+        new LockedTransaction(
+            transaction.table(),
+            transaction.mode(),
+            transaction.durability(),
+            transaction.hook().andThen(observer::observeTransaction),
+            connection -> {
+              transaction.beforeLock().run(connection);
+              if (!gateClosed.get()) {
+                gate.closeGate();
+                gateClosed.set(true);
+              }
+              if (transaction.excludesReaders()) {
+                gate.abortRestartableReads();
+              }
+            },
+            transaction.underLock());
     try {
-      while (!expired.getAsBoolean()) {
-        if (tryTransaction(transaction, SHORT_TIMEOUT)) {
-          return;
-        }
-        awaitBlockers(transaction, expired);
-        Thread.sleep(SHORT_TIMEOUT.multipliedBy(2));
-      }
-      runTransaction(
-          transaction,
-          connection ->
-              lockAndTerminateBlockers(connection, transaction, Duration.ZERO, MIN_BLOCKER_AGE));
+      observer.runUntilCommitted(() -> runTransaction(gated, policy));
     } finally {
-      waitsByTable.remove(transaction.table());
+      if (gateClosed.get()) {
+        gate.reopenGate();
+      }
     }
   }
 
-  /**
-   * Makes one attempt that terminates the sessions which block the lock: idle ones at once, and
-   * those with a running statement after {@code statementGrace}, which must be below 600 ms.
-   *
-   * @throws SQLException with state 55P03 if the attempt times out
-   */
-  public void runTerminatingBlockers(LockedTransaction transaction, Duration statementGrace)
+  private void runFinalAttempt(LockedTransaction transaction, LockPolicy policy)
       throws SQLException, InterruptedException {
-    runTransaction(
-        transaction,
-        connection ->
-            lockAndTerminateBlockers(connection, transaction, statementGrace, Duration.ZERO));
+    // A request that must time out would only hold up the clients that queue behind it.
+    List<LockHolder> remaining =
+        readBlockers(transaction).stream()
+            .filter(holder -> holder.age().compareTo(MAX_TIMEOUT) > 0)
+            .filter(
+                holder ->
+                    holder.kind() == LockHolder.Kind.SUPERUSER
+                        || (holder.kind() == LockHolder.Kind.CLIENT
+                            && !policy.terminatesHolder(holder, MAX_TIMEOUT)))
+            .toList();
+    if (!remaining.isEmpty()) {
+      throw new SQLException(describeBlockers(transaction, remaining), SqlState.LOCK_NOT_AVAILABLE);
+    }
+    try {
+      runAttempt(
+          transaction, connection -> lockAndTerminateBlockers(connection, transaction, policy));
+    } catch (SQLException failure) {
+      List<LockHolder> blockers =
+          SqlFailures.isLockFailure(failure) ? readBlockers(transaction) : List.of();
+      throw blockers.isEmpty()
+          ? failure
+          : new SQLException(
+              describeBlockers(transaction, blockers), SqlState.LOCK_NOT_AVAILABLE, failure);
+    }
   }
 
   private boolean tryTransaction(LockedTransaction transaction, Duration timeout)
       throws SQLException, InterruptedException {
     try {
-      runTransaction(transaction, connection -> runLockedSection(connection, transaction, timeout));
+      runAttempt(transaction, connection -> runLockedSection(connection, transaction, timeout));
       return true;
     } catch (SQLException failure) {
       if (!SqlFailures.isLockFailure(failure)) {
@@ -206,12 +217,12 @@ public final class WriterLocks {
     }
   }
 
-  private void runTransaction(LockedTransaction transaction, Action lockedSection)
+  private void runAttempt(LockedTransaction transaction, Action lockedSection)
       throws SQLException, InterruptedException {
-    connections.runInTransaction(
+    runWithHook(
         transaction.durability(),
+        transaction.hook(),
         connection -> {
-          transaction.hook().run(connection);
           if (transaction.excludesReaders()) {
             Jdbc.execute(connection, "SAVEPOINT unlocked");
           }
@@ -222,6 +233,17 @@ public final class WriterLocks {
             Jdbc.execute(connection, "ROLLBACK TO unlocked; RELEASE unlocked");
           }
           lockedSection.run(connection);
+        });
+  }
+
+  private void runWithHook(Durability durability, TransactionHook hook, Action action)
+      throws SQLException, InterruptedException {
+    connections.runInTransaction(
+        durability,
+        connection -> {
+          hook.run(connection);
+          action.run(connection);
+          hook.beforeCommit(connection);
         });
   }
 
@@ -277,12 +299,9 @@ public final class WriterLocks {
 
   /** Stays in the lock queue while it terminates blockers, so that no new blocker is admitted. */
   private void lockAndTerminateBlockers(
-      Connection connection,
-      LockedTransaction transaction,
-      Duration statementGrace,
-      Duration minTransactionAge)
+      Connection connection, LockedTransaction transaction, LockPolicy policy)
       throws SQLException, InterruptedException {
-    long graceEndNanos = System.nanoTime() + statementGrace.toNanos();
+    long startNanos = System.nanoTime();
     int pid = connection.unwrap(PGConnection.class).getBackendPID();
     CountDownLatch lockedSectionEnded = new CountDownLatch(1);
     Thread.ofVirtual()
@@ -291,24 +310,11 @@ public final class WriterLocks {
             () -> {
               try {
                 while (!lockedSectionEnded.await(SHORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
-                  connections
-                      .callWithConnection(
-                          other ->
-                              Jdbc.queryList(
-                                  other,
-                                  TERMINATE_BLOCKERS,
-                                  row -> row.getInt(1),
-                                  pid,
-                                  System.nanoTime() - graceEndNanos >= 0,
-                                  minTransactionAge.toMillis(),
-                                  transaction.table(),
-                                  transaction.table()))
-                      .forEach(
-                          blocker ->
-                              LOG.warn(
-                                  "terminated backend {}, which blocked a lock on {}",
-                                  blocker,
-                                  transaction.table()));
+                  terminateBlockers(
+                      transaction.table(),
+                      pid,
+                      policy,
+                      Duration.ofNanos(System.nanoTime() - startNanos));
                 }
               } catch (SQLException | InterruptedException failure) {
                 LOG.warn(
@@ -324,35 +330,64 @@ public final class WriterLocks {
     }
   }
 
+  private void terminateBlockers(String table, int waiterPid, LockPolicy policy, Duration waitTime)
+      throws SQLException, InterruptedException {
+    connections.callWithConnection(
+        connection -> {
+          for (LockHolder holder : LockHolder.readHolders(connection, table, waiterPid)) {
+            if (holder.blocksWaiter() && policy.terminatesHolder(holder, waitTime)) {
+              // The transaction may have ended since the query.
+              Jdbc.queryList(
+                      connection,
+                      "SELECT pid, pg_terminate_backend(pid) FROM unnest(pg_blocking_pids(?)) pid"
+                          + " WHERE pid = ?",
+                      row -> row.getInt(1),
+                      waiterPid,
+                      holder.pid())
+                  .forEach(
+                      pid ->
+                          LOG.warn(
+                              "terminated backend {}, which blocked a lock on {}", pid, table));
+            }
+          }
+          return true;
+        });
+  }
+
   /** Waits until the transactions that now block the lock of {@code transaction} have ended. */
   private void awaitBlockers(LockedTransaction transaction, BooleanSupplier expired)
       throws SQLException, InterruptedException {
-    String table = transaction.table();
-    boolean includeReaders = transaction.excludesReaders();
-    Set<Blocker> blockers = findBlockers(table, includeReaders);
+    // Only a queued request makes an autovacuum worker yield.
+    List<LockHolder> blockers =
+        readBlockers(transaction).stream()
+            .filter(
+                holder ->
+                    holder.kind() != LockHolder.Kind.AUTOVACUUM
+                        && holder.kind() != LockHolder.Kind.WRAPAROUND_VACUUM)
+            .toList();
+    Set<String> transactionIds =
+        blockers.stream().map(LockHolder::transactionId).collect(Collectors.toSet());
     while (!blockers.isEmpty() && !expired.getAsBoolean()) {
-      waitsByTable.put(
-          table,
-          "open %s on %s (backend pids %s)"
-              .formatted(
-                  includeReaders ? "transactions" : "write transactions",
-                  table,
-                  blockers.stream().map(Blocker::pid).limit(5).toList()));
+      waitsByTable.put(transaction.table(), describeBlockers(transaction, blockers));
       Thread.sleep(POLL_INTERVAL);
-      blockers.retainAll(findBlockers(table, includeReaders));
+      blockers =
+          readBlockers(transaction).stream()
+              .filter(holder -> transactionIds.contains(holder.transactionId()))
+              .toList();
     }
   }
 
-  private Set<Blocker> findBlockers(String table, boolean includeReaders)
+  private List<LockHolder> readBlockers(LockedTransaction transaction)
       throws SQLException, InterruptedException {
     return connections.callWithConnection(
-        connection ->
-            new HashSet<>(
-                Jdbc.queryList(
-                    connection,
-                    FIND_BLOCKERS,
-                    row -> new Blocker(row.getString(1), row.getInt(2)),
-                    includeReaders,
-                    table)));
+        connection -> LockHolder.readBlockers(connection, transaction.table(), transaction.mode()));
+  }
+
+  private static String describeBlockers(LockedTransaction transaction, List<LockHolder> blockers) {
+    return "open %s on %s (%s)"
+        .formatted(
+            transaction.excludesReaders() ? "transactions" : "write transactions",
+            transaction.table(),
+            LockHolder.describeHolders(blockers));
   }
 }

@@ -4,15 +4,19 @@ import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
 import static dev.lockstep.postgres.change.TableFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -186,10 +190,12 @@ class InPlaceChangeTest {
   }
 
   @Test
-  void readerDoesNotMakeAnOpenVoteTimeOut() throws Exception {
-    table.openTransaction(READ);
-    ChangeExecution change = startBlockedChange(DDL, "long transactions");
-    change.observeOpenVote();
+  void withdrawnVoteFollowsPartitionsAndIsRepeated() throws Exception {
+    ChangeExecution change = table.beginChange(DDL);
+    table.prepareChange(change);
+    change.withdrawVote(NO_HOOK);
+    replacePartition(change, 0, 3);
+
     table.commitAndCompare(change);
   }
 
@@ -217,24 +223,29 @@ class InPlaceChangeTest {
 
   @ParameterizedTest
   @ValueSource(strings = {READ, SNAPSHOT_READ})
-  void autoCopiesWhenAReaderNeverEnds(String read) throws Exception {
+  void longReaderDelaysTheVoteAndCausesNoCopy(String read) throws Exception {
+    String queryFileNode = "SELECT pg_relation_filenode('p0')";
+    long fileNode = table.queryNumber(queryFileNode);
     Connection reader = table.openTransaction(read);
-    table.setStrategy(Strategy.AUTO).buildChange(DDL).close();
-    ChangeExecution change = table.reopenChange();
-    table.executeOnBoth("INSERT INTO t VALUES (0, -1)");
-    table.prepareChange(change);
-    swapWithOpenReaders(change, DDL, reader);
+    table.setStrategy(Strategy.AUTO);
+    ChangeExecution change = startBlockedChange(DDL, "backend pid");
+
+    await()
+        .during(Duration.ofSeconds(6))
+        .atMost(TableFixture.TIMEOUT)
+        .until(() -> !change.getProgress().ready());
+    reader.commit();
+
+    table.commitAndCompare(change);
+    assertThat(table.queryNumber(queryFileNode)).isEqualTo(fileNode);
   }
 
   @Test
-  void autoCopiesWhenAReaderBlocksTheRemovalOfAnInvalidIndex() throws Exception {
-    table.setStrategy(Strategy.AUTO);
-    Connection reader = table.openTransaction(SNAPSHOT_READ);
-    startBlockedChange(DDL, "old snapshot").close();
-    ChangeExecution change = table.reopenChange();
-    table.prepareChange(change);
-    reader.commit();
-    table.abortAndCompare(change);
+  void resumesTheCopyThatTheFirstReleaseBeganForAnInPlacePlan() throws Exception {
+    ChangePlan plan = table.planChange(DDL, Map.of());
+    table.beginChange(plan.withStrategy(Strategy.COPY, "")).close();
+
+    table.commitAndCompare(table.reopenChange(plan));
   }
 
   private ChangeExecution startBlockedChange(String ddl, String expectedWait) throws Exception {

@@ -113,15 +113,18 @@ class InPlaceSelectionTest {
   }
 
   @Test
-  void partitionThatNeedsAScanMakesItsShardCopy() throws Exception {
+  void partitionThatNeedsAScanFailsTheEstimateAndTheBuild() throws Exception {
     try (TableFixture table = TableFixture.createStandardTable(POSTGRES, 300)) {
       table.executeOnBoth("ALTER TABLE p1 ADD CHECK (v <> '')");
       String ddl = "ALTER TABLE t ALTER v TYPE varchar";
-      ChangeExecution refused = table.setStrategy(Strategy.IN_PLACE).beginChange(ddl);
+      ChangePlan plan = table.setStrategy(Strategy.AUTO).planChange(ddl, Map.of());
+      assertThatThrownBy(() -> table.getEngine().estimateChange(0, table.getLayout(), plan))
+          .hasFieldOrPropertyWithValue("SQLState", "0A000");
+      ChangeExecution refused = table.beginChange(plan);
       refused.startBuild();
       assertThat(TableFixture.waitForFailure(refused).message()).contains("reads every row");
       table.abortAndCompare(refused);
-      table.commitAndCompare(table.setStrategy(Strategy.AUTO).beginChange(ddl));
+      table.commitAndCompare(table.beginChange(plan.withStrategy(Strategy.COPY, "")));
     }
   }
 

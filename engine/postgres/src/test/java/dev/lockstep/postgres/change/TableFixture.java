@@ -179,6 +179,18 @@ public final class TableFixture implements AutoCloseable {
 
   public ChangeExecution beginChange(ChangePlan plan) throws Exception {
     version++;
+    ChangeExecution change = reopenChange(plan);
+    change.begin(NO_HOOK);
+    return change;
+  }
+
+  /** Opens the newest change again, as a restarted agent does. */
+  public ChangeExecution reopenChange() throws SQLException {
+    return registerResource(engine.openChange(intent, adoptedNamespace));
+  }
+
+  /** Opens the newest change again with {@code plan} in its intent. */
+  ChangeExecution reopenChange(ChangePlan plan) throws SQLException {
     intent =
         new Intent(
             "change-" + tableId + "-" + version,
@@ -189,14 +201,7 @@ public final class TableFixture implements AutoCloseable {
             version,
             plan,
             List.of());
-    ChangeExecution change = reopenChange();
-    change.begin(NO_HOOK);
-    return change;
-  }
-
-  /** Opens the newest change again, as a restarted agent does. */
-  public ChangeExecution reopenChange() {
-    return registerResource(engine.openChange(intent, adoptedNamespace));
+    return reopenChange();
   }
 
   /** Begins a change and waits until it is ready. */

@@ -15,6 +15,7 @@ import dev.lockstep.postgres.change.BuildProgress;
 import dev.lockstep.postgres.change.ChangeExecution;
 import dev.lockstep.postgres.change.engine.ChangeEngine;
 import dev.lockstep.postgres.state.StoredState;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,7 @@ final class LocalChange {
     }
   }
 
-  LocalChange(ShardChange record, ChangeEngine engine, StoredState stored) {
+  LocalChange(ShardChange record, ChangeEngine engine, StoredState stored) throws SQLException {
     this.record = record;
     Intent intent = Objects.requireNonNull(record.intent());
     StoredState.StoredTable table = stored.tables().get(intent.tableId());
@@ -93,7 +94,7 @@ final class LocalChange {
       record = latest;
       execution.setControls(latest.controls());
       if (latest.phase() == ChangePhase.VOTING) {
-        execution.observeOpenVote();
+
         OpenVote previous = openVote;
         openVote =
             previous == null

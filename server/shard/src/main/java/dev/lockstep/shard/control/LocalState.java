@@ -83,8 +83,13 @@ final class LocalState {
     return Optional.ofNullable(changes.get(changeId));
   }
 
-  LocalChange openChange(ShardChange record) {
-    return changes.computeIfAbsent(record.changeId(), _ -> new LocalChange(record, engine, stored));
+  synchronized LocalChange openChange(ShardChange record) throws SQLException {
+    LocalChange change = changes.get(record.changeId());
+    if (change == null) {
+      change = new LocalChange(record, engine, stored);
+      changes.put(record.changeId(), change);
+    }
+    return change;
   }
 
   void closeChange(LocalChange change) {
@@ -139,7 +144,7 @@ final class LocalState {
   }
 
   /** Publishes schema versions before phases; {@link VersionAuthority} reads in reverse order. */
-  private void publishState(StoredState state) {
+  private void publishState(StoredState state) throws SQLException {
     liveNamespaces =
         state.tables().values().stream()
             .map(StoredState.StoredTable::getNamespace)
@@ -147,9 +152,9 @@ final class LocalState {
             .sorted()
             .toList();
     stored = state;
-    state
-        .markedChanges()
-        .forEach(change -> openChange(change.record()).setStoredPhase(change.phase()));
+    for (StoredState.StoredChange change : state.markedChanges()) {
+      openChange(change.record()).setStoredPhase(change.phase());
+    }
     inDoubt = false;
     signalProgress();
   }

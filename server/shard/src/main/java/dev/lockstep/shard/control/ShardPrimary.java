@@ -6,7 +6,9 @@ import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.ShardPhase;
+import dev.lockstep.postgres.change.AutovacuumCanceller;
 import dev.lockstep.postgres.change.engine.ChangeEngine;
+import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.postgres.state.StateStore;
 import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.shard.data.DataServer;
@@ -37,6 +39,7 @@ final class ShardPrimary implements AutoCloseable {
   private final PeriodicTask leaseRenewal;
   private final PeriodicTask follower;
   private final PeriodicTask cleanup;
+  private final @Nullable AutovacuumCanceller canceller;
 
   ShardPrimary(
       PrimaryEnvironment environment,
@@ -70,6 +73,19 @@ final class ShardPrimary implements AutoCloseable {
     follower =
         new PeriodicTask(name + " metadata follower", Duration.ofMinutes(1), steps::followMetadata);
     cleanup = new PeriodicTask(name + " cleanup", CLEANUP_INTERVAL, this::cleanUpEndedChanges);
+    PostgresLogin superuser = primary.superuserLogin();
+    canceller =
+        superuser == null
+            ? null
+            : new AutovacuumCanceller(
+                superuser,
+                primary.agentLogin().user(),
+                () ->
+                    !state.getChanges().isEmpty()
+                        || views
+                            .findLatest()
+                            .filter(leased -> leased.view().catalog() != null)
+                            .isPresent());
     List.of(leaseRenewal, follower, cleanup).forEach(PeriodicTask::start);
     if (partitionFollower != null) {
       partitionFollower.startPolling();
@@ -158,6 +174,9 @@ final class ShardPrimary implements AutoCloseable {
     try (store;
         partitionFollower) {
       dataService.close();
+      if (canceller != null) {
+        canceller.close();
+      }
       List.of(leaseRenewal, follower, cleanup).forEach(PeriodicTask::close);
     } finally {
       state.getChanges().forEach(change -> change.getExecution().close());

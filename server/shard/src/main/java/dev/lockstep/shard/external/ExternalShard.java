@@ -120,6 +120,7 @@ public final class ExternalShard implements AutoCloseable {
                 login,
                 server.getApplicationLogin(login).withConnectScript(instanceCheck),
                 null,
+                null,
                 new ExternalReplication(login)));
     LOG.info("shard={} attached to {}", attachment.shardId(), login);
   }

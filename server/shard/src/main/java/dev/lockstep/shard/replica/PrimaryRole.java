@@ -162,6 +162,7 @@ final class PrimaryRole extends ReplicaRole {
             placement.term(),
             server.getLogin(PostgresRole.AGENT),
             server.getLogin(PostgresRole.APPLICATION),
+            server.getLogin(PostgresRole.ADMIN),
             server.getDataDirectory(),
             replication);
     return retryWhileRunning(

@@ -110,7 +110,13 @@ final class DataPathFixture
     }
     PrimaryContext primary =
         new PrimaryContext(
-            0, 1, postgres.getAgentLogin(), postgres.getApplicationLogin(), directory, this);
+            0,
+            1,
+            postgres.getAgentLogin(),
+            postgres.getApplicationLogin(),
+            postgres.getAdminLogin(),
+            directory,
+            this);
     service = server.startService(primary, this, new WriteLatencyMonitor());
     link = createLink(new SessionLinkBudget(100 << 20));
   }

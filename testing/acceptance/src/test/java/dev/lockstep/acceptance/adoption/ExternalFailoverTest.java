@@ -87,10 +87,10 @@ class ExternalFailoverTest {
 
   @Test
   void changeSurvivesFailoversDuringTheCopyAndAfterTheVote() throws Exception {
-    // The agent cannot terminate this session, so shard 1 stays PREPARED.
+    // Only a swap updates this table, so shard 1 stays PREPARED.
     Jdbc.execute(
         registerResource(primaries.getLast().connectAsAdmin()),
-        "BEGIN; LOCK TABLE events IN ACCESS SHARE MODE");
+        "BEGIN; LOCK TABLE lockstep.managed_table IN SHARE MODE");
     runCli(
         "alter",
         "--id=moved",

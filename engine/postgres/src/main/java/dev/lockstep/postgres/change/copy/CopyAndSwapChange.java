@@ -1,8 +1,10 @@
 package dev.lockstep.postgres.change.copy;
 
+import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.BuildProgress;
@@ -11,9 +13,10 @@ import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Action;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ChangeExecution;
+import dev.lockstep.postgres.change.LockPolicy;
 import dev.lockstep.postgres.change.ParallelTasks;
-import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.ShardEnvironment;
+import dev.lockstep.postgres.change.SwapBlockerMonitor;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.Throttle;
@@ -21,11 +24,10 @@ import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
 import dev.lockstep.postgres.change.copy.Checkpoints.Stage;
-import dev.lockstep.postgres.change.plan.ForeignKey;
 import dev.lockstep.postgres.change.plan.RowMapping;
-import dev.lockstep.postgres.change.plan.SwapObstacles;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,20 +41,26 @@ import org.jspecify.annotations.Nullable;
  * and then exchanges the two. Steps synchronize on the instance.
  */
 public final class CopyAndSwapChange implements ChangeExecution {
+  private static final Duration BLOCKER_SAMPLING_INTERVAL = Duration.ofMillis(500);
+
   private final ShardEnvironment environment;
   private final TableLayout layout;
   private final Intent intent;
-  private final SwapMethod swapMethod;
+  private final TableHosting hosting;
   private final ChangeConnections connections;
   private final Checkpoints checkpoints;
   private final ShadowHierarchy hierarchy;
   private final WriterLocks locks;
   private final Throttle throttle;
-  private final ShadowReconciler reconciler;
-  private final StaleSnapshots snapshots;
+  private final SwapBlockerMonitor blockers;
+  private final PeriodicTask blockerSampling;
+  private volatile @Nullable String blockerWait = "a sample of the table's locks";
 
-  /** Set once an adopted table is mirrored ahead of its vote. */
-  private volatile boolean draining;
+  /** Caches whether the stored stage is PREPARED, in which triggers mirror each write. */
+  private volatile boolean mirrored;
+
+  /** Hides the end of a drain until the locks have been sampled again. */
+  private volatile boolean pollingDrain;
 
   private volatile BuildFailures failures;
   private volatile Thread buildThread;
@@ -60,18 +68,24 @@ public final class CopyAndSwapChange implements ChangeExecution {
   private volatile @Nullable BuildScheduler scheduler;
 
   public CopyAndSwapChange(
-      ShardEnvironment environment, Intent intent, TableLayout layout, SwapMethod swapMethod) {
+      ShardEnvironment environment,
+      Intent intent,
+      TableLayout layout,
+      ChangeConnections connections,
+      TableHosting hosting) {
     this.environment = environment;
     this.layout = layout;
     this.intent = intent;
-    this.swapMethod = swapMethod;
-    this.connections =
-        new ChangeConnections(environment, layout, new SessionSettings(intent.plan().settings()));
+    this.hosting = hosting;
+    this.connections = connections;
     this.checkpoints = new Checkpoints(layout);
     this.hierarchy = new ShadowHierarchy(layout, checkpoints);
-    this.reconciler =
-        new ShadowReconciler(layout, intent.plan(), environment, connections, hierarchy);
-    this.snapshots = new StaleSnapshots(layout, connections);
+    this.blockers = hosting.createBlockerMonitor(Strategy.COPY);
+    this.blockerSampling =
+        new PeriodicTask(
+            "lock sampling of " + layout.workNamespace(),
+            BLOCKER_SAMPLING_INTERVAL,
+            this::sampleBlockers);
     this.locks = new WriterLocks(connections);
     this.throttle = new Throttle(environment, connections);
     this.failures = new BuildFailures(intent);
@@ -80,18 +94,13 @@ public final class CopyAndSwapChange implements ChangeExecution {
 
   @Override
   public void begin(TransactionHook hook) throws SQLException, InterruptedException {
-    beginDespiteForeignKeys(addObstacleCheck(hook));
+    beginWithoutDependentCheck(addDependentCheck(hook));
   }
 
   /** Begins the copy, also for a change that can no longer abort. */
-  public synchronized void beginDespiteForeignKeys(TransactionHook hook)
+  public synchronized void beginWithoutDependentCheck(TransactionHook hook)
       throws SQLException, InterruptedException {
-    connections.runInTransaction(
-        Durability.LOCAL,
-        connection -> {
-          hook.run(connection);
-          createShadow(connection);
-        });
+    locks.runUnlocked(hook, this::createShadow);
   }
 
   /** Returns whether {@link #begin} has committed and {@link #cleanUp} has not yet succeeded. */
@@ -103,6 +112,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
   public void startBuild() {
     if (!buildStarted.getAndSet(true)) {
       buildThread.start();
+      blockerSampling.start();
     }
   }
 
@@ -110,19 +120,19 @@ public final class CopyAndSwapChange implements ChangeExecution {
   public BuildProgress getProgress() {
     BuildScheduler current = scheduler;
     Failure failure = failures.getPermanentFailure();
-    if (draining && current != null) {
-      return new BuildProgress(
-          failure == null,
-          failure,
-          snapshots.findWait().orElse(null),
-          current.getPartitionStates());
+    Optional<String> voteWait =
+        Optional.ofNullable(current)
+            .filter(_ -> !mirrored)
+            .flatMap(BuildScheduler::findBacklogWait);
+    boolean built = current != null && (mirrored || current.isReady());
+    if (built) {
+      voteWait = voteWait.or(() -> Optional.ofNullable(blockerWait));
     }
-    Optional<String> backlogWait =
-        Optional.ofNullable(current).flatMap(BuildScheduler::findBacklogWait);
     return new BuildProgress(
-        failure == null && current != null && current.isReady() && backlogWait.isEmpty(),
+        failure == null && built && voteWait.isEmpty(),
         failure,
-        backlogWait
+        voteWait
+            .or(hosting::findDrainWait)
             .or(locks::findWait)
             .or(throttle::findWait)
             .or(failures::findRetryReason)
@@ -137,46 +147,43 @@ public final class CopyAndSwapChange implements ChangeExecution {
 
   @Override
   public boolean requiresDrain() {
-    return layout.sharesNamespace() && !snapshots.isDrained();
+    return hosting.requiresDrain() || pollingDrain;
   }
 
   @Override
   public synchronized void drainSnapshots(TransactionHook hook)
       throws SQLException, InterruptedException {
-    if (connections
-        .callWithConnection(checkpoints::findStage)
-        .equals(Optional.of(Stage.BUILDING))) {
+    if (readStage().equals(Optional.of(Stage.BUILDING))) {
       followDdlBeforeVote();
-      prepare(hook);
+      startMirroring(addDependentCheck(hook));
     }
-    draining = true;
     followDdlBeforeVote();
-    snapshots.pollSnapshots();
+    pollingDrain = hosting.requiresDrain();
     try {
-      snapshots.checkTimeout();
+      hosting.pollDrain();
+      sampleBlockers();
     } catch (SQLException failure) {
       throw failures.recordIfPermanent(failure);
+    } finally {
+      pollingDrain = false;
     }
   }
 
-  /** Extends {@code hook} to fail the change if an adopted table has gained a foreign key. */
-  private TransactionHook addObstacleCheck(TransactionHook hook) {
-    return connection -> {
-      hook.run(connection);
-      try {
-        if (layout.sharesNamespace()) {
-          SwapObstacles.checkBeforeVote(connection, layout);
-        }
-      } catch (SQLException failure) {
-        throw failures.recordIfPermanent(failure);
-      }
-    };
+  private TransactionHook addDependentCheck(TransactionHook hook) {
+    return hook.andThen(
+        connection -> {
+          try {
+            hosting.checkDependents(connection);
+          } catch (SQLException failure) {
+            throw failures.recordIfPermanent(failure);
+          }
+        });
   }
 
-  /** Fails the change if direct DDL has invalidated the copied rows. */
+  /** Fails the change if DDL outside it has invalidated the copied rows. */
   private void followDdlBeforeVote() throws SQLException, InterruptedException {
     try {
-      if (!(draining ? reconciler.followDirectDdl() : reconciler.reconcileDefinitions())) {
+      if (!hosting.followDirectDdl(mirrored)) {
         connections.runInTransaction(Durability.ASYNCHRONOUS, hierarchy::checkLiveDefinition);
       }
     } catch (SQLException failure) {
@@ -184,14 +191,46 @@ public final class CopyAndSwapChange implements ChangeExecution {
     }
   }
 
+  /** The drain has its own rules for readers, so before its end only maintenance counts. */
+  private void sampleBlockers() throws SQLException, InterruptedException {
+    synchronized (blockers) {
+      String mode =
+          hosting.requiresDrain()
+              ? "SHARE UPDATE EXCLUSIVE"
+              : hosting.getSwapMethod().getLockMode();
+      blockerWait =
+          connections
+              .callWithConnection(connection -> blockers.findWait(connection, mode, false))
+              .orElse(null);
+    }
+  }
+
   @Override
   public synchronized void prepare(TransactionHook hook) throws SQLException, InterruptedException {
-    if (draining) {
-      followDdlBeforeVote();
-      connections.runInTransaction(Durability.LOCAL, addObstacleCheck(hook)::run);
-    } else {
-      startMirroring(addObstacleCheck(hook));
+    sampleBlockers();
+    String wait = blockerWait;
+    if (wait != null) {
+      throw new SQLException(wait, SqlState.LOCK_NOT_AVAILABLE);
     }
+    if (readStage().equals(Optional.of(Stage.PREPARED))) {
+      followDdlBeforeVote();
+      locks.runUnlocked(addDependentCheck(hook), _ -> {});
+    } else {
+      startMirroring(addDependentCheck(hook));
+    }
+  }
+
+  /** The mirroring continues, so the next vote needs no lock. */
+  @Override
+  public synchronized void withdrawVote(TransactionHook hook)
+      throws SQLException, InterruptedException {
+    locks.runUnlocked(hook, _ -> {});
+  }
+
+  private Optional<Stage> readStage() throws SQLException, InterruptedException {
+    Optional<Stage> stage = connections.callWithConnection(checkpoints::findStage);
+    mirrored = stage.equals(Optional.of(Stage.PREPARED));
+    return stage;
   }
 
   private void startMirroring(TransactionHook hook) throws SQLException, InterruptedException {
@@ -204,6 +243,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
     current.runExclusively(
         () -> {
           new PrepareStep(current, hierarchy, failures).prepareChange(hook);
+          mirrored = true;
           // The build thread is idle here, so the interrupt closes no connection that the swap
           // needs.
           buildThread.interrupt();
@@ -214,33 +254,18 @@ public final class CopyAndSwapChange implements ChangeExecution {
   @Override
   public synchronized void swap(TransactionHook hook, SwapGate gate)
       throws SQLException, InterruptedException {
-    if (layout.sharesNamespace()) {
-      draining = false;
-      synchronizeShadow(hook);
-      snapshots.awaitDrain();
+    if (hosting.allowsDirectDdl()) {
+      synchronizeShadow();
+      hosting.awaitDrain();
     }
+    SwapMethod swapMethod = hosting.getSwapMethod();
     List<String> swapStatements =
         connections.callWithConnection(checkpoints::readDefinition).swapStatements();
-    AtomicBoolean gateClosed = new AtomicBoolean();
     AtomicReference<TransactionHook> definitionCheck = new AtomicReference<>(_ -> {});
     TransactionHook recordSwap =
-        connection -> {
-          hook.run(connection);
-          checkpoints.advanceStage(connection, Set.of(Stage.PREPARED), Stage.SWAPPED);
-        };
-    Action beforeLock =
-        connection -> {
-          for (ForeignKey key : ForeignKey.readKeys(connection, layout)) {
-            Jdbc.execute(connection, key.lockScript());
-          }
-          if (!gateClosed.get()) {
-            gate.closeGate();
-            gateClosed.set(true);
-          }
-          if (layout.sharesNamespace()) {
-            definitionCheck.set(hierarchy.watchLiveDefinition(connection));
-          }
-        };
+        hook.andThen(
+            connection ->
+                checkpoints.advanceStage(connection, Set.of(Stage.PREPARED), Stage.SWAPPED));
     Action underLock =
         connection -> {
           definitionCheck.getPlain().run(connection);
@@ -248,31 +273,27 @@ public final class CopyAndSwapChange implements ChangeExecution {
           VerbatimSql.executeAll(connection, swapStatements);
           swapMethod.exchangeTables(connection, layout);
         };
-    try {
-      locks.runWithGrace(
-          new LockedTransaction(
-              layout.getLiveTable(),
-              swapMethod.getLockMode(),
-              Durability.LOCAL,
-              recordSwap,
-              beforeLock,
-              underLock),
-          swapMethod.getBlockerGrace());
-    } finally {
-      if (gateClosed.get()) {
-        gate.reopenGate();
-      }
-    }
+    locks.runTransaction(
+        new LockedTransaction(
+            layout.getLiveTable(),
+            swapMethod.getLockMode(),
+            Durability.LOCAL,
+            recordSwap,
+            connection -> definitionCheck.set(hosting.prepareSwap(connection)),
+            underLock),
+        LockPolicy.terminateAfter(swapMethod.getBlockerGrace()),
+        gate);
+    blockerSampling.close();
     stopBuild();
   }
 
   @Override
   public synchronized void abort(TransactionHook hook) throws SQLException, InterruptedException {
-    connections.runInTransaction(
-        Durability.LOCAL,
+    locks.runUnlocked(
+        hook,
         connection -> {
-          hook.run(connection);
           // Only an accepted step may stop the build.
+          blockerSampling.close();
           stopBuild();
           if (checkpoints.findStage(connection).isPresent()) {
             checkpoints.advanceStage(
@@ -280,6 +301,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
             CaptureTriggers.disableFunctions(connection, layout);
           }
         });
+    mirrored = false;
   }
 
   @Override
@@ -327,19 +349,14 @@ public final class CopyAndSwapChange implements ChangeExecution {
    *
    * @throws SQLException with state 55000 while the new copy is not ready; the caller retries
    */
-  private void synchronizeShadow(TransactionHook hook) throws SQLException, InterruptedException {
+  private void synchronizeShadow() throws SQLException, InterruptedException {
     Stage stage =
-        connections.callInTransaction(
-            Durability.LOCAL,
-            connection -> {
-              // Only an accepted step may discard the copy, and it must not be recorded yet.
-              hook.run(connection);
-              connection.rollback();
-              return checkpoints.lockStage(
-                  connection, Set.of(Stage.BUILDING, Stage.PREPARED, Stage.ABORTED));
-            });
+        connections.callWithConnection(
+            connection ->
+                checkpoints.lockStage(
+                    connection, Set.of(Stage.BUILDING, Stage.PREPARED, Stage.ABORTED)));
     // Rows that the swap's own transaction copied would be invisible to concurrent snapshots.
-    if (stage == Stage.PREPARED && reconciler.followDirectDdl()) {
+    if (stage == Stage.PREPARED && hosting.followDirectDdl(true)) {
       return;
     }
     Failure failure = null;
@@ -353,7 +370,8 @@ public final class CopyAndSwapChange implements ChangeExecution {
     if (failure != null || !buildThread.isAlive()) {
       restartBuild();
     }
-    if (!getProgress().ready()) {
+    BuildScheduler current = scheduler;
+    if (current == null || !current.isReady() || current.findBacklogWait().isPresent()) {
       throw new SQLException(
           "table \"%s\" is being copied again after direct DDL%s"
               .formatted(layout.tableName(), failure == null ? "" : ": " + failure.message()),
@@ -395,9 +413,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
 
   private void runBuild() throws SQLException, InterruptedException {
     BuildScheduler current = getScheduler();
-    if (connections
-        .callWithConnection(checkpoints::findStage)
-        .equals(Optional.of(Stage.BUILDING))) {
+    if (readStage().equals(Optional.of(Stage.BUILDING))) {
       current.runUntilInterrupted();
     } else {
       // Loads the partitions for getProgress.

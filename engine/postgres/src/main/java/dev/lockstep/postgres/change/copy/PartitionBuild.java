@@ -4,6 +4,7 @@ import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.BuildProgress.PartitionState;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.LockPolicy;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
 import dev.lockstep.postgres.change.copy.Checkpoints.PartitionCheckpoint;
@@ -125,7 +126,7 @@ final class PartitionBuild {
     double rowsPerBlock = context.connections().callWithConnection(this::sampleRowsPerBlock);
     context
         .locks()
-        .runWhenUnblocked(
+        .runTransaction(
             new LockedTransaction(
                 partition.getLiveTable(),
                 "SHARE ROW EXCLUSIVE",
@@ -148,7 +149,8 @@ final class PartitionBuild {
                       .checkpoints()
                       .recordSize(
                           connection, partition, blockCount, Math.round(blockCount * rowsPerBlock));
-                }));
+                }),
+            LockPolicy.WAIT);
   }
 
   private void copyRows(PartitionCheckpoint checkpoint) throws SQLException, InterruptedException {

@@ -6,6 +6,7 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.LockPolicy;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
@@ -90,7 +91,7 @@ final class PrepareStep {
               connection -> replayRemainingEntries(connection, remaining));
       while (true) {
         try {
-          context.locks().runWithGrace(transaction, BLOCKER_GRACE);
+          context.locks().runTransaction(transaction, LockPolicy.terminateAfter(BLOCKER_GRACE));
           return;
         } catch (BacklogTooLargeException failure) {
           if (isExpired()) {

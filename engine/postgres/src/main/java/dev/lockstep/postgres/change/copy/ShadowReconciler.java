@@ -5,6 +5,7 @@ import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.LockPolicy;
 import dev.lockstep.postgres.change.OnlineIndexBuild;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.SqlFailures;
@@ -209,7 +210,7 @@ record ShadowReconciler(
   private void runWithoutWriters(ChangeConnections.Action action)
       throws SQLException, InterruptedException {
     new WriterLocks(connections)
-        .runWithGrace(
+        .runTransaction(
             new WriterLocks.LockedTransaction(
                 layout.getLiveTable(),
                 "SHARE ROW EXCLUSIVE",
@@ -217,7 +218,7 @@ record ShadowReconciler(
                 _ -> {},
                 connection -> WriterLocks.lockDefinition(connection, layout.getShadowTable()),
                 action),
-            BLOCKER_GRACE);
+            LockPolicy.terminateAfter(BLOCKER_GRACE));
   }
 
   private ShadowSchema readSchema(Connection connection) throws SQLException {

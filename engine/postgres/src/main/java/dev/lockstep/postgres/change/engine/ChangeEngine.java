@@ -5,18 +5,22 @@ import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Strategy;
+import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeExecution;
+import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.copy.AdoptedHosting;
 import dev.lockstep.postgres.change.copy.CopyAndSwapChange;
-import dev.lockstep.postgres.change.copy.NamespaceSwap;
-import dev.lockstep.postgres.change.copy.RenameSwap;
-import dev.lockstep.postgres.change.inplace.FallbackChange;
+import dev.lockstep.postgres.change.copy.OwnedHosting;
+import dev.lockstep.postgres.change.copy.TableHosting;
 import dev.lockstep.postgres.change.inplace.InPlaceChange;
+import dev.lockstep.postgres.change.inplace.ReplaceableChange;
 import dev.lockstep.postgres.change.inplace.StrategySelector;
 import dev.lockstep.postgres.change.plan.ChangeEstimator;
 import dev.lockstep.postgres.change.plan.ChangePlanner;
 import dev.lockstep.postgres.change.plan.NewDependencies;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -45,36 +49,50 @@ public final class ChangeEngine {
     return StrategySelector.selectStrategy(environment, layout, copyPlan, strategy);
   }
 
-  /** Returns the size of the work on this shard, and the sessions that would delay it. */
+  /**
+   * Returns the size of the work on this shard, and the sessions that would delay it.
+   *
+   * @throws SQLException with state 0A000 if {@code plan} is in place and this shard's partitions
+   *     require a copy
+   */
   public ShardEstimate estimateChange(int shardId, TableLayout layout, ChangePlan plan)
       throws SQLException {
     NewDependencies.checkShard(environment, shardId, layout, plan);
+    StrategySelector.checkPartitions(environment, layout, plan);
     return ChangeEstimator.estimateChange(environment, shardId, layout, plan);
   }
 
-  /** Returns the change that {@code intent} describes, without accessing the database. */
-  public ChangeExecution openChange(Intent intent) {
-    return openChange(intent, null);
-  }
-
-  /** Opens a change of a table that shares {@code adoptedNamespace}, unless that is null. */
-  public ChangeExecution openChange(Intent intent, @Nullable String adoptedNamespace) {
+  /**
+   * Opens the change that {@code intent} describes, at whatever point it has reached.
+   *
+   * @param adoptedNamespace the namespace of an adopted table, or null
+   */
+  public ChangeExecution openChange(Intent intent, @Nullable String adoptedNamespace)
+      throws SQLException {
     TableLayout layout =
         TableLayout.ofManagedTable(intent.tableId(), intent.tableName(), intent.targetVersion())
             .withLiveNamespace(Namespaces.getLive(intent.tableId(), adoptedNamespace));
+    SessionSettings settings = new SessionSettings(intent.plan().settings());
+    ChangeConnections connections = new ChangeConnections(environment, layout, settings);
+    TableHosting hosting =
+        adoptedNamespace == null
+            ? new OwnedHosting(layout)
+            : new AdoptedHosting(environment, intent.plan(), layout, connections);
     CopyAndSwapChange copy =
-        new CopyAndSwapChange(
-            environment,
-            intent,
-            layout,
-            adoptedNamespace == null ? new NamespaceSwap() : new RenameSwap());
+        new CopyAndSwapChange(environment, intent, layout, connections, hosting);
     if (intent.plan().strategy() == Strategy.COPY) {
       return copy;
     }
-    InPlaceChange inPlace = new InPlaceChange(environment, intent, layout);
-    // Direct DDL after the vote can leave an adopted table no other way to complete the change.
-    return adoptedNamespace != null || StrategySelector.allowsFallback(intent.plan())
-        ? new FallbackChange(environment, intent, inPlace, copy)
-        : inPlace;
+    InPlaceChange inPlace =
+        new InPlaceChange(
+            environment,
+            intent,
+            layout,
+            new ChangeConnections(environment, layout, settings),
+            hosting);
+    // Release 0.1.0 also began such a copy for a table that is not adopted.
+    try (Connection connection = environment.openConnection()) {
+      return new ReplaceableChange(inPlace, copy, copy.hasBegun(connection));
+    }
   }
 }

@@ -2,16 +2,20 @@ package dev.lockstep.postgres.change.inplace;
 
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.BuildProgress;
 import dev.lockstep.postgres.change.BuildProgress.Failure;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.LockPolicy;
 import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.SwapBlockerMonitor;
 import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.copy.BuildFailures;
 import dev.lockstep.postgres.change.copy.BuildFailures.ResumableWork;
+import dev.lockstep.postgres.change.copy.TableHosting;
 import dev.lockstep.postgres.change.plan.ChangeEstimator;
 import dev.lockstep.postgres.change.plan.ChangeEstimator.PartitionSize;
 import java.sql.Connection;
@@ -23,7 +27,6 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +36,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class InPlaceBuild {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-
-  /** Readers delay an open vote for at most this long, which is half of the vote's timeout. */
-  private static final Duration MAX_VOTE_DELAY = Duration.ofSeconds(15);
 
   /** Concurrent builds wait for old snapshots, and concurrent drops for every reader. */
   private static final String QUERY_SNAPSHOT_HOLDER =
@@ -51,28 +51,30 @@ final class InPlaceBuild {
   private final Throttle throttle;
   private final BuildFailures failures;
   private final IndexScheduler scheduler;
-  private final ReaderMonitor readers;
+  private final TableHosting hosting;
+  private final SwapBlockerMonitor blockers;
   private final Semaphore roundRequested = new Semaphore(0);
   private final AtomicBoolean started = new AtomicBoolean();
-  private final AtomicReference<@Nullable Long> voteOpenedNanos = new AtomicReference<>();
   private final Thread thread;
 
   private volatile @Nullable InPlacePlan plan;
   private volatile boolean ready;
   private volatile @Nullable String waitReason;
-  private volatile Duration blockedTime = Duration.ZERO;
-  private volatile long tableBytes;
-  private volatile boolean postponed;
 
   InPlaceBuild(
-      InPlacePlanner planner, TemporaryIndexes indexes, Throttle throttle, BuildFailures failures) {
+      InPlacePlanner planner,
+      TemporaryIndexes indexes,
+      Throttle throttle,
+      BuildFailures failures,
+      TableHosting hosting) {
     this.planner = planner;
     this.connections = indexes.connections();
     this.indexes = indexes;
     this.throttle = throttle;
     this.failures = failures;
     this.scheduler = new IndexScheduler(indexes, throttle, failures, roundRequested::release);
-    this.readers = new ReaderMonitor(planner.layout());
+    this.hosting = hosting;
+    this.blockers = hosting.createBlockerMonitor(Strategy.IN_PLACE);
     this.thread =
         Thread.ofVirtual()
             .name("build-" + planner.layout().workNamespace())
@@ -94,22 +96,6 @@ final class InPlaceBuild {
 
   void setControls(ChangeControls controls) {
     throttle.setControls(controls);
-    postponed = controls.postponed() || controls.paused();
-  }
-
-  void observeOpenVote() {
-    voteOpenedNanos.compareAndSet(null, System.nanoTime());
-  }
-
-  boolean isVoteOpen() {
-    return voteOpenedNanos.get() != null;
-  }
-
-  /** Returns whether the vote is open and cannot wait for {@code delay} more. */
-  boolean exceedsVoteDelay(Duration delay) {
-    Long openedNanos = voteOpenedNanos.get();
-    return openedNanos != null
-        && delay.plusNanos(System.nanoTime() - openedNanos).compareTo(MAX_VOTE_DELAY) > 0;
   }
 
   BuildProgress getProgress() {
@@ -122,15 +108,6 @@ final class InPlaceBuild {
             .or(failures::findRetryReason)
             .orElse(null),
         scheduler.getPartitionStates());
-  }
-
-  /** Returns the total time for which other sessions' long transactions have delayed the vote. */
-  Duration getBlockedTime() {
-    return blockedTime;
-  }
-
-  long getTableBytes() {
-    return tableBytes;
   }
 
   /**
@@ -146,6 +123,7 @@ final class InPlaceBuild {
               .collect(Collectors.toMap(PartitionIndex::temporaryName, _ -> true));
       if (planner.isCurrent(connection, current)
           && indexes.readValidity(connection).equals(expected)) {
+        blockers.checkUnblocked(connection, planner.getLockMode(), waitsForClients());
         return current;
       }
       invalidatePlan();
@@ -171,18 +149,9 @@ final class InPlaceBuild {
   private void runUntilStopped() {
     failures.runWithRetries(
         () -> {
-          if (connections.callWithConnection(new VoteRecord(planner.layout())::isWritten)) {
-            return;
-          }
-          Duration totalBlockedTime = blockedTime;
           while (failures.getPermanentFailure() == null) {
-            long startNanos = System.nanoTime();
             runRound();
             var _ = roundRequested.tryAcquire(POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
-            if (waitReason != null && !postponed) {
-              totalBlockedTime = totalBlockedTime.plusNanos(System.nanoTime() - startNanos);
-              blockedTime = totalBlockedTime;
-            }
           }
         });
     synchronized (this) {
@@ -192,6 +161,10 @@ final class InPlaceBuild {
   }
 
   private synchronized void runRound() throws SQLException, InterruptedException {
+    // While the vote stands, each partition change maintains the indexes itself.
+    if (connections.callWithConnection(new VoteRecord(planner.layout())::isWritten)) {
+      return;
+    }
     if (plan == null) {
       if (!tryDropObsoleteIndexes()) {
         waitReason = "long transactions that use an index of an earlier change to end";
@@ -199,13 +172,12 @@ final class InPlaceBuild {
       }
       updatePlan();
     }
-    Optional<String> readerWait =
-        planner.excludesReaders() && !exceedsVoteDelay(Duration.ZERO)
-            ? connections.callWithConnection(readers::findWait)
-            : Optional.empty();
+    Optional<String> blockerWait =
+        connections.callWithConnection(
+            connection -> blockers.findWait(connection, planner.getLockMode(), waitsForClients()));
     if (scheduler.isComplete()) {
-      waitReason = readerWait.orElse(null);
-      ready = readerWait.isEmpty();
+      waitReason = blockerWait.orElse(null);
+      ready = blockerWait.isEmpty();
     } else {
       throttle.checkFreeDisk(0);
       waitReason =
@@ -221,6 +193,12 @@ final class InPlaceBuild {
                                   + ")"))
               .orElse(null);
     }
+  }
+
+  /** The vote waits for long queries, and for long writes unless the swap may terminate them. */
+  private boolean waitsForClients() throws SQLException {
+    return planner.excludesReaders()
+        || !hosting.getInPlaceLockPolicy().equals(LockPolicy.TERMINATE_QUERIES);
   }
 
   /** The swap could otherwise attach an index that an aborted change has not yet dropped. */
@@ -242,7 +220,6 @@ final class InPlaceBuild {
     List<PartitionSize> sizes =
         connections.callWithConnection(
             connection -> ChangeEstimator.readPartitionSizes(connection, planner.layout()));
-    tableBytes = sizes.stream().mapToLong(PartitionSize::totalBytes).sum();
     scheduler.startBuilds(current, sizes, connections.callWithConnection(indexes::readValidity));
     plan = current;
   }

@@ -10,7 +10,6 @@ import dev.lockstep.postgres.change.ChangeConnections.Action;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ChangeExecution;
 import dev.lockstep.postgres.change.ClientSearchPath;
-import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.TableLayout;
@@ -19,10 +18,10 @@ import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
 import dev.lockstep.postgres.change.copy.BuildFailures;
+import dev.lockstep.postgres.change.copy.TableHosting;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,31 +33,39 @@ import org.jspecify.annotations.Nullable;
 public final class InPlaceChange implements ChangeExecution {
   private final TableLayout layout;
   private final ChangeConnections connections;
+  private final TableHosting hosting;
+  private final WriterLocks locks;
   private final InPlacePlanner planner;
   private final TemporaryIndexes indexes;
   private final VoteRecord vote;
   private final InPlaceBuild build;
   private @Nullable InPlacePlan votedPlan;
 
-  public InPlaceChange(ShardEnvironment environment, Intent intent, TableLayout layout) {
+  public InPlaceChange(
+      ShardEnvironment environment,
+      Intent intent,
+      TableLayout layout,
+      ChangeConnections connections,
+      TableHosting hosting) {
     this.layout = layout;
-    this.connections =
-        new ChangeConnections(environment, layout, new SessionSettings(intent.plan().settings()));
+    this.connections = connections;
+    this.hosting = hosting;
+    this.locks = new WriterLocks(connections);
     this.planner = new InPlacePlanner(layout, intent.plan());
     this.indexes = new TemporaryIndexes(layout, connections);
     this.vote = new VoteRecord(layout);
     this.build =
         new InPlaceBuild(
-            planner, indexes, new Throttle(environment, connections), new BuildFailures(intent));
-  }
-
-  InPlaceBuild getBuild() {
-    return build;
+            planner,
+            indexes,
+            new Throttle(environment, connections),
+            new BuildFailures(intent),
+            hosting);
   }
 
   @Override
   public synchronized void begin(TransactionHook hook) throws SQLException, InterruptedException {
-    connections.runInTransaction(Durability.LOCAL, hook::run);
+    locks.runUnlocked(hook, _ -> {});
   }
 
   @Override
@@ -76,78 +83,43 @@ public final class InPlaceChange implements ChangeExecution {
     build.setControls(controls);
   }
 
-  @Override
-  public void observeOpenVote() {
-    build.observeOpenVote();
-  }
-
   /** Takes no lock that blocks clients: no write can make the swap statements fail. */
   @Override
   public synchronized void prepare(TransactionHook hook) throws SQLException, InterruptedException {
-    connections.runInTransaction(
-        Durability.LOCAL,
+    locks.runUnlocked(
+        hook,
         connection -> {
-          hook.run(connection);
           InPlacePlan plan = build.verifyPlan(connection);
           vote.writeStatements(connection, plan.swapStatements());
           votedPlan = plan;
         });
-    build.stopBuild();
   }
 
-  <T> T callWithConnection(ChangeConnections.Query<T> query)
+  @Override
+  public synchronized void withdrawVote(TransactionHook hook)
       throws SQLException, InterruptedException {
-    return connections.callWithConnection(query);
-  }
-
-  boolean isPrepared() throws SQLException, InterruptedException {
-    return connections.callWithConnection(vote::isWritten);
+    locks.runUnlocked(hook, vote::dropRecord);
   }
 
   @Override
   public synchronized void swap(TransactionHook hook, SwapGate gate)
       throws SQLException, InterruptedException {
     build.stopBuild();
-    Action underLock = planSwap();
-    AtomicBoolean gateClosed = new AtomicBoolean();
-    CommitObserver observer = new CommitObserver(connections);
-    TransactionHook recordSwap =
-        connection -> {
-          hook.run(connection);
-          vote.dropRecord(connection);
-          observer.observeTransaction(connection);
-        };
-    Action beforeLock =
-        _ -> {
-          gate.closeGate();
-          gateClosed.set(true);
-          if (planner.excludesReaders()) {
-            gate.abortRestartableReads();
-          }
-        };
-    var transaction =
+    locks.runTransaction(
         new LockedTransaction(
             layout.getLiveTable(),
-            planner.excludesReaders() ? "ACCESS EXCLUSIVE" : "SHARE",
+            planner.getLockMode(),
             Durability.LOCAL,
-            recordSwap,
-            beforeLock,
-            underLock);
-    try {
-      observer.runUntilCommitted(
-          () ->
-              new WriterLocks(connections)
-                  .runTerminatingBlockers(transaction, ReaderMonitor.STATEMENT_GRACE));
-    } finally {
-      if (gateClosed.get()) {
-        gate.reopenGate();
-      }
-    }
+            hook.andThen(vote::dropRecord),
+            _ -> {},
+            planSwap()),
+        hosting.getInPlaceLockPolicy(),
+        gate);
   }
 
   private Action planSwap() throws SQLException, InterruptedException {
     List<String> statements = connections.callWithConnection(vote::readStatements);
-    if (!layout.sharesNamespace()) {
+    if (!hosting.allowsDirectDdl()) {
       return connection -> VerbatimSql.executeAll(connection, statements);
     }
     // A refresh can retire indexes of the voted plan, so only the first attempt may use that plan.
@@ -164,6 +136,11 @@ public final class InPlaceChange implements ChangeExecution {
     };
   }
 
+  <T> T callWithConnection(ChangeConnections.Query<T> query)
+      throws SQLException, InterruptedException {
+    return connections.callWithConnection(query);
+  }
+
   /** Frees the work namespace for a copy that replaces this prepared change. */
   void dropVote(Connection connection) throws SQLException {
     vote.dropRecord(connection);
@@ -171,10 +148,9 @@ public final class InPlaceChange implements ChangeExecution {
 
   @Override
   public synchronized void abort(TransactionHook hook) throws SQLException, InterruptedException {
-    connections.runInTransaction(
-        Durability.LOCAL,
+    locks.runUnlocked(
+        hook,
         connection -> {
-          hook.run(connection);
           // Only an accepted step may stop the build.
           build.stopBuild();
           vote.dropRecord(connection);

@@ -65,6 +65,10 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
         .equals(inPlacePlan.fingerprints());
   }
 
+  String getLockMode() throws SQLException {
+    return excludesReaders() ? "ACCESS EXCLUSIVE" : "SHARE";
+  }
+
   /** Returns whether the swap needs ACCESS EXCLUSIVE, which conflicts with running queries. */
   boolean excludesReaders() throws SQLException {
     return DdlStatement.parseStatements(plan.statements(), layout).stream()

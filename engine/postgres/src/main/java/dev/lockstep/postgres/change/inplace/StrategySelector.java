@@ -9,14 +9,9 @@ import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.TableLayout;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.HashMap;
-import java.util.Map;
 
 /** Chooses between the in-place strategy and copy-and-swap when a change is planned. */
 public final class StrategySelector {
-  /** The key in {@link ChangePlan#constants} that lets a shard fall back to copy-and-swap. */
-  private static final String FALLBACK_KEY = "copy-fallback";
-
   private StrategySelector() {}
 
   /**
@@ -30,36 +25,47 @@ public final class StrategySelector {
     if (requested == Strategy.COPY) {
       return copyPlan;
     }
-    Map<String, String> constants = new HashMap<>(copyPlan.constants());
-    Strategy strategy = Strategy.IN_PLACE;
-    String reason = "no row is rewritten or validated";
-    try (Connection connection = source.openConnection()) {
-      connection.setAutoCommit(false);
-      Jdbc.execute(
-          connection,
-          "SET jit = off; "
-              + ClientSearchPath.confineSettings(new SessionSettings(copyPlan.settings()), layout)
-                  .buildApplyStatement());
+    try (Connection connection = openTransaction(source, layout, copyPlan)) {
       new InPlacePlanner(layout.withScratchNamespace(), copyPlan).checkEligibility(connection);
-      constants.put(FALLBACK_KEY, String.valueOf(requested == Strategy.AUTO));
+      return copyPlan.withStrategy(Strategy.IN_PLACE, "no row is rewritten or validated");
     } catch (CopyRequiredException refusal) {
       if (requested == Strategy.IN_PLACE) {
         throw refusal;
       }
-      strategy = Strategy.COPY;
-      reason = refusal.getReason();
+      return copyPlan.withStrategy(Strategy.COPY, refusal.getReason());
     }
-    return new ChangePlan(
-        copyPlan.statements(),
-        copyPlan.settings(),
-        strategy,
-        reason,
-        Map.copyOf(constants),
-        copyPlan.resultingSchema());
   }
 
-  /** Returns whether a shard may apply the in-place plan {@code plan} by copy-and-swap instead. */
-  public static boolean allowsFallback(ChangePlan plan) {
-    return Boolean.parseBoolean(plan.constants().get(FALLBACK_KEY));
+  /**
+   * Throws 0A000 if {@code plan} is in place and this shard's partitions require a copy. They can
+   * differ from the new partition for which the strategy was selected, for example by a constraint
+   * that is not validated.
+   */
+  public static void checkPartitions(ConnectionSource source, TableLayout layout, ChangePlan plan)
+      throws SQLException {
+    if (plan.strategy() == Strategy.IN_PLACE) {
+      try (Connection connection = openTransaction(source, layout, plan)) {
+        var _ =
+            new InPlacePlanner(layout.withScratchNamespace(), plan)
+                .planDespiteDependents(connection);
+      }
+    }
+  }
+
+  private static Connection openTransaction(
+      ConnectionSource source, TableLayout layout, ChangePlan plan) throws SQLException {
+    Connection connection = source.openConnection();
+    try {
+      connection.setAutoCommit(false);
+      Jdbc.execute(
+          connection,
+          "SET jit = off; "
+              + ClientSearchPath.confineSettings(new SessionSettings(plan.settings()), layout)
+                  .buildApplyStatement());
+      return connection;
+    } catch (SQLException failure) {
+      connection.close();
+      throw failure;
+    }
   }
 }

@@ -1,9 +1,6 @@
-package dev.lockstep.postgres.change.inplace;
+package dev.lockstep.postgres.change;
 
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.postgres.change.ChangeConnections;
-import dev.lockstep.postgres.change.ParallelTasks;
-import dev.lockstep.postgres.change.copy.BuildFailures.ResumableWork;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -15,9 +12,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Detects a commit from a second connection. PostgreSQL answers COMMIT only after it has deleted
  * the files of dropped relations, which takes seconds for a large index, although the transaction
- * is already durable and has released its locks. An instance observes one transaction.
+ * is already durable and has released its locks. An instance observes the attempts of one
+ * transaction.
  */
 final class CommitObserver {
+  /** Work that runs the observed transaction. */
+  @FunctionalInterface
+  interface Work {
+    void run() throws SQLException, InterruptedException;
+  }
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
   private final ChangeConnections connections;
@@ -35,7 +39,7 @@ final class CommitObserver {
   }
 
   /** Runs {@code work}, and returns when it ends or the observed transaction has committed. */
-  void runUntilCommitted(ResumableWork work) throws SQLException, InterruptedException {
+  void runUntilCommitted(Work work) throws SQLException, InterruptedException {
     FutureTask<Boolean> task =
         new FutureTask<>(
             () -> {

@@ -1,0 +1,102 @@
+package dev.lockstep.postgres.change.copy;
+
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.Strategy;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.TransactionHook;
+import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.LockPolicy;
+import dev.lockstep.postgres.change.ShardEnvironment;
+import dev.lockstep.postgres.change.SwapBlockerMonitor;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.WriterLocks;
+import dev.lockstep.postgres.change.plan.ForeignKey;
+import dev.lockstep.postgres.change.plan.SwapObstacles;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+
+/** A table on a server that someone else operates, and that has direct clients. */
+public final class AdoptedHosting implements TableHosting {
+  private final TableLayout layout;
+  private final ShadowHierarchy hierarchy;
+  private final ShadowReconciler reconciler;
+  private final StaleSnapshots snapshots;
+
+  public AdoptedHosting(
+      ShardEnvironment environment,
+      ChangePlan plan,
+      TableLayout layout,
+      ChangeConnections connections) {
+    this.layout = layout;
+    this.hierarchy = new ShadowHierarchy(layout, new Checkpoints(layout));
+    this.reconciler = new ShadowReconciler(layout, plan, environment, connections, hierarchy);
+    this.snapshots = new StaleSnapshots(layout, connections);
+  }
+
+  @Override
+  public SwapMethod getSwapMethod() {
+    return new RenameSwap();
+  }
+
+  @Override
+  public LockPolicy getInPlaceLockPolicy() {
+    return LockPolicy.TERMINATE_IDLE;
+  }
+
+  @Override
+  public SwapBlockerMonitor createBlockerMonitor(Strategy strategy) {
+    return new SwapBlockerMonitor(
+        strategy == Strategy.COPY
+            ? List.of(layout.getLiveTable(), layout.getShadowTable())
+            : List.of(layout.getLiveTable()),
+        false);
+  }
+
+  @Override
+  public boolean allowsDirectDdl() {
+    return true;
+  }
+
+  @Override
+  public void checkDependents(Connection connection) throws SQLException {
+    SwapObstacles.checkBeforeVote(connection, layout);
+  }
+
+  @Override
+  public boolean followDirectDdl(boolean mirrored) throws SQLException, InterruptedException {
+    return mirrored ? reconciler.followDirectDdl() : reconciler.reconcileDefinitions();
+  }
+
+  @Override
+  public boolean requiresDrain() {
+    return !snapshots.isDrained();
+  }
+
+  @Override
+  public Optional<String> findDrainWait() {
+    return snapshots.findWait();
+  }
+
+  @Override
+  public void pollDrain() throws SQLException, InterruptedException {
+    snapshots.pollSnapshots();
+    snapshots.checkTimeout();
+  }
+
+  @Override
+  public void awaitDrain() throws SQLException, InterruptedException {
+    snapshots.awaitDrain();
+  }
+
+  @Override
+  public TransactionHook prepareSwap(Connection connection) throws SQLException {
+    for (ForeignKey key : ForeignKey.readKeys(connection, layout)) {
+      Jdbc.execute(connection, key.lockScript());
+    }
+    // The swap moves the copy too, so autovacuum must yield it first.
+    WriterLocks.lockDefinition(connection, layout.getShadowTable());
+    return hierarchy.watchLiveDefinition(connection);
+  }
+}

@@ -1,0 +1,112 @@
+package dev.lockstep.postgres.change.inplace;
+
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.postgres.TransactionHook;
+import dev.lockstep.postgres.change.BuildProgress;
+import dev.lockstep.postgres.change.ChangeExecution;
+import dev.lockstep.postgres.change.SwapGate;
+import dev.lockstep.postgres.change.copy.CopyAndSwapChange;
+import java.sql.SQLException;
+
+/**
+ * An in-place change that a copy replaces if direct DDL after the vote makes its statements read
+ * rows: the change can no longer abort, and PostgreSQL would lock the table for the whole scan. The
+ * copy's checkpoint table is the durable record of the replacement. Steps run one at a time.
+ */
+public final class ReplaceableChange implements ChangeExecution {
+  private final InPlaceChange inPlace;
+  private final CopyAndSwapChange copy;
+  private volatile ChangeExecution active;
+
+  /** Continues with {@code copy} if that has begun. */
+  public ReplaceableChange(InPlaceChange inPlace, CopyAndSwapChange copy, boolean copyHasBegun) {
+    this.inPlace = inPlace;
+    this.copy = copy;
+    this.active = copyHasBegun ? copy : inPlace;
+  }
+
+  @Override
+  public void swap(TransactionHook hook, SwapGate gate) throws SQLException, InterruptedException {
+    if (!inPlace.callWithConnection(copy::hasBegun)) {
+      try {
+        inPlace.swap(hook, gate);
+        return;
+      } catch (CopyRequiredException _) {
+        copy.beginWithoutDependentCheck(inPlace::dropVote);
+      }
+    }
+    active = copy;
+    copy.swap(hook, gate);
+  }
+
+  @Override
+  public void cleanUp() throws SQLException, InterruptedException {
+    if (inPlace.callWithConnection(copy::hasBegun)) {
+      copy.cleanUp();
+    }
+    inPlace.cleanUp();
+  }
+
+  @Override
+  public void close() {
+    inPlace.close();
+    copy.close();
+  }
+
+  @Override
+  public void startBuild() {
+    active.startBuild();
+  }
+
+  @Override
+  public BuildProgress getProgress() {
+    return active.getProgress();
+  }
+
+  @Override
+  public void setControls(ChangeControls controls) {
+    active.setControls(controls);
+  }
+
+  @Override
+  public boolean requiresDrain() {
+    return active.requiresDrain();
+  }
+
+  @Override
+  public void begin(TransactionHook hook) throws SQLException, InterruptedException {
+    active.begin(hook);
+  }
+
+  @Override
+  public void drainSnapshots(TransactionHook hook) throws SQLException, InterruptedException {
+    active.drainSnapshots(hook);
+  }
+
+  @Override
+  public void prepare(TransactionHook hook) throws SQLException, InterruptedException {
+    active.prepare(hook);
+  }
+
+  @Override
+  public void withdrawVote(TransactionHook hook) throws SQLException, InterruptedException {
+    active.withdrawVote(hook);
+  }
+
+  @Override
+  public void abort(TransactionHook hook) throws SQLException, InterruptedException {
+    active.abort(hook);
+  }
+
+  @Override
+  public void addPartition(String partitionName, TransactionHook hook)
+      throws SQLException, InterruptedException {
+    active.addPartition(partitionName, hook);
+  }
+
+  @Override
+  public void dropPartition(String partitionName, TransactionHook hook)
+      throws SQLException, InterruptedException {
+    active.dropPartition(partitionName, hook);
+  }
+}
