@@ -51,6 +51,10 @@ public sealed interface CatalogCommand extends Command {
   record DropPartition(String requestId, long tableId, long partitionId)
       implements CatalogCommand {}
 
+  /** Gives a request this outcome unless it has one. The result is Accepted if it has committed. */
+  @TypeName("DecideRequest")
+  record DecideRequest(String requestId, boolean commit) implements CatalogCommand {}
+
   /** A partition to create; the state machine selects the shard if {@code shardId} is null. */
   record NewPartition(String name, long lowerBound, long upperBound, @Nullable Integer shardId) {}
 }

@@ -27,9 +27,12 @@ final class CatalogHandler {
   CommandResult apply(CatalogCommand command) {
     if (state.recentRequests.contains(command.requestId())) {
       return state.acceptCommand();
+    } else if (RequestDecisions.resolveAbort(state, command)) {
+      return RequestDecisions.rejectAborted();
     }
     CommandResult result =
         switch (command) {
+          case CatalogCommand.DecideRequest _ -> state.acceptCommand();
           case CatalogCommand.CreateTable create -> createTable(create);
           case CatalogCommand.AdoptTable adopt -> adoptTable(adopt);
           case CatalogCommand.DropTable drop -> applyToTable(drop.tableId(), this::dropTable);

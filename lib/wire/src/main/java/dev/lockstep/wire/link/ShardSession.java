@@ -202,6 +202,12 @@ public final class ShardSession implements AutoCloseable {
     writer.writeEmptyMessage(LinkProtocol.PIN);
   }
 
+  /** Closes the session with its link, so that the shard resolves its prepared transaction. */
+  public void disconnectLink() {
+    reusable = false;
+    close();
+  }
+
   /** Sends the buffered requests. Their responses report a failure. */
   public void flush() {
     try {

@@ -36,7 +36,7 @@ record TransactionExecutor(Session session) {
   }
 
   void commitTransaction() {
-    session.getTransaction().commit(new SchemaExecutor(session)::applyQueuedStatements);
+    session.getTransaction().commit(new SchemaExecutor(session)::commitQueuedStatements);
   }
 
   private String executeBegin(Statement.Begin begin) {

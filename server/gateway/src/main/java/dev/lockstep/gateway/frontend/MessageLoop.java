@@ -8,7 +8,6 @@ import dev.lockstep.gateway.execution.Result;
 import dev.lockstep.gateway.execution.StatementExecutor;
 import dev.lockstep.gateway.routing.AnalyzedStatement;
 import dev.lockstep.gateway.session.ClientChannel;
-import dev.lockstep.gateway.session.ClientErrors;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.StatementSplitter;
@@ -177,9 +176,9 @@ final class MessageLoop {
     PostgresException error;
     try {
       session.completeDeferredWrites();
-      error = ClientErrors.translateFailure(failure);
+      error = session.getTransaction().translateFailure(failure);
     } catch (PostgresException | LinkException earlierFailure) {
-      error = ClientErrors.translateFailure(earlierFailure);
+      error = session.getTransaction().translateFailure(earlierFailure);
     }
     session.getServices().metrics().recordError(error.getSqlState());
     if (error.isFatal()) {

@@ -43,11 +43,19 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Creates and drops managed tables and partitions in the metadata, and waits for their shards. */
-record CatalogEditor(Session session) {
+/**
+ * Creates and drops managed tables and partitions in the metadata, and waits for their shards.
+ *
+ * @param lastRequestId the id of the command that completes the operation
+ */
+record CatalogEditor(Session session, String lastRequestId) {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogEditor.class);
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration VOTE_POLL_INTERVAL = Duration.ofMillis(50);
+
+  CatalogEditor(Session session) {
+    this(session, generateRequestId());
+  }
 
   static SqlException createUndefinedRelation(QualifiedName name) {
     return new SqlException(
@@ -83,7 +91,7 @@ record CatalogEditor(Session session) {
           created =
               executeCreation(
                   new CatalogCommand.CreateTable(
-                      generateRequestId(), table.definition(), table.schema()));
+                      lastRequestId, table.definition(), table.schema()));
         } catch (SqlException refusal) {
           long catalogVersion = getRouter().getCatalog().version();
           if (!refusal.getSqlState().equals(SqlState.DUPLICATE_TABLE)
@@ -121,7 +129,7 @@ record CatalogEditor(Session session) {
       partitions = evaluatePartitions(table, statements);
     } while (!partitions.isEmpty()
         && !executeCreation(
-            new CatalogCommand.CreatePartitions(generateRequestId(), table.tableId(), partitions)));
+            new CatalogCommand.CreatePartitions(lastRequestId, table.tableId(), partitions)));
     Set<String> names =
         partitions.stream().map(CatalogCommand.NewPartition::name).collect(Collectors.toSet());
     List<Integer> shardIds =
@@ -190,20 +198,24 @@ record CatalogEditor(Session session) {
         throw createUndefinedRelation(name);
       }
     }
-    relations.stream()
-        .distinct()
-        .sorted(Comparator.comparing(relation -> relation.partition() == null))
-        .forEachOrdered(this::dropRelation);
+    List<ManagedRelation> sorted =
+        relations.stream()
+            .distinct()
+            .sorted(Comparator.comparing(relation -> relation.partition() == null))
+            .toList();
+    sorted.forEach(
+        relation ->
+            dropRelation(
+                relation, relation.equals(sorted.getLast()) ? lastRequestId : generateRequestId()));
   }
 
-  private void dropRelation(ManagedRelation relation) {
+  private void dropRelation(ManagedRelation relation, String requestId) {
     long tableId = relation.table().tableId();
     Partition partition = relation.partition();
     executeCommand(
         partition == null
-            ? new CatalogCommand.DropTable(generateRequestId(), tableId)
-            : new CatalogCommand.DropPartition(
-                generateRequestId(), tableId, partition.partitionId()));
+            ? new CatalogCommand.DropTable(requestId, tableId)
+            : new CatalogCommand.DropPartition(requestId, tableId, partition.partitionId()));
     if (!syncShards(
         partition == null ? getAllShardIds() : List.of(partition.shardId()),
         /* ignoresDrops= */ false,

@@ -9,6 +9,7 @@ import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.model.AbortReasons;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.gateway.session.Session;
+import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.StatementSplitter;
@@ -20,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  * connection does not.
  */
 record ChangeRunner(Session session) {
-  void runChange(List<Statement> statements) {
-    String changeId = ChangeRequest.generateId();
+  void runChange(String changeId, List<Statement> statements) {
     List<String> texts =
         statements.stream()
             .flatMap(statement -> StatementSplitter.splitStatements(statement.sql()).stream())
@@ -64,16 +64,29 @@ record ChangeRunner(Session session) {
               "NOTICE", SqlState.SUCCESSFUL_COMPLETION, "change id: " + request.changeId());
           session.getChannel().flush();
         });
-    return changes.awaitOutcome(
-        request.changeId(),
-        ChangeClient.DEFAULT_QUORUM_TIMEOUT,
-        _ -> {
-          if (session.getCancellation().isRequested()) {
-            changes.applyControl(
+    try {
+      return changes.awaitOutcome(
+          request.changeId(),
+          ChangeClient.DEFAULT_QUORUM_TIMEOUT,
+          _ -> forwardCancel(request.changeId()));
+    } catch (SqlException | RpcException failure) {
+      throw createUnknownOutcome(request.changeId(), failure.getMessage());
+    }
+  }
+
+  private void forwardCancel(String changeId) {
+    if (session.getCancellation().isRequested()) {
+      try {
+        session
+            .getServices()
+            .changes()
+            .applyControl(
                 new ChangeCommand.Cancel(
-                    request.changeId(), "cancelled by the SQL client", System.currentTimeMillis()));
-          }
-        });
+                    changeId, "cancelled by the SQL client", System.currentTimeMillis()));
+      } catch (SqlException alreadyDecided) {
+        // The next status has the outcome.
+      }
+    }
   }
 
   private static SqlException createUnknownOutcome(String changeId, @Nullable String reason) {

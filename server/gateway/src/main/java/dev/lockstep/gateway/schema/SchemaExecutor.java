@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.schema;
 
+import dev.lockstep.client.ChangeRequest;
+import dev.lockstep.client.DdlTransactionId;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Table;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -153,14 +156,16 @@ public record SchemaExecutor(Session session) {
 
   /**
    * Ensures that {@code statement} does not miss queued DDL. Outside a transaction block the DDL is
-   * applied now; inside, a reference to one of its relations is refused.
+   * applied now, unless the statement only writes unpartitioned tables; inside, a reference to one
+   * of its relations is refused.
    */
   public void prepareForDataAccess(Statement statement) {
     Transaction transaction = session.getTransaction();
     if (transaction.getSchemaStatements().isEmpty()) {
       return;
-    } else if (!transaction.isExplicit()) {
-      applyQueuedStatements();
+    } else if (!transaction.isExplicit() && !isUnshardedWrite(statement)) {
+      List<List<Statement>> groups = removeQueuedGroups();
+      applyGroups(groups, generateId(groups.getLast()));
       return;
     }
     Set<String> names = getQueuedRelationNames();
@@ -174,6 +179,21 @@ public record SchemaExecutor(Session session) {
     }
   }
 
+  private boolean isUnshardedWrite(Statement statement) {
+    List<Token> tokens = Lexer.tokenize(statement.sql());
+    Set<String> queuedNames = getQueuedRelationNames();
+    return !session.getTransaction().hasUsedAnyTable()
+        && tokens.getFirst().isAnyWord(Set.of("insert", "update", "delete"))
+        && tokens.stream()
+            .filter(Token::isIdentifier)
+            .noneMatch(
+                token ->
+                    token.isWord("select")
+                        || queuedNames.contains(token.value())
+                        || getRouter().findRelation(new QualifiedName(null, token.value(), 0, 0))
+                            != null);
+  }
+
   private static SqlException createMixedUseError(String relationName) {
     return SqlException.createUnsupported(
         "a transaction cannot both run DDL on sharded relation \""
@@ -182,14 +202,33 @@ public record SchemaExecutor(Session session) {
         "DDL on sharded tables takes effect at COMMIT. Use separate transactions.");
   }
 
-  /**
-   * Applies and removes the queued statements. Each group is atomic; the sequence of groups is not.
-   */
-  public void applyQueuedStatements() {
+  /** Applies the queued statements, and commits the transaction's writes with the last of them. */
+  public void commitQueuedStatements() {
     Transaction transaction = session.getTransaction();
     if (transaction.getSchemaStatements().isEmpty()) {
       return;
     }
+    List<List<Statement>> groups = removeQueuedGroups();
+    if (groups.stream().anyMatch(group -> isChange(group.getFirst()))
+        && transaction.hasUsedAnyTable()
+        && !transaction.getParticipants().getWrittenSessions().isEmpty()) {
+      // No swap of that table could remove the locks of a prepared transaction.
+      throw SqlException.createUnsupported(
+          "a transaction that alters a sharded table and writes rows cannot use another sharded"
+              + " table",
+          "It would lock that table until the change ends. Use separate transactions.");
+    }
+    String lastId = generateId(groups.getLast());
+    new DdlCommit(session, new DdlTransactionId(isChange(groups.getLast().getFirst()), lastId))
+        .commitWithWrites(() -> applyGroups(groups, lastId));
+  }
+
+  private static String generateId(List<Statement> group) {
+    return isChange(group.getFirst()) ? ChangeRequest.generateId() : UUID.randomUUID().toString();
+  }
+
+  private List<List<Statement>> removeQueuedGroups() {
+    Transaction transaction = session.getTransaction();
     Set<String> names = getQueuedRelationNames();
     for (Table table : getRouter().getCatalog().tables()) {
       if (transaction.hasUsedTable(table.tableId()) && names.contains(table.name())) {
@@ -198,10 +237,16 @@ public record SchemaExecutor(Session session) {
     }
     List<List<Statement>> groups = groupStatements(transaction.getSchemaStatements());
     transaction.getSchemaStatements().clear();
+    return groups;
+  }
+
+  /** Each group is atomic; the sequence of groups is not. */
+  private void applyGroups(List<List<Statement>> groups, String lastId) {
     int appliedCount = 0;
-    for (List<Statement> group : groups) {
+    for (int index = 0; index < groups.size(); index++) {
+      List<Statement> group = groups.get(index);
       try {
-        applyGroup(group);
+        applyGroup(group, index == groups.size() - 1 ? lastId : generateId(group));
       } catch (SqlException
           | PostgresException
           | MetadataUnavailableException
@@ -215,6 +260,7 @@ public record SchemaExecutor(Session session) {
                         .formatted(appliedCount));
       }
       appliedCount += group.size();
+      session.getTransaction().markDdlApplied();
     }
   }
 
@@ -243,15 +289,15 @@ public record SchemaExecutor(Session session) {
         || statement instanceof Statement.DropTable);
   }
 
-  private void applyGroup(List<Statement> group) {
-    CatalogEditor editor = new CatalogEditor(session);
+  private void applyGroup(List<Statement> group, String commandId) {
+    CatalogEditor editor = new CatalogEditor(session, commandId);
     switch (group.getFirst()) {
       case Statement.CreatePartitionedTable create -> editor.createTable(create);
       case Statement.CreatePartition _ ->
           editor.createPartitions(
               group.stream().map(Statement.CreatePartition.class::cast).toList());
       case Statement.DropTable drop -> editor.dropRelations(drop);
-      default -> new ChangeRunner(session).runChange(group);
+      default -> new ChangeRunner(session).runChange(commandId, group);
     }
   }
 }

@@ -32,6 +32,16 @@ public final class ClientErrors {
             PostgresException.HINT_FIELD, "Check whether it took effect before sending it again.");
   }
 
+  public static boolean isUnknownOutcome(RuntimeException failure) {
+    String sqlState =
+        switch (failure) {
+          case PostgresException error -> error.getSqlState();
+          case SqlException error -> error.getSqlState();
+          default -> "";
+        };
+    return sqlState.equals(SqlState.STATEMENT_COMPLETION_UNKNOWN);
+  }
+
   public static PostgresException translateFailure(RuntimeException failure) {
     String message = String.valueOf(failure.getMessage());
     return switch (failure) {

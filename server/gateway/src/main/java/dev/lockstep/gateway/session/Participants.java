@@ -306,19 +306,42 @@ public final class Participants {
     if (writers.size() > 1) {
       restoreAccessMode(writers.getFirst().session);
     }
-    commitSequenceUse(
-        participants.values().stream()
-            .filter(
-                participant -> participant.mayHaveUsedSequence && !writers.contains(participant))
-            .toList());
-    new AtomicCommit(session)
-        .commitSessions(writers.stream().map(participant -> participant.session).toList());
+    commitSequenceUse(writers);
+    new AtomicCommit(session).commitSessions(getWrittenSessions());
     writers.forEach(participant -> participant.inTransaction = false);
     releaseParticipants(List.copyOf(participants.values()), TransactionAction.COMMIT);
   }
 
+  /** Returns the sessions that the commit will include. */
+  public List<ShardSession> getWrittenSessions() {
+    return getWriters().stream().map(participant -> participant.session).toList();
+  }
+
+  /**
+   * Prepares all written shards. The caller finishes them; {@link #commitShards} no longer does.
+   */
+  public PreparedWrites prepareWrites(String globalId) {
+    List<Participant> writers = getWriters();
+    List<ShardSession> sessions = getWrittenSessions();
+    commitSequenceUse(writers);
+    PreparedWrites prepared =
+        new PreparedWrites(session, sessions, globalId, ShardSession.collectShardIds(sessions));
+    prepared.prepareParts();
+    for (Participant writer : writers) {
+      writer.written = false;
+      writer.inTransaction = false;
+    }
+    participants.values().forEach(participant -> participant.mayHaveUsedSequence = false);
+    return prepared;
+  }
+
   /** Must precede the commit of the writers, which may store the sequence values. */
-  private static void commitSequenceUse(List<Participant> readers) {
+  private void commitSequenceUse(List<Participant> writers) {
+    List<Participant> readers =
+        participants.values().stream()
+            .filter(
+                participant -> participant.mayHaveUsedSequence && !writers.contains(participant))
+            .toList();
     try {
       List<Response> responses =
           readers.stream()

@@ -41,6 +41,7 @@ public final class Transaction {
   private boolean multiStatement;
   private boolean failed;
   private boolean ended;
+  private boolean ddlApplied;
 
   Transaction(Session session) {
     this.session = session;
@@ -239,6 +240,26 @@ public final class Transaction {
     return list.subList(start, list.size());
   }
 
+  /** Records that DDL has taken effect, which no rollback undoes. */
+  public void markDdlApplied() {
+    ddlApplied = true;
+  }
+
+  /** Returns the client's error, which claims a rollback only if nothing has taken effect. */
+  public PostgresException translateFailure(RuntimeException failure) {
+    PostgresException error = ClientErrors.translateFailure(failure);
+    return ddlApplied
+            && error.getSqlState().startsWith("40")
+            && !ClientErrors.isUnknownOutcome(error)
+        ? new PostgresException(
+                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                "DDL on a sharded table has taken effect, but the rest of its transaction failed: "
+                    + failure.getMessage())
+            .withField(
+                PostgresException.HINT_FIELD, "Check the schema before repeating any statement.")
+        : error;
+  }
+
   /** Reacts to an error: an implicit transaction rolls back, and a block becomes failed. */
   public void handleError() {
     if (!explicit) {
@@ -259,7 +280,7 @@ public final class Transaction {
       participants.commitShards();
     } catch (RuntimeException failure) {
       rollBack();
-      throw failure;
+      throw ddlApplied ? translateFailure(failure) : failure;
     }
     endTransaction(session.getSessionSettings().withoutLocalValues());
   }

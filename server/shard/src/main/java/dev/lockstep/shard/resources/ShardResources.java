@@ -61,7 +61,7 @@ public final class ShardResources implements AutoCloseable {
     int maxConnections;
     try (Connection connection = primary.agentLogin().openConnection()) {
       DecisionStore.createSchema(connection);
-      DecisionStore.readPreparedIds(connection).forEach(id -> commits.markPrepared(id.toString()));
+      DecisionStore.readPreparedIds(connection).forEach(commits::markPrepared);
       maxConnections = Jdbc.queryOne(connection, "SHOW max_connections", row -> row.getInt(1));
     }
     this.shardId = primary.shardId();

@@ -43,7 +43,7 @@ final class TransactionFinisher implements AutoCloseable {
   private final GatedSession session;
 
   /** The transaction that this link may have prepared and has not finished. */
-  private @Nullable GlobalTransactionId preparedId;
+  private @Nullable String preparedId;
 
   TransactionFinisher(ShardResources resources, GatedSession session) {
     this.resources = resources;
@@ -70,8 +70,7 @@ final class TransactionFinisher implements AutoCloseable {
             lease,
             () -> runSynchronously(lease, (mayLackWal ? REPLICATE_SEQUENCES : "") + "COMMIT"));
       }
-      case PREPARE ->
-          prepareTransaction(lease, GlobalTransactionId.parse(argument).orElseThrow(), shardIds);
+      case PREPARE -> prepareTransaction(lease, argument, shardIds);
       case COMMIT_WITH_DECISION -> decideTransaction(lease, argument, shardIds);
       case COMMIT_PREPARED -> {
         resources.getCommits().awaitBarriers(argument);
@@ -126,13 +125,13 @@ final class TransactionFinisher implements AutoCloseable {
     }
   }
 
-  private void prepareTransaction(
-      ConnectionLease lease, GlobalTransactionId globalId, BitSet shardIds)
+  private void prepareTransaction(ConnectionLease lease, String globalId, BitSet shardIds)
       throws IOException, InterruptedException {
-    String command = "PREPARE TRANSACTION " + Sql.quoteLiteral(globalId.toString());
+    String command = "PREPARE TRANSACTION " + Sql.quoteLiteral(globalId);
     preparedId = globalId;
+    resources.getResolver().addGatewayCheck(globalId, () -> !lease.isExpired());
     try {
-      resources.getCommits().beginCommit(globalId.toString(), shardIds);
+      resources.getCommits().beginCommit(globalId, shardIds);
       commitTransaction(lease, () -> runSynchronously(lease, command));
     } catch (PostgresException error) {
       if (error.getSqlState().equals(SqlState.OUT_OF_MEMORY)) {
@@ -143,7 +142,7 @@ final class TransactionFinisher implements AutoCloseable {
       }
       throw error;
     } finally {
-      resources.getCommits().markPrepared(globalId.toString());
+      resources.getCommits().markPrepared(globalId);
       resources.getResolver().requestScan();
     }
   }
@@ -171,6 +170,7 @@ final class TransactionFinisher implements AutoCloseable {
       resources.getAdmission().checkServing();
     }
     resources.getCommits().endCommit(globalId);
+    resources.getResolver().removeGatewayCheck(globalId);
     preparedId = null;
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.transaction;
 
+import dev.lockstep.client.DdlTransactionId;
 import dev.lockstep.wire.link.BarrierReply;
 import dev.lockstep.wire.link.BarrierReply.State;
 import dev.lockstep.wire.link.BarrierRequest;
@@ -99,7 +100,11 @@ public final class CrossShardCommits {
 
   /** Records that PREPARE TRANSACTION has ended, possibly under an earlier primary. */
   public synchronized void markPrepared(String globalId) {
-    commits.computeIfAbsent(globalId, _ -> new Commit(new BitSet())).prepared = true;
+    BitSet shardIds = new BitSet();
+    // A transaction that waits for a change has written only unpartitioned tables.
+    shardIds.set(
+        0, DdlTransactionId.parse(globalId).filter(DdlTransactionId::isChange).isPresent());
+    commits.computeIfAbsent(globalId, _ -> new Commit(shardIds)).prepared = true;
   }
 
   synchronized Set<String> getPreparedIds() {

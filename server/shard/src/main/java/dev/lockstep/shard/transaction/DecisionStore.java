@@ -99,20 +99,23 @@ public final class DecisionStore {
 
   /** Returns the transactions prepared here. No failover can bring back one that has ended. */
   public Set<GlobalTransactionId> confirmPreparedIds() throws SQLException {
-    Set<GlobalTransactionId> globalIds = callWithConnection(DecisionStore::readPreparedIds);
+    Set<GlobalTransactionId> globalIds =
+        callWithConnection(DecisionStore::readPreparedIds).stream()
+            .map(GlobalTransactionId::parse)
+            .flatMap(Optional::stream)
+            .collect(Collectors.toSet());
     confirmReplication();
     return globalIds;
   }
 
-  public static Set<GlobalTransactionId> readPreparedIds(Connection connection)
-      throws SQLException {
-    return Jdbc.queryList(
+  /** Returns the names of the transactions that gateways have prepared. */
+  public static Set<String> readPreparedIds(Connection connection) throws SQLException {
+    return Set.copyOf(
+        Jdbc.queryList(
             connection,
-            "SELECT gid FROM pg_catalog.pg_prepared_xacts WHERE database = current_database()",
-            row -> GlobalTransactionId.parse(row.getString(1)))
-        .stream()
-        .flatMap(Optional::stream)
-        .collect(Collectors.toSet());
+            "SELECT gid FROM pg_catalog.pg_prepared_xacts WHERE database = current_database() AND"
+                + " gid LIKE 'lockstep:%'",
+            row -> row.getString(1)));
   }
 
   private void confirmReplication() throws SQLException {

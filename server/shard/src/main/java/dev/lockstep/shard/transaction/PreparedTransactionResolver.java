@@ -1,5 +1,6 @@
 package dev.lockstep.shard.transaction;
 
+import dev.lockstep.client.DdlTransactionId;
 import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
@@ -16,13 +17,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finishes the prepared transactions that their gateway has not finished in time. It needs neither
- * the gateway nor the metadata: it asks every replica of the deciding shard, and only a primary
- * that can replicate answers. Thread-safe.
+ * Finishes the prepared transactions that their gateway has not finished in time. One that contains
+ * DDL has the outcome that the metadata stores. For any other it asks every replica of the deciding
+ * shard, and only a primary that can replicate answers. Thread-safe.
  */
 public final class PreparedTransactionResolver implements AutoCloseable {
   public static final RpcMethod<GlobalTransactionId, Resolution> RESOLVE_TRANSACTION =
@@ -39,16 +41,19 @@ public final class PreparedTransactionResolver implements AutoCloseable {
   private final CrossShardCommits commits;
   private final AtomicBoolean scanRequested = new AtomicBoolean(true);
   private final AtomicBoolean allExpired = new AtomicBoolean();
-  private final Set<GlobalTransactionId> expiredIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> expiredIds = ConcurrentHashMap.newKeySet();
+  private final Map<String, BooleanSupplier> gatewayChecks = new ConcurrentHashMap<>();
+  private final DdlOutcomes ddlOutcomes;
   private final PeriodicTask task;
 
   /** When a scan first saw each prepared transaction. Used only by the scanning thread. */
-  private final Map<GlobalTransactionId, Long> firstSeenNanos = new HashMap<>();
+  private final Map<String, Long> firstSeenNanos = new HashMap<>();
 
   public PreparedTransactionResolver(
       PeerShards peers, PrimaryContext primary, CrossShardCommits commits) {
     this.commits = commits;
     this.peers = peers;
+    ddlOutcomes = new DdlOutcomes(peers.node());
     this.primary = primary;
     task =
         new PeriodicTask(
@@ -61,8 +66,18 @@ public final class PreparedTransactionResolver implements AutoCloseable {
     task.start();
   }
 
+  /** Leaves a transaction that contains DDL to its gateway while {@code isGatewayAlive}. */
+  public void addGatewayCheck(String globalId, BooleanSupplier isGatewayAlive) {
+    gatewayChecks.put(globalId, isGatewayAlive);
+  }
+
+  public void removeGatewayCheck(String globalId) {
+    gatewayChecks.remove(globalId);
+  }
+
   /** Resolves a transaction without waiting for its gateway. */
-  public void expireTransaction(GlobalTransactionId globalId) {
+  public void expireTransaction(String globalId) {
+    removeGatewayCheck(globalId);
     expiredIds.add(globalId);
     requestScan();
     task.trigger();
@@ -91,22 +106,33 @@ public final class PreparedTransactionResolver implements AutoCloseable {
       return;
     }
     boolean resolvesAll = allExpired.getAndSet(false);
-    Set<GlobalTransactionId> expired = Set.copyOf(expiredIds);
+    Set<String> expired = Set.copyOf(expiredIds);
     expiredIds.removeAll(expired);
     try (Connection connection = primary.applicationLogin().openConnection()) {
       Set<String> endedIds = commits.getPreparedIds();
-      Set<GlobalTransactionId> globalIds = DecisionStore.readPreparedIds(connection);
-      globalIds.forEach(globalId -> endedIds.remove(globalId.toString()));
+      Set<String> globalIds = DecisionStore.readPreparedIds(connection);
+      endedIds.removeAll(globalIds);
       endedIds.forEach(commits::endCommit);
       firstSeenNanos.keySet().retainAll(globalIds);
+      ddlOutcomes.retainLookups(globalIds);
       long now = System.nanoTime();
-      Map<GlobalTransactionId, CompletableFuture<Resolution>> outcomes = new HashMap<>();
-      for (GlobalTransactionId globalId : globalIds) {
+      Map<String, CompletableFuture<Resolution>> outcomes = new HashMap<>();
+      for (String globalId : globalIds) {
         long ageNanos = now - firstSeenNanos.computeIfAbsent(globalId, _ -> now);
         if (resolvesAll || expired.contains(globalId) || ageNanos > GATEWAY_TIMEOUT.toNanos()) {
-          outcomes.put(
-              globalId,
-              peers.callPrimary(globalId.decisionShardId(), RESOLVE_TRANSACTION, globalId));
+          GlobalTransactionId.parse(globalId)
+              .ifPresent(
+                  id ->
+                      outcomes.put(
+                          globalId,
+                          peers.callPrimary(id.decisionShardId(), RESOLVE_TRANSACTION, id)));
+        }
+        if (!gatewayChecks.getOrDefault(globalId, () -> false).getAsBoolean()) {
+          DdlTransactionId.parse(globalId)
+              .flatMap(ddlOutcomes::pollOutcome)
+              .map(Resolution::new)
+              .ifPresent(
+                  outcome -> outcomes.put(globalId, CompletableFuture.completedFuture(outcome)));
         }
       }
       outcomes.forEach((globalId, outcome) -> finishTransaction(connection, globalId, outcome));
@@ -117,12 +143,12 @@ public final class PreparedTransactionResolver implements AutoCloseable {
   }
 
   private void finishTransaction(
-      Connection connection, GlobalTransactionId globalId, CompletableFuture<Resolution> outcome) {
+      Connection connection, String globalId, CompletableFuture<Resolution> outcome) {
     try {
       String command = outcome.join().committed() ? "COMMIT" : "ROLLBACK";
-      commits.awaitBarriers(globalId.toString());
-      Jdbc.execute(connection, command + " PREPARED " + Sql.quoteLiteral(globalId.toString()));
-      commits.endCommit(globalId.toString());
+      commits.awaitBarriers(globalId);
+      Jdbc.execute(connection, command + " PREPARED " + Sql.quoteLiteral(globalId));
+      commits.endCommit(globalId);
       LOG.info("shard={} resolved transaction {}: {}", primary.shardId(), globalId, command);
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();

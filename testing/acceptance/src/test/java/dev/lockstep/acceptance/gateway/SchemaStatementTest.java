@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.cluster.SqlEndpoint;
+import dev.lockstep.core.metadata.Query;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.testkit.TestCluster;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** DDL through a gateway, and its effect on the sessions of another gateway. */
 @Timeout(180)
@@ -106,6 +110,128 @@ class SchemaStatementTest {
       disconnected.join();
       Jdbc.execute(shard, "ROLLBACK");
       awaitChangePhases(observer, "ABORTED \\w+,COMMITTED FINISHED");
+    }
+  }
+
+  /** The lock delays the DDL on shard 1 until the gateway is dead. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          widened  | 1 | BEGIN; ALTER TABLE widened ALTER amount TYPE bigint; %s; COMMIT
+          scripted | 1 | ALTER TABLE scripted ALTER amount TYPE bigint; %s
+          checked  | 0 | BEGIN; %s; ALTER TABLE checked ALTER note TYPE int USING note::int; COMMIT
+          dropped  | 1 | BEGIN; DROP TABLE dropped; %s; COMMIT
+          """)
+  void givesAVersionRowTheOutcomeOfItsDdlAfterAGatewayCrash(
+      String name, String expectedRowCount, String script) throws Exception {
+    TestCluster cluster = GATEWAY.getCluster();
+    try (Connection observer = GATEWAY.createTable(name);
+        Connection shard = cluster.connectToShard(1);
+        Connection operator = GATEWAY.openConnection(1)) {
+      Jdbc.execute(
+          observer,
+          "CREATE TABLE %1$s_version (version int); INSERT INTO %1$s VALUES (1, 'x'), (1001, 'x'), (2001, 'x')"
+              .formatted(name));
+      Jdbc.execute(
+          observer,
+          "DELETE FROM %s WHERE id <> %s"
+              .formatted(name, queryText(shard, "SELECT id FROM " + findShardName(shard, name))));
+      Jdbc.execute(
+          shard, "BEGIN; LOCK " + findShardName(shard, name) + " IN SHARE UPDATE EXCLUSIVE MODE");
+      var migration =
+          CompletableFuture.runAsync(
+              () ->
+                  assertThatThrownBy(
+                          () ->
+                              Jdbc.execute(
+                                  operator,
+                                  script.formatted("INSERT INTO " + name + "_version VALUES (2)")))
+                      .isInstanceOf(SQLException.class));
+      await().atMost(Duration.ofMinutes(1)).until(() -> hasSubmittedDdl(name));
+      cluster.getNode("gateway-1").kill();
+      migration.join();
+      Jdbc.execute(shard, "ROLLBACK");
+      cluster.startNodes("gateway-1");
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () ->
+                  cluster
+                      .getConnection()
+                      .readFromPrimary(
+                          0, home -> queryText(home, "SELECT count(*) FROM pg_prepared_xacts")),
+              "0"::equals);
+      assertThat(queryText(observer, "SELECT count(*) FROM " + name + "_version"))
+          .isEqualTo(expectedRowCount);
+      assertThat(
+              queryText(
+                  observer,
+                  "SELECT 1 - count(*) FROM information_schema.columns WHERE column_name = 'amount'"
+                      + " AND data_type = 'integer' AND table_name = '"
+                      + name
+                      + "'"))
+          .isEqualTo(expectedRowCount);
+    }
+  }
+
+  private static String findShardName(Connection shard, String name) throws SQLException {
+    return queryText(shard, "SELECT oid::regclass FROM pg_class WHERE relname = '" + name + "'");
+  }
+
+  private static boolean hasSubmittedDdl(String name) {
+    var metadata = GATEWAY.getCluster().getConnection().metadata();
+    return metadata.query(new Query.GetCatalog()).tables().stream()
+            .noneMatch(table -> table.name().equals(name))
+        || metadata.query(new Query.ListChanges(1)).changes().stream()
+            .anyMatch(change -> change.tableName().equals(name));
+  }
+
+  @Test
+  void commitsAVersionRowOnlyWithItsDdl() throws Exception {
+    String script = "BEGIN; %s; INSERT INTO applied_version VALUES (%d); COMMIT";
+    try (Connection connection = GATEWAY.createTable("versioned")) {
+      Jdbc.execute(
+          connection,
+          "CREATE TABLE applied_version (version int UNIQUE DEFERRABLE INITIALLY DEFERRED)");
+      String partition =
+          "CREATE TABLE IF NOT EXISTS versioned_%d PARTITION OF versioned FOR VALUES FROM (0) TO"
+              + " (1)";
+      Jdbc.execute(connection, script.formatted("ALTER TABLE versioned ADD first int", 1));
+      Jdbc.execute(connection, script.formatted(partition.formatted(0), 2));
+      assertSqlState(
+          "42P17", () -> Jdbc.execute(connection, script.formatted(partition.formatted(9), 3)));
+      assertSqlState(
+          "42701",
+          () ->
+              Jdbc.execute(connection, script.formatted("ALTER TABLE versioned ADD first int", 4)));
+      assertSqlState(
+          "23505",
+          () ->
+              Jdbc.execute(
+                  connection, script.formatted("ALTER TABLE versioned ADD second int", 1)));
+
+      assertSqlState("42703", () -> Jdbc.execute(connection, "SELECT second FROM versioned"));
+      assertThat(
+              queryText(
+                  connection, "SELECT array_agg(version ORDER BY version) FROM applied_version"))
+          .isEqualTo("{1,2}");
+    }
+  }
+
+  @Test
+  void reportsNoRollbackAfterDdlHasTakenEffect() throws Exception {
+    try (Connection connection = GATEWAY.createTable("partial")) {
+      assertSqlState(
+          "40003",
+          () ->
+              Jdbc.execute(
+                  connection,
+                  "ALTER TABLE partial ADD extra int; DO 'BEGIN RAISE serialization_failure;"
+                      + " END'"));
+      assertThat(queryText(connection, "SELECT count(extra) FROM partial")).isEqualTo("0");
     }
   }
 
