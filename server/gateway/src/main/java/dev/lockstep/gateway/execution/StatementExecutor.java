@@ -48,9 +48,11 @@ public final class StatementExecutor {
 
   private @Nullable Result dispatchStatement(Execution execution) {
     Statement statement = execution.statement().getStatement();
-    if (statement instanceof Statement.Query) {
+    if (statement instanceof Statement.Query query) {
       new SchemaExecutor(session).prepareForDataAccess(statement);
-      return queries.executeQuery(execution);
+      return SequenceExecutor.findSetvalArguments(query.tokens()) < 0
+          ? queries.executeQuery(execution)
+          : new SequenceExecutor(session, queries).executeSetval(execution, query.tokens());
     }
     session.getTransaction().getParticipants().completeDeferredWrites();
     return switch (statement) {
@@ -60,8 +62,11 @@ public final class StatementExecutor {
               .enqueueIfManaged(statement)
               .map(BufferedResult::ofTag)
               .orElseGet(() -> new UtilityExecutor(session).executeUtility(execution));
-      case Statement.Utility _, Statement.Truncate _ ->
-          new UtilityExecutor(session).executeUtility(execution);
+      case Statement.Utility utility ->
+          new SequenceExecutor(session, queries)
+              .executeIfRestart(utility)
+              .orElseGet(() -> new UtilityExecutor(session).executeUtility(execution));
+      case Statement.Truncate _ -> new UtilityExecutor(session).executeUtility(execution);
       default -> BufferedResult.ofTag(executeCommand(statement));
     };
   }

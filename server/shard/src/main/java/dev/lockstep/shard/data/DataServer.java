@@ -1,6 +1,7 @@
 package dev.lockstep.shard.data;
 
 import dev.lockstep.client.BackupMethods;
+import dev.lockstep.client.SequenceMethods;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RequestDeclinedException;
@@ -52,6 +53,13 @@ public final class DataServer implements AutoCloseable {
 
   private void registerMethods(RpcServer server) {
     server.register(PreparedTransactionResolver.RESOLVE_TRANSACTION, this::resolveTransaction);
+    server.register(
+        SequenceMethods.FIND_SEQUENCE,
+        name -> getService(name.shardId()).getSequences().hasSequence(name));
+    server.register(
+        SequenceMethods.ADVANCE_SEQUENCE,
+        request ->
+            getService(request.sequence().shardId()).getSequences().advanceSequence(request));
     server.register(
         DecisionCollector.LIST_PREPARED,
         request ->

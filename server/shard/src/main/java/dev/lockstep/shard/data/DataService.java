@@ -43,6 +43,7 @@ public final class DataService implements AutoCloseable {
 
   private final ShardResources resources;
   private final TableGate gate;
+  private final SequenceHandler sequences;
   private final WriteBatcher batcher;
   private final PeriodicTask maintenance;
   private final SessionRegistry sessions = new SessionRegistry();
@@ -64,6 +65,7 @@ public final class DataService implements AutoCloseable {
             requestMemory,
             WriteBatcher.MAX_CONCURRENT_BATCHES);
     gate = resources.getGate();
+    sequences = new SequenceHandler(resources, authority);
     batcher = new WriteBatcher(resources, resources.getBatchPool());
     maintenance =
         new PeriodicTask(
@@ -150,6 +152,10 @@ public final class DataService implements AutoCloseable {
   /** Returns the refresh for {@code table}, a quoted and qualified name. */
   public PartitionCacheRefresh createCacheRefresh(String table) {
     return new PartitionCacheRefresh(resources, sessions, table);
+  }
+
+  SequenceHandler getSequences() {
+    return sequences;
   }
 
   ShardResources getResources() {

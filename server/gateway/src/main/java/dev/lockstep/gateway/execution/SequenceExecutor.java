@@ -1,0 +1,149 @@
+package dev.lockstep.gateway.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.SqlState;
+import dev.lockstep.gateway.schema.SchemaExecutor;
+import dev.lockstep.gateway.session.Session;
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.Token;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.wire.DataRows;
+import dev.lockstep.wire.Formats;
+import dev.lockstep.wire.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs {@code SELECT setval(...)} and {@code ALTER SEQUENCE ... RESTART} on a {@link
+ * ShardedSequence}.
+ */
+record SequenceExecutor(Session session, QueryExecutor queries) {
+  private static final int MAX_CALL_COUNT = 10_000;
+  private static final int MAX_ARGUMENT_BYTES = 512;
+
+  /**
+   * Returns the index of the argument list if {@code tokens} select only a call of setval, else -1.
+   */
+  static int findSetvalArguments(TokenRange tokens) {
+    if (!tokens.get(0).isWord("select")) {
+      return -1;
+    }
+    int nameIndex = tokens.get(1).isWord("pg_catalog") && tokens.get(2).isSymbol(".") ? 3 : 1;
+    Token next = tokens.get(tokens.skipGroup(nameIndex + 1));
+    return tokens.get(nameIndex).isWord("setval")
+            && tokens.get(nameIndex + 1).isSymbol("(")
+            && (next.kind() == Token.Kind.END || next.isWord("from"))
+        ? nameIndex + 1
+        : -1;
+  }
+
+  /**
+   * Runs a query that {@link #findSetvalArguments} accepts. Any query can compute its arguments.
+   */
+  @Nullable Result executeSetval(Execution execution, TokenRange tokens) {
+    int listIndex = findSetvalArguments(tokens);
+    List<TokenRange> arguments = tokens.getGroupContent(listIndex).splitAtCommas();
+    if (arguments.size() != 2 && arguments.size() != 3) {
+      return queries.executeQuery(execution);
+    }
+    TokenRange name = arguments.getFirst();
+    if (name.get(name.size() - 2).isSymbol("::") && name.get(name.size() - 1).isWord("regclass")) {
+      name = name.slice(0, name.size() - 2);
+    }
+    if (name.size() == 1
+        && name.get(0).kind() == Token.Kind.STRING
+        && ShardedSequence.findSequence(session, name.get(0).value()).isEmpty()) {
+      return queries.executeQuery(execution);
+    }
+    session.getTransaction().markMultiStatement();
+    String argumentQuery =
+        "SELECT (%s)::text AS name, (%s)::int8 AS value, (%s)::bool AS is_called %s"
+            .formatted(
+                name,
+                arguments.get(1),
+                arguments.size() == 3 ? arguments.get(2) : "true",
+                tokens.sliceFrom(tokens.skipGroup(listIndex)));
+    StringJoiner results = new StringJoiner(",", "{", "}");
+    queryRows(argumentQuery, execution.parameters()).forEach(row -> results.add(callSetval(row)));
+    return startQuery(
+        "SELECT pg_catalog.unnest($1::int8[]) AS setval",
+        List.of(Parameter.ofText(results.toString())),
+        execution.resultFormats(),
+        execution.rowLimit());
+  }
+
+  /** Returns the result as an array element. */
+  private String callSetval(Message arguments) {
+    String name = DataRows.decodeText(arguments, 0);
+    String value = DataRows.decodeText(arguments, 1);
+    String isCalled = DataRows.decodeText(arguments, 2);
+    if (name == null || value == null || isCalled == null) {
+      return "NULL";
+    }
+    ShardedSequence.findSequence(session, name)
+        .ifPresentOrElse(
+            sequence -> sequence.advanceSequence(Long.parseLong(value), isCalled.equals("t")),
+            () ->
+                queryRows(
+                    "SELECT pg_catalog.setval($1::text, $2::int8, $3::bool)",
+                    Stream.of(name, value, isCalled).map(Parameter::ofText).toList()));
+    return value;
+  }
+
+  private List<Message> queryRows(String sql, List<Parameter> parameters) {
+    List<Message> rows = new ArrayList<>();
+    try (Result result = startQuery(sql, parameters, Formats.TEXT, 0)) {
+      result.readRows(
+          0,
+          row -> {
+            if (rows.size() == MAX_CALL_COUNT || row.body().length > MAX_ARGUMENT_BYTES) {
+              throw new SqlException(
+                  SqlState.PROGRAM_LIMIT_EXCEEDED,
+                  "a query is limited to %d calls of setval, with %d bytes of arguments each"
+                      .formatted(MAX_CALL_COUNT, MAX_ARGUMENT_BYTES),
+                  null);
+            }
+            rows.add(row);
+          });
+    }
+    return rows;
+  }
+
+  private Result startQuery(String sql, List<Parameter> parameters, Formats formats, int rowLimit) {
+    return requireNonNull(
+        queries.executeQuery(
+            new Execution(
+                session.getServices().statements().analyzeStatement(sql),
+                parameters,
+                formats,
+                rowLimit,
+                false,
+                Execution.NOT_DESCRIBED,
+                false)));
+  }
+
+  /** Returns empty unless {@code statement} restarts a sharded sequence with a given value. */
+  Optional<Result> executeIfRestart(Statement.Utility statement) {
+    TokenRange tokens = statement.tokens();
+    int restartIndex = tokens.findKeywords("restart");
+    String value =
+        tokens
+            .sliceFrom(restartIndex + (tokens.get(restartIndex + 1).isWord("with") ? 2 : 1))
+            .getText();
+    if (!tokens.matchesWords(0, "alter", "sequence") || !value.matches("[-+]?[0-9]{1,18}")) {
+      return Optional.empty();
+    }
+    new SchemaExecutor(session).prepareForDataAccess(statement);
+    TokenRange name = tokens.slice(tokens.matchesWords(2, "if", "exists") ? 4 : 2, restartIndex);
+    Optional<ShardedSequence> sequence = ShardedSequence.findSequence(session, name.getText());
+    sequence.ifPresent(found -> found.advanceSequence(Long.parseLong(value), false));
+    return sequence.map(_ -> BufferedResult.ofTag("ALTER SEQUENCE"));
+  }
+}

@@ -1,0 +1,85 @@
+package dev.lockstep.gateway.execution;
+
+import dev.lockstep.client.SequenceMethods;
+import dev.lockstep.client.ShardClient;
+import dev.lockstep.client.ShardMethods;
+import dev.lockstep.core.SqlState;
+import dev.lockstep.gateway.session.Backoff;
+import dev.lockstep.gateway.session.Session;
+import dev.lockstep.rpc.Passwords;
+import dev.lockstep.rpc.RpcMethod;
+import dev.lockstep.sql.Lexer;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Token;
+import java.util.List;
+import java.util.Optional;
+
+/** The sequence of a sharded table's column, of which each shard generates its own subset. */
+record ShardedSequence(Session session, String schema, String name) {
+  /** Resolves the text of a regclass value; empty for any other relation. */
+  static Optional<ShardedSequence> findSequence(Session session, String relationName) {
+    List<Token> tokens = Lexer.tokenize(relationName);
+    boolean qualified = tokens.size() == 3 && tokens.get(1).isSymbol(".");
+    if (tokens.size() != 1 && !qualified) {
+      return Optional.empty();
+    }
+    session.refreshCatalog();
+    return Optional.of(
+            new ShardedSequence(
+                session,
+                qualified ? tokens.getFirst().value() : "public",
+                tokens.getLast().value()))
+        .filter(
+            sequence ->
+                sequence.callShard(
+                    Session.HOME_SHARD_ID,
+                    SequenceMethods.FIND_SEQUENCE,
+                    sequence.getName(Session.HOME_SHARD_ID)));
+  }
+
+  /** Makes every shard continue beyond {@code value}, or from it unless {@code isCalled}. */
+  void advanceSequence(long value, boolean isCalled) {
+    if (!session.getLogin().equals(Passwords.OPERATOR_LOGIN)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for sequence " + name,
+          "Use the login \"operator\".");
+    } else if (session.getTransaction().isReadOnly()) {
+      throw new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "cannot advance a sequence in a read-only transaction",
+          null);
+    }
+    for (int shardId = 0; shardId < session.getServices().shards().getShardCount(); shardId++) {
+      session.getCancellation().checkNotRequested();
+      var request = new SequenceMethods.AdvanceRequest(getName(shardId), value, isCalled);
+      ShardMethods.Refusal refusal =
+          callShard(shardId, SequenceMethods.ADVANCE_SEQUENCE, request).refusal();
+      if (refusal != null) {
+        throw new SqlException(
+            refusal.sqlState(),
+            "shard %d cannot advance sequence \"%s\": %s"
+                .formatted(shardId, name, refusal.message()),
+            refusal.sqlState().equals(SqlState.LOCK_NOT_AVAILABLE)
+                ? "End the transactions that have called nextval, this one included, and repeat the"
+                    + " statement."
+                : null);
+      }
+    }
+  }
+
+  private SequenceMethods.SequenceName getName(int shardId) {
+    return new SequenceMethods.SequenceName(shardId, schema, name);
+  }
+
+  private <Q, R> R callShard(int shardId, RpcMethod<Q, R> method, Q request) {
+    ShardClient client = session.getServices().shardClient();
+    long catalogVersion = session.getServices().statements().getRouter().getCatalog().version();
+    client.call(
+        shardId,
+        ShardMethods.SYNC_CATALOG,
+        new ShardMethods.SyncRequest(shardId, catalogVersion, true),
+        Backoff.HOLD_TIMEOUT);
+    return client.call(shardId, method, request, Backoff.HOLD_TIMEOUT);
+  }
+}
