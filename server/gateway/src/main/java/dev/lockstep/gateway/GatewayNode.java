@@ -8,6 +8,7 @@ import dev.lockstep.gateway.frontend.ClientServer;
 import dev.lockstep.gateway.query.CrossShardExecutor;
 import dev.lockstep.gateway.routing.ShardDirectory;
 import dev.lockstep.gateway.routing.StatementCache;
+import dev.lockstep.gateway.session.ContendedRows;
 import dev.lockstep.gateway.session.EmptyCopyCache;
 import dev.lockstep.gateway.session.GatewayServices;
 import dev.lockstep.gateway.session.MemoryBudget;
@@ -36,6 +37,7 @@ public final class GatewayNode implements AutoCloseable {
             shards,
             new CrossShardExecutor(),
             new EmptyCopyCache(),
+            new ContendedRows(),
             new SettingValidator(),
             new RequestMetrics(context.metrics()),
             new MemoryBudget(Runtime.getRuntime().maxMemory() / 3));

@@ -5,7 +5,7 @@ import dev.lockstep.gateway.query.RowCursor;
 import dev.lockstep.gateway.routing.AnalyzedStatement;
 import dev.lockstep.gateway.routing.PlannedQuery;
 import dev.lockstep.gateway.routing.StatementTraits;
-import dev.lockstep.gateway.session.ClientErrors;
+import dev.lockstep.gateway.session.ContendedRows;
 import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
@@ -17,7 +17,6 @@ import dev.lockstep.sql.route.ShardStatement;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
-import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.StatementTemplate;
@@ -187,19 +186,9 @@ final class QueryExecutor {
         && query.batchKey().acceptsParameters(execution.parameters())
         && isBatchable(execution, query, statement)) {
       int rowHash = query.batchKey().computeHash(execution.parameters());
-      try {
-        return BufferedResult.decodeReply(
-            session
-                .getServices()
-                .shards()
-                .getLink(shardId)
-                .executeWrite(statement, rowHash, batchSettings),
-            session);
-      } catch (LinkException failure) {
-        if (failure.getKind() != LinkException.Kind.REQUIRES_SESSION) {
-          throw ClientErrors.translateCommitFailure(failure);
-        }
-      }
+      return new BatchedWrite(
+              session, statement, new ContendedRows.RowKey(shardId, rowHash), batchSettings)
+          .executeWrite(() -> executeInSession(execution, query, shardId, statement));
     } else if (execution.pipelined()
         && !traits.returnsRows()
         && !traits.callsUnknownFunction()
@@ -208,6 +197,14 @@ final class QueryExecutor {
       deferWrite(shardId, statement);
       return null;
     }
+    return executeInSession(execution, query, shardId, statement);
+  }
+
+  private Result executeInSession(
+      Execution execution, PlannedQuery query, int shardId, BoundStatement statement) {
+    Transaction transaction = session.getTransaction();
+    Participants participants = transaction.getParticipants();
+    StatementTraits traits = execution.getTraits();
     participants.completeDeferredWrites();
     participants.joinForQuery(List.of(shardId));
     boolean mayWrite =

@@ -16,6 +16,7 @@ public record GatewayServices(
     ShardDirectory shards,
     CrossShardExecutor crossShard,
     EmptyCopyCache emptyCopies,
+    ContendedRows contendedRows,
     SettingValidator settingValidator,
     RequestMetrics metrics,
     MemoryBudget memory) {}

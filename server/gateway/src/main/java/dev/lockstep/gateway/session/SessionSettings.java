@@ -69,7 +69,12 @@ public final class SessionSettings {
 
   /** Returns idle_in_transaction_session_timeout; zero if it is disabled. */
   public Duration getIdleTransactionTimeout() {
-    String value = values.get("idle_in_transaction_session_timeout");
+    return getTimeout("idle_in_transaction_session_timeout");
+  }
+
+  /** Returns the timeout setting {@code name}; zero if it is disabled. */
+  public Duration getTimeout(String name) {
+    String value = values.get(name);
     if (value == null) {
       return Duration.ZERO;
     }

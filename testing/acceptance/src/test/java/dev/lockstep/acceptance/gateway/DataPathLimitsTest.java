@@ -25,7 +25,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -85,6 +88,55 @@ class DataPathLimitsTest {
       // Separate transactions can also start in the same microsecond, but rarely.
       assertThat(Integer.parseInt(queryText(connection, "SELECT count(*) FROM scan")))
           .isGreaterThan(780);
+    }
+  }
+
+  @Test
+  void queuesOneSessionForTheWritesOfALockedRow() throws Exception {
+    String update = "UPDATE counter SET amount = amount + 1 WHERE id = 0";
+    try (Connection holder = GATEWAY.createTable("counter");
+        Connection timed = GATEWAY.openConnection(0);
+        Connection shard = GATEWAY.getCluster().getConnection().connectToPrimary(0);
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Jdbc.execute(holder, "INSERT INTO counter VALUES (0)");
+      Jdbc.execute(holder, "BEGIN; " + update);
+      CountDownLatch connected = new CountDownLatch(20);
+      List<Future<Long>> updates =
+          IntStream.range(0, 20)
+              .mapToObj(
+                  _ ->
+                      executor.submit(
+                          () -> {
+                            try (Connection client = GATEWAY.openConnection(0)) {
+                              connected.countDown();
+                              return Jdbc.update(client, update);
+                            }
+                          }))
+              .toList();
+      try {
+        connected.await();
+        String countWaiters =
+            "SELECT count(*) FROM pg_locks WHERE waitstart < now() - interval '1 s'";
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> !queryText(shard, countWaiters).equals("0"));
+
+        Jdbc.execute(timed, "SET lock_timeout = '1s'");
+        GatewayFixture.assertSqlState("55P03", () -> Jdbc.update(timed, update));
+        Jdbc.execute(timed, "RESET lock_timeout");
+        try (var statement = timed.createStatement()) {
+          statement.setQueryTimeout(1);
+          GatewayFixture.assertSqlState("57014", () -> statement.execute(update));
+        }
+        assertThat(queryText(shard, countWaiters)).isEqualTo("1");
+      } finally {
+        Jdbc.execute(holder, "COMMIT");
+      }
+
+      for (Future<Long> rowCount : updates) {
+        assertThat(rowCount.get()).isEqualTo(1);
+      }
+      assertThat(queryText(holder, "SELECT amount FROM counter")).isEqualTo("21");
     }
   }
 

@@ -1,0 +1,83 @@
+package dev.lockstep.gateway.execution;
+
+import dev.lockstep.core.SqlState;
+import dev.lockstep.gateway.session.ClientErrors;
+import dev.lockstep.gateway.session.ContendedRows;
+import dev.lockstep.gateway.session.Session;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.LinkException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** One autocommit write that can share a transaction with the writes of other clients. */
+record BatchedWrite(
+    Session session,
+    BoundStatement statement,
+    ContendedRows.RowKey row,
+    Map<String, String> settings) {
+  private static final long CANCEL_POLL_MILLIS = 50;
+
+  /** Bounds the wait behind another row that has the same hash. */
+  private static final int MAX_POLL_COUNT = 10;
+
+  /** Runs the write in a batch, or by {@code sessionWrite} if the shard returns it. */
+  Result executeWrite(Supplier<Result> sessionWrite) {
+    long startNanos = System.nanoTime();
+    ContendedRows contendedRows = session.getServices().contendedRows();
+    while (true) {
+      try {
+        return BufferedResult.decodeReply(
+            session
+                .getServices()
+                .shards()
+                .getLink(row.shardId())
+                .executeWrite(statement, row.rowHash(), settings),
+            session);
+      } catch (LinkException failure) {
+        if (failure.getKind() != LinkException.Kind.REQUIRES_SESSION) {
+          throw ClientErrors.translateCommitFailure(failure);
+        }
+      }
+      if (statement.template().access() == Access.APPEND) {
+        return sessionWrite.get();
+      }
+      CountDownLatch release = contendedRows.claimRow(row);
+      if (release == null) {
+        try {
+          return sessionWrite.get();
+        } finally {
+          contendedRows.releaseRow(row);
+        }
+      }
+      awaitRelease(release, startNanos);
+    }
+  }
+
+  private void awaitRelease(CountDownLatch release, long startNanos) {
+    boolean released = false;
+    for (int pollCount = 0; pollCount < MAX_POLL_COUNT && !released; pollCount++) {
+      try {
+        released = release.await(CANCEL_POLL_MILLIS, TimeUnit.MILLISECONDS);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new PostgresException(SqlState.QUERY_CANCELED, "the gateway is stopping");
+      }
+      session.getCancellation().checkNotRequested();
+      checkTimeout("lock_timeout", SqlState.LOCK_NOT_AVAILABLE, startNanos);
+      checkTimeout("statement_timeout", SqlState.QUERY_CANCELED, startNanos);
+    }
+  }
+
+  private void checkTimeout(String settingName, String sqlState, long startNanos) {
+    Duration timeout = session.getSessionSettings().getTimeout(settingName);
+    if (!timeout.isZero() && System.nanoTime() - startNanos > timeout.toNanos()) {
+      throw new PostgresException(
+          sqlState, "canceling statement due to " + settingName.replace('_', ' '));
+    }
+  }
+}
