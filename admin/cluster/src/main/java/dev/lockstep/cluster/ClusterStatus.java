@@ -3,13 +3,17 @@ package dev.lockstep.cluster;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.Parallel;
+import dev.lockstep.core.failover.Election;
 import dev.lockstep.core.failover.ReplicaStatus;
+import dev.lockstep.core.metadata.PlacementCommand.ElectionResult;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.rpc.NodeHealth;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -37,9 +41,17 @@ public record ClusterStatus(
       String dataDirectory,
       String metricsUrl) {}
 
-  /** A shard; its primary is null during a failover and without a metadata quorum. */
+  /**
+   * A shard; its primary is null during a failover and without a metadata quorum.
+   *
+   * @param unprovenCopy the copy that waits for {@code cluster accept-data-loss}
+   */
   public record Shard(
-      int id, @Nullable String primary, @Nullable String postgresUrl, List<Replica> replicas) {}
+      int id,
+      @Nullable String primary,
+      @Nullable String postgresUrl,
+      List<Replica> replicas,
+      @Nullable ElectionResult unprovenCopy) {}
 
   /** One copy of a shard; its status is null if its node does not answer. */
   public record Replica(String node, @Nullable ReplicaStatus status) {}
@@ -87,14 +99,27 @@ public record ClusterStatus(
         IntStream.range(0, connection.config().shardCount()).boxed().toList(),
         shardId -> {
           String primary = placements.isEmpty() ? null : placements.get(shardId).primary();
+          List<Replica> replicas = readReplicas(connection, shardId, upNames);
           return new Shard(
               shardId,
               primary,
               primary == null
                   ? null
                   : connection.formatShardUrl(primary, shardId, includePasswords),
-              readReplicas(connection, shardId, upNames));
+              replicas,
+              placements.isEmpty() ? null : findUnprovenCopy(placements.get(shardId), replicas));
         });
+  }
+
+  private static @Nullable ElectionResult findUnprovenCopy(
+      ShardPlacement placement, List<Replica> replicas) {
+    Map<String, ReplicaStatus> statuses = new HashMap<>();
+    for (Replica replica : replicas) {
+      if (replica.status() != null) {
+        statuses.put(replica.node(), replica.status());
+      }
+    }
+    return Election.findUnprovenCopy(placement, statuses).orElse(null);
   }
 
   private static List<ShardPlacement> readPlacements(ClusterConnection connection) {

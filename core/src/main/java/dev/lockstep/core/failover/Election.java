@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Chooses a primary that holds every acknowledged write.
@@ -67,6 +68,28 @@ public final class Election {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Returns the most advanced copy if every replica has answered and none provably holds every
+   * write. Only an operator can end such an election.
+   */
+  public static Optional<ElectionResult> findUnprovenCopy(
+      ShardPlacement placement, Map<String, ReplicaStatus> statuses) {
+    if (placement.primary() != null
+        || countDetached(placement, statuses) < placement.replicas().size()
+        || chooseWinner(placement, statuses, RESTARTED_VOTER_DELAY_MILLIS).isPresent()) {
+      return Optional.empty();
+    }
+    return statuses.entrySet().stream()
+        .flatMap(
+            entry ->
+                Stream.ofNullable(entry.getValue().position())
+                    .map(
+                        position ->
+                            new ElectionResult(
+                                placement.shardId(), placement.term(), entry.getKey(), position)))
+        .max(Comparator.comparing(ElectionResult::position));
   }
 
   private static boolean hasVerifiedCopyOfEveryWrite(ShardPlacement placement, List<Vote> votes) {

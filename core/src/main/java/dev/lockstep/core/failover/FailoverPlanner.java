@@ -28,6 +28,8 @@ public final class FailoverPlanner {
   static final long REBALANCE_DELAY_MILLIS = 10_000;
   private static final long PROBE_INTERVAL_PER_NODE_MILLIS = 2;
   private static final long ELECTION_PROBE_INTERVAL_MILLIS = 50;
+  private static final long MAX_REBALANCE_DELAY_MILLIS = 3_600_000;
+  private static final long MAX_WAL_SILENCE_MILLIS = 1_400;
   private static final long ISOLATION_TIMEOUT_MILLIS = 5_000;
   private static final long COMMIT_TIMEOUT_MILLIS = 30_000;
 
@@ -60,6 +62,10 @@ public final class FailoverPlanner {
   private final ConditionTimer majorityDetached = new ConditionTimer();
   private final ConditionTimer readyToRebalance = new ConditionTimer();
   private final Map<Integer, Long> resigningTerms = new HashMap<>();
+
+  /** Doubles with each switch, until the preferred replica is the primary. */
+  private final Map<Integer, Long> rebalanceDelays = new HashMap<>();
+
   private List<ShardPlacement> placements = List.of();
   private boolean rebalanceAllowed;
 
@@ -206,7 +212,12 @@ public final class FailoverPlanner {
       String primary,
       Map<String, ReplicaStatus> statuses,
       long nowMillis) {
-    if (detector.hasPrimaryFailed(primary, nowMillis)) {
+    // A host that still sends WAL is more likely overloaded than lost.
+    long timeoutMillis =
+        isSendingWal(placement, statuses)
+            ? FailureDetector.MAX_TIMEOUT_MILLIS
+            : detector.getPrimaryTimeoutMillis(primary, nowMillis);
+    if (detector.hasFailed(primary, timeoutMillis, nowMillis)) {
       return primary + " does not respond";
     }
     ReplicaStatus status = statuses.get(primary);
@@ -216,7 +227,7 @@ public final class FailoverPlanner {
     if (status.state() == ReplicaState.RESIGNED) {
       return primary + " resigned: " + status.problem();
     }
-    long timeoutMillis = detector.getPrimaryTimeoutMillis(primary, nowMillis);
+
     if (status.queryDelayMillis() >= 2 * timeoutMillis) {
       return "PostgreSQL on " + primary + " does not respond";
     }
@@ -231,6 +242,16 @@ public final class FailoverPlanner {
     return null;
   }
 
+  private static boolean isSendingWal(
+      ShardPlacement placement, Map<String, ReplicaStatus> statuses) {
+    return statuses.values().stream()
+        .anyMatch(
+            status ->
+                isInState(status, placement, ReplicaState.STREAMING)
+                    && status.walSilenceMillis() != null
+                    && status.walSilenceMillis() < MAX_WAL_SILENCE_MILLIS);
+  }
+
   private void planRebalance(
       ShardPlacement placement, Map<String, ReplicaStatus> statuses, long nowMillis) {
     ReplicaStatus preferred = statuses.get(placement.replicas().getFirst());
@@ -240,8 +261,15 @@ public final class FailoverPlanner {
             && preferred.caughtUp()
             && isInState(preferred, placement, ReplicaState.STREAMING)
             && hasMajorityInState(placement, statuses, ReplicaState.STREAMING);
-    if (readyToRebalance.measureAge(placement.shardId(), ready, nowMillis)
-        >= REBALANCE_DELAY_MILLIS) {
+    if (preferred != null && isInState(preferred, placement, ReplicaState.PRIMARY)) {
+      rebalanceDelays.remove(placement.shardId());
+    }
+    long delayMillis = rebalanceDelays.getOrDefault(placement.shardId(), REBALANCE_DELAY_MILLIS);
+    if (resigningTerms.getOrDefault(placement.shardId(), Long.MAX_VALUE) < placement.term()) {
+      rebalanceDelays.put(
+          placement.shardId(), Math.min(2 * delayMillis, MAX_REBALANCE_DELAY_MILLIS));
+    }
+    if (readyToRebalance.measureAge(placement.shardId(), ready, nowMillis) >= delayMillis) {
       resigningTerms.put(placement.shardId(), placement.term());
     } else {
       resigningTerms.remove(placement.shardId());

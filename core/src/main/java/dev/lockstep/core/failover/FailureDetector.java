@@ -101,15 +101,11 @@ final class FailureDetector {
     return nowMillis < getHistory(nodeName).warmUpEndMillis ? MAX_TIMEOUT_MILLIS : timeoutMillis;
   }
 
-  boolean hasPrimaryFailed(String nodeName, long nowMillis) {
-    return hasFailed(nodeName, getPrimaryTimeoutMillis(nodeName, nowMillis), nowMillis);
-  }
-
   boolean hasFailed(String nodeName, long nowMillis) {
     return hasFailed(nodeName, timeoutMillis, nowMillis);
   }
 
-  private boolean hasFailed(String nodeName, long silenceTimeoutMillis, long nowMillis) {
+  boolean hasFailed(String nodeName, long silenceTimeoutMillis, long nowMillis) {
     NodeHistory node = getHistory(nodeName);
     return node.unansweredSinceMillis <= nowMillis - silenceTimeoutMillis
         || node.refusedSinceMillis <= nowMillis - timeoutMillis / REFUSAL_TIMEOUT_DIVISOR;

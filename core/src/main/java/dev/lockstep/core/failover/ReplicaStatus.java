@@ -1,5 +1,6 @@
 package dev.lockstep.core.failover;
 
+import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.WalPosition;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param commitDelayMillis how long a primary has waited for a commit to replicate
  * @param problem why the replica makes no progress
  * @param disk null for an external server
+ * @param walSilenceMillis at least the time since a standby heard from its primary; null if unknown
  */
 public record ReplicaStatus(
     int shardId,
@@ -26,7 +28,48 @@ public record ReplicaStatus(
     long queryDelayMillis,
     long commitDelayMillis,
     @Nullable String problem,
-    @Nullable Disk disk) {
+    @Nullable Disk disk,
+    @OptionalField @Nullable Long walSilenceMillis) {
+
+  public ReplicaStatus(
+      int shardId,
+      long term,
+      ReplicaState state,
+      boolean hasData,
+      @Nullable WalPosition position,
+      boolean caughtUp,
+      long queryDelayMillis,
+      long commitDelayMillis,
+      @Nullable String problem,
+      @Nullable Disk disk) {
+    this(
+        shardId,
+        term,
+        state,
+        hasData,
+        position,
+        caughtUp,
+        queryDelayMillis,
+        commitDelayMillis,
+        problem,
+        disk,
+        null);
+  }
+
+  public ReplicaStatus withWalSilence(long millis) {
+    return new ReplicaStatus(
+        shardId,
+        term,
+        state,
+        hasData,
+        position,
+        caughtUp,
+        queryDelayMillis,
+        commitDelayMillis,
+        problem,
+        disk,
+        millis);
+  }
 
   /**
    * The volume of a replica.

@@ -36,6 +36,15 @@ public sealed interface PlacementCommand extends Command {
   record RequireStandby(int shardId, long term, ShardPlacement.RequiredStandby required)
       implements PlacementCommand {}
 
+  /**
+   * The operator accepts that the open election of {@code term} loses the writes after {@code
+   * position}, the end of the copy on {@code nodeName}.
+   */
+  @TypeName("AcceptDataLoss")
+  record AcceptDataLoss(
+      int shardId, long term, String nodeName, WalPosition position, long timestampMillis)
+      implements PlacementCommand {}
+
   /** Moves a shard from {@code expectedTerm} to {@code newTerm}. */
   record ElectionStart(int shardId, long expectedTerm, long newTerm, String reason) {}
 

@@ -29,6 +29,7 @@ final class PlacementHandler {
       case CompleteElections complete ->
           applyInEpoch(complete.epoch(), () -> complete.results().forEach(this::completeElection));
       case RequireStandby require -> requireStandby(require);
+      case PlacementCommand.AcceptDataLoss loss -> acceptDataLoss(loss);
       case RecordPositions record -> {
         record.positions().forEach(this::recordPosition);
         yield state.acceptCommand();
@@ -58,6 +59,26 @@ final class PlacementHandler {
         : new CommandResult.Rejected(
             RejectionCode.STALE_EPOCH,
             "shard %d does not serve in term %d".formatted(command.shardId(), command.term()));
+  }
+
+  private CommandResult acceptDataLoss(PlacementCommand.AcceptDataLoss loss) {
+    if (!updatePlacement(
+        loss.shardId(),
+        placement ->
+            placement.term() == loss.term()
+                && placement.primary() == null
+                && placement.replicas().contains(loss.nodeName()),
+        placement -> placement.withOnlyCopy(loss.nodeName(), loss.position()))) {
+      return new CommandResult.Rejected(
+          RejectionCode.INVALID_ARGUMENT,
+          "shard %d has no open election in term %d".formatted(loss.shardId(), loss.term()));
+    }
+    state.recordClusterEvent(
+        loss.timestampMillis(),
+        TimelineEvent.Kind.FAILOVER,
+        "shard %d, term %d: the operator accepted the loss of writes after %s"
+            .formatted(loss.shardId(), loss.term(), loss.position()));
+    return state.acceptCommand();
   }
 
   private CommandResult initializeTopology(InitializeTopology command) {

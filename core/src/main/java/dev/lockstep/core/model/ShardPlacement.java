@@ -111,6 +111,23 @@ public record ShardPlacement(
         requiredStandby);
   }
 
+  /**
+   * Forgets every write after {@code position}, so that the copy on {@code nodeName} counts as
+   * complete.
+   */
+  public ShardPlacement withOnlyCopy(String nodeName, WalPosition position) {
+    return new ShardPlacement(
+        shardId,
+        replicas,
+        primary,
+        term,
+        electedPosition,
+        position,
+        nodeName,
+        Map.of(nodeName, position),
+        null);
+  }
+
   /** Applies {@code required} unless a later record was applied. */
   public ShardPlacement withRequiredStandby(RequiredStandby required) {
     return requiredStandby != null && requiredStandby.sequenceNumber() > required.sequenceNumber()

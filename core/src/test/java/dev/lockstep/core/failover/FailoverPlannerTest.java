@@ -24,6 +24,7 @@ class FailoverPlannerTest {
   private final FailoverPlanner planner = new FailoverPlanner(0);
   private final Map<String, Long> latencyMillis = new HashMap<>();
   private final Map<FailoverPlanner.ProbeTask, Long> sentAtMillis = new HashMap<>();
+  private long walSilenceMillis = UNREACHABLE;
   private long nowMillis;
   private long logIndex;
 
@@ -57,6 +58,18 @@ class FailoverPlannerTest {
     assertThat(getPlacement().term()).isEqualTo(2);
     advanceClock(10_000);
     assertThat(getPlacement().term()).isEqualTo(3);
+  }
+
+  @Test
+  void toleratesASlowPrimaryWhoseStandbysReceiveWal() {
+    walSilenceMillis = 900;
+    latencyMillis.put("a", 6_000L);
+    advanceClock(60_000);
+    assertThat(getPlacement().term()).isEqualTo(1);
+
+    latencyMillis.put("a", UNREACHABLE);
+    advanceClock(FailureDetector.MAX_TIMEOUT_MILLIS + 2 * FailoverPlanner.PROBE_INTERVAL_MILLIS);
+    assertThat(getPlacement().term()).isEqualTo(2);
   }
 
   @Test
@@ -114,7 +127,7 @@ class FailoverPlannerTest {
     }
   }
 
-  private static ReplicaProbe.Response answerProbe(FailoverPlanner.ProbeTask task) {
+  private ReplicaProbe.Response answerProbe(FailoverPlanner.ProbeTask task) {
     ShardPlacement placement = task.request().placements().getFirst();
     ReplicaState state =
         placement.primary() == null ? ReplicaState.DETACHED : ReplicaState.STREAMING;
@@ -126,7 +139,8 @@ class FailoverPlannerTest {
     }
     return new ReplicaProbe.Response(
         List.of(
-            new ReplicaStatus(0, placement.term(), state, true, POSITION, true, 0, 0, null, null)));
+            new ReplicaStatus(0, placement.term(), state, true, POSITION, true, 0, 0, null, null)
+                .withWalSilence(walSilenceMillis)));
   }
 
   private ShardPlacement getPlacement() {

@@ -20,6 +20,7 @@ import picocli.CommandLine.Parameters;
       UpCommand.class,
       ClusterWaitCommand.class,
       ClusterStatusCommand.class,
+      AcceptDataLossCommand.class,
       ReplaceHostCommand.class
     })
 public final class ClusterCommand {

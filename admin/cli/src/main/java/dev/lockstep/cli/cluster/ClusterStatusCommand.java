@@ -48,6 +48,12 @@ final class ClusterStatusCommand implements Callable<Integer> {
           Objects.toString(shard.primary(), "unknown"),
           Objects.toString(shard.postgresUrl(), ""));
       shard.replicas().forEach(ClusterStatusCommand::printUnhealthyReplica);
+      if (shard.unprovenCopy() != null) {
+        System.out.printf(
+            "  no remaining copy provably has every write; see: lockstep cluster accept-data-loss"
+                + " %d%n",
+            shard.id());
+      }
     }
   }
 

@@ -32,10 +32,11 @@ final class PrimaryRole extends ReplicaRole {
   private final long termObservedNanos;
   private final AdminSession session;
   private final ConnectionProbe connectionProbe;
+  private final Switchover switchover;
   private volatile ReplicaState state = ReplicaState.PROMOTING;
   private volatile @Nullable ReplicationMonitor monitor;
   private volatile @Nullable StandbyRegistry standbys;
-  private volatile boolean resignationRequested;
+
   private volatile boolean promotionFailed;
 
   /**
@@ -54,6 +55,7 @@ final class PrimaryRole extends ReplicaRole {
     this.termObservedNanos = termObservedNanos;
     this.session = new AdminSession(server, Duration.ZERO);
     this.connectionProbe = new ConnectionProbe(server);
+    this.switchover = new Switchover(server, placement.listStandbys().size());
   }
 
   @Override
@@ -187,7 +189,7 @@ final class PrimaryRole extends ReplicaRole {
   private void monitorServer(ReplicationMonitor replication)
       throws IOException, InterruptedException {
     CommitQuorum quorum = new CommitQuorum(environment, placement, replication);
-    for (long checkCount = 0; !resignationRequested; checkCount++) {
+    for (long checkCount = 0; !switchover.isDue(); checkCount++) {
       boolean hasNewCommits = checkServer() > replication.getLastHeartbeat().oldestRunningXid() + 1;
       if ((hasNewCommits || replication.getCommitDelayMillis() > 0)
           && checkCount % HEALTH_CHECKS_PER_HEARTBEAT == 0) {
@@ -236,7 +238,7 @@ final class PrimaryRole extends ReplicaRole {
               ReplicationMonitor replication = monitor;
               closeAndReport(
                   () -> {
-                    if (resignationRequested && closer.join(DRAIN_TIMEOUT) && replication != null) {
+                    if (switchover.isDue() && closer.join(DRAIN_TIMEOUT) && replication != null) {
                       // Lets the standbys receive all WAL, so that this replica needs no rewind.
                       replication.confirmReplication(CONFIRMATION_TIMEOUT);
                     }
@@ -268,7 +270,7 @@ final class PrimaryRole extends ReplicaRole {
   }
 
   void requestResignation() {
-    resignationRequested = true;
+    switchover.handleRequest();
   }
 
   Optional<StandbyRegistry> findStandbyRegistry() {

@@ -8,9 +8,12 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Brings the local server up as a writable primary, or explains why it must not be one. */
 final class PrimaryStarter {
+  private static final Logger LOG = LoggerFactory.getLogger(PrimaryStarter.class);
   private static final long POLL_MILLIS = 10;
   private static final long PROMOTION_RETRY_MILLIS = 100;
 
@@ -37,6 +40,7 @@ final class PrimaryStarter {
   /** Promotes the detached server that won the election onto the timeline of the term. */
   void promoteServer(AdminSession session) throws IOException, SQLException, InterruptedException {
     server.preparePromotion(settings, placement.electedPosition().term(), placement.term());
+    retainWalForRewind(session);
     while (server.isRunning() && !server.requestPromotion()) {
       Thread.sleep(PROMOTION_RETRY_MILLIS);
     }
@@ -76,6 +80,18 @@ final class PrimaryStarter {
                   witness));
     }
     server.start(settings);
+  }
+
+  /** The old primary's rewind starts at a checkpoint before the one that the promotion requests. */
+  private void retainWalForRewind(AdminSession session) {
+    try {
+      StandbyRegistry.createSlots(session, placement);
+    } catch (SQLException failure) {
+      LOG.info(
+          "shard={} creates its slots after the promotion: {}",
+          placement.shardId(),
+          failure.getMessage());
+    }
   }
 
   private static boolean isInRecovery(AdminSession session) throws SQLException {

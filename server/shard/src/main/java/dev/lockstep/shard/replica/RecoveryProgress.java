@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param receivedLsn zero until the server has replayed its local WAL and asked for more
  * @param slotName the slot that the WAL receiver uses, if one is running
  * @param idle whether recovery found no more WAL in any source
+ * @param silenceMillis the time since the receiver's last message
  */
 record RecoveryProgress(
     long receivedLsn,
@@ -16,12 +17,14 @@ record RecoveryProgress(
     boolean hasReceiver,
     boolean streaming,
     @Nullable String slotName,
-    boolean idle) {
+    boolean idle,
+    long silenceMillis) {
   private static final String QUERY =
       """
       SELECT pg_last_wal_receive_lsn() - '0/0', pg_last_wal_replay_lsn() - '0/0',
              receiver.pid IS NOT NULL, receiver.status = 'streaming', receiver.slot_name,
-             startup.wait_event = 'RecoveryRetrieveRetryInterval'
+             startup.wait_event = 'RecoveryRetrieveRetryInterval',
+        (1000 * extract(epoch FROM clock_timestamp() - receiver.last_msg_receipt_time))::bigint
       FROM pg_stat_activity startup LEFT JOIN pg_stat_wal_receiver receiver ON true
       WHERE startup.backend_type = 'startup'
       """;
@@ -36,7 +39,8 @@ record RecoveryProgress(
                 row.getBoolean(3),
                 row.getBoolean(4),
                 row.getString(5),
-                row.getBoolean(6)));
+                row.getBoolean(6),
+                row.getLong(7)));
   }
 
   long getEndLsn() {

@@ -39,6 +39,11 @@ final class StandbyRegistry {
     this.environment = environment;
     this.placement = placement;
     this.systemIdentifier = environment.server().readSystemIdentifier();
+    createSlots(session, placement);
+  }
+
+  /** A slot retains the WAL from the last checkpoint or restartpoint that has started. */
+  static void createSlots(AdminSession session, ShardPlacement placement) throws SQLException {
     for (String nodeName : placement.listStandbys()) {
       createSlot(session, formatSlotName(placement, nodeName));
     }

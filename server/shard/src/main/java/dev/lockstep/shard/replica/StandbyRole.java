@@ -30,6 +30,7 @@ final class StandbyRole extends ReplicaRole {
   private volatile ReplicaState state = ReplicaState.DISCONNECTED;
   private volatile boolean caughtUp;
   private volatile @Nullable WalPosition replayedPosition;
+  private volatile @Nullable Long lastMessageNanos;
   private boolean detached;
   private @Nullable WalPosition position;
   private int failedStartCount;
@@ -198,6 +199,10 @@ final class StandbyRole extends ReplicaRole {
       } else if (!streaming && progress.receivedLsn() > 0) {
         position = server.getWalDirectory().resolvePosition(progress.getEndLsn()).orElse(position);
       }
+      lastMessageNanos =
+          streaming
+              ? System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(progress.silenceMillis())
+              : null;
       state = streaming ? ReplicaState.STREAMING : ReplicaState.DISCONNECTED;
       return progress.replayedLsn();
     } catch (SQLException failure) {
@@ -230,7 +235,12 @@ final class StandbyRole extends ReplicaRole {
 
   @Override
   ReplicaStatus getStatus() {
-    return environment.createStatus(
-        placement.term(), state, replayedPosition, isCaughtUp(), 0, 0, getProblem());
+    ReplicaStatus status =
+        environment.createStatus(
+            placement.term(), state, replayedPosition, isCaughtUp(), 0, 0, getProblem());
+    Long receivedNanos = lastMessageNanos;
+    return receivedNanos == null
+        ? status
+        : status.withWalSilence(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - receivedNanos));
   }
 }

@@ -132,6 +132,10 @@ final class ReplicaSetFixture implements AutoCloseable {
     isolatedReplicas.put(nodeName, replicas.remove(nodeName));
   }
 
+  void reconnectAgent(String nodeName) {
+    replicas.put(nodeName, isolatedReplicas.remove(nodeName));
+  }
+
   PostgresServer getServer(String nodeName) {
     return servers.get(nodeName);
   }
@@ -149,6 +153,13 @@ final class ReplicaSetFixture implements AutoCloseable {
         .until(
             () -> replicas.get(nodeName).handleProbe(probe),
             status -> status.term() == getPlacement().term() && condition.test(status));
+  }
+
+  ReplicaState requestResignation(String nodeName) {
+    return replicas
+        .get(nodeName)
+        .handleProbe(new ReplicaProbe(List.of(getPlacement()), List.of(0)))
+        .state();
   }
 
   void awaitCaughtUp() {

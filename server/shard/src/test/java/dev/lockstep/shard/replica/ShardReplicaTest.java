@@ -62,6 +62,42 @@ class ShardReplicaTest {
   }
 
   @Test
+  void resignsOnlyWhenNoStandbyLags() throws Exception {
+    executeAsAdmin(SECOND, "SELECT pg_wal_replay_pause()");
+    await()
+        .atMost(ReplicaSetFixture.TIMEOUT)
+        .during(Duration.ofSeconds(4))
+        .until(() -> shard.requestResignation(FIRST) == ReplicaState.PRIMARY);
+
+    executeAsAdmin(SECOND, "SELECT pg_wal_replay_resume()");
+
+    await()
+        .atMost(ReplicaSetFixture.TIMEOUT)
+        .until(() -> shard.requestResignation(FIRST) == ReplicaState.RESIGNED);
+  }
+
+  @Test
+  void rewindsAPrimaryThatFailedFarFromItsCheckpoint() throws Exception {
+    Object inode = readDataInode(FIRST);
+    executeAsAdmin(FIRST, "SELECT pg_switch_wal(); CHECKPOINT");
+    commitLocally(FIRST, "SELECT pg_logical_emit_message(true, '', repeat('x', 10 << 20))");
+    executeOnPrimary("INSERT INTO events VALUES (1)");
+    assertAllReplicasContain(1);
+    executeAsAdmin(SECOND, "CHECKPOINT");
+    executeAsAdmin(THIRD, "CHECKPOINT");
+    shard.isolateAgent(FIRST);
+    String successor = shard.runElection().orElseThrow();
+    commitLocally(FIRST, "INSERT INTO events VALUES (-1)");
+    executeOnPrimary("INSERT INTO events VALUES (2)");
+    executeAsAdmin(successor, "CHECKPOINT");
+
+    shard.reconnectAgent(FIRST);
+
+    assertAllReplicasContain(1, 2);
+    assertThat(readDataInode(FIRST)).isEqualTo(inode);
+  }
+
+  @Test
   void electsTheRestartedStandbyThatHoldsAnAcknowledgedWrite() throws Exception {
     shard.stopNodes(SECOND);
     try (Connection connection =
@@ -367,6 +403,13 @@ class ShardReplicaTest {
                       .containsExactlyInAnyOrder(expectedIds);
                 }
               });
+    }
+  }
+
+  private void executeAsAdmin(String nodeName, String sql) throws SQLException {
+    try (Connection admin =
+        shard.getServer(nodeName).getLogin(PostgresRole.ADMIN).openConnection()) {
+      Jdbc.execute(admin, sql);
     }
   }
 }

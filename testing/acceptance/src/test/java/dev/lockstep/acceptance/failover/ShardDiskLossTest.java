@@ -12,6 +12,7 @@ import dev.lockstep.testkit.CommandOutput;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +23,56 @@ class ShardDiskLossTest extends LoadedClusterTestBase {
     LoadedCluster.runCommand("rm", "-r", primary.getDataDirectory());
     primary.start();
     loaded.awaitFailover(shardId, term);
+    loaded.assertRecoveredWithoutLoss();
+  }
+
+  @Test
+  void servesFromTheLastCopyOnlyAfterTheOperatorAcceptsIt() throws Exception {
+    List<LocalNode> nodes =
+        loaded.readPlacement(shardId).replicas().stream().map(cluster::getNode).toList();
+    // With one node down first, the surviving node receives every acknowledged write.
+    nodes.get(1).kill();
+    await()
+        .atMost(LoadedCluster.TIMEOUT)
+        .until(
+            () ->
+                IntStream.range(0, 3)
+                    .allMatch(
+                        id ->
+                            loaded
+                                .readPlacement(id)
+                                .hasReceivedEveryWrite(nodes.get(2).config().name())));
+    loaded.awaitNewRows();
+    primary.kill();
+    LoadedCluster.runCommand(
+        "rm", "-r", primary.getDataDirectory(), nodes.get(1).getDataDirectory());
+    cluster.getCluster().startNodes(List.of(primary, nodes.get(1)));
+    await()
+        .atMost(LoadedCluster.TIMEOUT)
+        .until(
+            () ->
+                cluster
+                    .runCli("cluster", "status")
+                    .stdout()
+                    .contains("accept-data-loss " + shardId));
+
+    CommandOutput report = cluster.runCli("cluster", "accept-data-loss", Integer.toString(shardId));
+
+    assertThat(report.exitCode()).isEqualTo(2);
+    assertThat(report.stdout()).contains(nodes.get(2).config().name(), "may be lost");
+    assertThat(loaded.readPlacement(shardId).primary()).isNull();
+    for (int id : List.of(0, 1, 2)) {
+      await()
+          .atMost(LoadedCluster.TIMEOUT)
+          .until(
+              () ->
+                  cluster.getConnection().isShardServing(id)
+                      || cluster
+                              .runCli(
+                                  "cluster", "accept-data-loss", Integer.toString(id), "--confirm")
+                              .exitCode()
+                          == 0);
+    }
     loaded.assertRecoveredWithoutLoss();
   }
 

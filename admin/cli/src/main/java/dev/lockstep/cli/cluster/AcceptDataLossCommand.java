@@ -1,0 +1,92 @@
+package dev.lockstep.cli.cluster;
+
+import dev.lockstep.cli.option.ClusterOption;
+import dev.lockstep.cli.option.ExitCodes;
+import dev.lockstep.cli.option.JsonOption;
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.ClusterStatus;
+import dev.lockstep.core.metadata.CommandResult;
+import dev.lockstep.core.metadata.PlacementCommand;
+import dev.lockstep.core.metadata.PlacementCommand.ElectionResult;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.WalPosition;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "accept-data-loss",
+    description =
+        "Lets a shard that lost a majority of its disks serve from its most advanced copy.")
+final class AcceptDataLossCommand implements Callable<Integer> {
+  @Mixin ClusterOption cluster = new ClusterOption();
+  @Mixin JsonOption output = new JsonOption();
+
+  @Parameters(paramLabel = "SHARD")
+  int shardId;
+
+  @Option(names = "--confirm", description = "Without it, the possible loss is only reported.")
+  boolean confirmed;
+
+  record Report(
+      int shardId,
+      String node,
+      WalPosition position,
+      WalPosition recordedPosition,
+      boolean accepted) {}
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (ClusterConnection connection = cluster.openConnection()) {
+      ElectionResult copy =
+          ClusterStatus.readStatus(connection, false).shards().stream()
+              .filter(shard -> shard.id() == shardId)
+              .findFirst()
+              .map(ClusterStatus.Shard::unprovenCopy)
+              .orElseThrow(
+                  () ->
+                      new IllegalArgumentException(
+                          "shard "
+                              + shardId
+                              + " has no copy that waits for this command; all its nodes must be"
+                              + " up, with empty data directories for lost disks"));
+      WalPosition recorded =
+          connection
+              .metadata()
+              .query(new Query.GetTopology())
+              .getShard(shardId)
+              .replicatedPosition();
+      if (confirmed
+          && connection
+                  .metadata()
+                  .execute(
+                      new PlacementCommand.AcceptDataLoss(
+                          shardId,
+                          copy.term(),
+                          copy.primary(),
+                          copy.position(),
+                          System.currentTimeMillis()))
+              instanceof CommandResult.Rejected rejected) {
+        throw new IllegalStateException(rejected.message());
+      }
+      output.printReport(
+          new Report(shardId, copy.primary(), copy.position(), recorded, confirmed),
+          AcceptDataLossCommand::printText);
+      return confirmed ? 0 : ExitCodes.REFUSED;
+    }
+  }
+
+  private static void printText(Report report) {
+    System.out.printf(
+        "the copy of shard %d on %s ends at %s; acknowledged writes were last recorded at %s%n",
+        report.shardId(), report.node(), report.position(), report.recordedPosition());
+    System.out.println(
+        report.position().isAtLeast(report.recordedPosition())
+            ? "writes after that record, usually of the last 2 s before the failure, may be lost"
+            : "acknowledged writes are lost");
+    System.out.println(report.accepted() ? "accepted" : "repeat with --confirm to accept that");
+  }
+}
