@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.ChangePlan;
@@ -98,10 +99,21 @@ public final class ShardMethods {
   public record Validated(TableDefinition definition, TableSchema schema)
       implements ValidateResult {}
 
-  /** With {@code ignoresDrops}, a drop that waits for a reader does not delay the answer. */
-  public record SyncRequest(int shardId, long catalogVersion, boolean ignoresDrops) {
+  /**
+   * With {@code ignoresDrops}, a drop that waits for a reader does not delay the answer. With a
+   * {@code tableId}, no other table does.
+   */
+  public record SyncRequest(
+      int shardId,
+      long catalogVersion,
+      boolean ignoresDrops,
+      @OptionalField @Nullable Long tableId) {
     public SyncRequest(int shardId, long catalogVersion) {
-      this(shardId, catalogVersion, false);
+      this(shardId, catalogVersion, false, null);
+    }
+
+    public boolean includesTable(long otherTableId) {
+      return tableId == null || tableId == otherTableId;
     }
   }
 

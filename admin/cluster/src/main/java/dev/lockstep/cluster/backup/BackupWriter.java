@@ -6,6 +6,7 @@ import dev.lockstep.cluster.backup.BackupManifest.TableEntry;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
@@ -106,8 +107,14 @@ public final class BackupWriter implements AutoCloseable {
               readUnvalidatedConstraints(shards.getFirst(), table),
               SequencePositions.readPositions(shards, table)));
     }
-    if (cluster.metadata().query(new Query.GetCatalog()).version()
-        != snapshot.getCatalog().version()) {
+    Catalog current = cluster.metadata().query(new Query.GetCatalog());
+    if (snapshot.getCatalog().tables().stream()
+        .anyMatch(
+            table ->
+                current
+                    .findTable(table.tableId())
+                    .filter(newer -> newer.schemaVersion() == table.schemaVersion())
+                    .isEmpty())) {
       throw new IOException("DDL changed the catalog during the snapshot");
     }
     return entries;

@@ -8,7 +8,9 @@ import dev.lockstep.common.Parallel;
 import dev.lockstep.common.Polling;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.rpc.RpcMethod;
 import dev.lockstep.wire.link.GlobalTransactionId;
@@ -17,14 +19,20 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,9 +50,10 @@ final class ClusterSnapshot implements AutoCloseable {
       int shardId, String nodeName, Connection connection, ShardSnapshot snapshot) {}
 
   private final ClusterConnection cluster;
-  private final Catalog catalog;
+
   private final String pauseId = UUID.randomUUID().toString();
   private final Queue<AutoCloseable> resources = new ConcurrentLinkedQueue<>();
+  private Catalog catalog;
   private List<Primary> primaries = List.of();
   private Instant time = Instant.EPOCH;
   private Duration pauseDuration = Duration.ZERO;
@@ -105,7 +114,42 @@ final class ClusterSnapshot implements AutoCloseable {
               + " ms");
     }
     pauseDuration = Duration.ofNanos(System.nanoTime() - startNanos);
+    Catalog laterCatalog = cluster.metadata().query(new Query.GetCatalog());
     Parallel.forEach(getShards(), shard -> shard.checkCatalog(catalog));
+    List<Table> tables = new ArrayList<>();
+    for (Table table : catalog.tables()) {
+      tables.add(
+          table.withPartitions(
+              selectPartitions(table, laterCatalog.findTable(table.tableId()).orElse(table))));
+    }
+    catalog = new Catalog(catalog.version(), tables);
+  }
+
+  /**
+   * Returns the partitions of the catalogs before and after the snapshots that the snapshots have.
+   */
+  private List<Partition> selectPartitions(Table earlier, Table later) throws IOException {
+    List<Partition> partitions =
+        Stream.concat(earlier.partitions().stream(), later.partitions().stream())
+            .distinct()
+            .filter(
+                partition -> primaries.get(partition.shardId()).snapshot().hasPartition(partition))
+            .sorted(Comparator.comparingLong(Partition::lowerBound))
+            .toList();
+    Set<Partition> missing = new HashSet<>(earlier.partitions());
+    missing.retainAll(Set.copyOf(later.partitions()));
+    partitions.forEach(missing::remove);
+    if (!missing.isEmpty()
+        || partitions.stream().map(Partition::name).distinct().count() < partitions.size()
+        || IntStream.range(1, partitions.size())
+            .anyMatch(
+                index ->
+                    partitions.get(index - 1).upperBound() > partitions.get(index).lowerBound())) {
+      throw new IOException(
+          "a partition of \"%s\" is missing or was replaced during the snapshot"
+              .formatted(earlier.name()));
+    }
+    return partitions;
   }
 
   private Primary openPrimary(ShardPlacement placement) throws SQLException, IOException {
@@ -114,7 +158,7 @@ final class ClusterSnapshot implements AutoCloseable {
     if (nodeName == null) {
       throw new IOException("shard " + shardId + " has no primary");
     }
-    var request = new ShardMethods.SyncRequest(shardId, catalog.version());
+    var request = new ShardMethods.SyncRequest(shardId, catalog.version(), true, null);
     cluster.rpcClient().call(nodeName, ShardMethods.SYNC_CATALOG, request, RPC_TIMEOUT);
     SqlEndpoint endpoint = cluster.getReplicaEndpoint(nodeName, shardId);
     Connection connection = ShardSnapshot.openConnection(endpoint);

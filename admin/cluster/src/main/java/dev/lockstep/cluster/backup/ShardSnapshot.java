@@ -8,7 +8,6 @@ import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.postgres.state.CatalogRecords;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -100,7 +99,7 @@ final class ShardSnapshot implements AutoCloseable {
     snapshotId = Jdbc.queryOne(connection, "SELECT pg_export_snapshot()", row -> row.getString(1));
   }
 
-  /** Throws unless the snapshot has exactly the tables, schemas and partitions that are locked. */
+  /** Throws unless the snapshot has exactly the tables and schemas that are locked. */
   void checkCatalog(Catalog catalog) throws SQLException {
     Map<Long, Long> actualVersions = new HashMap<>();
     Jdbc.queryList(
@@ -113,10 +112,7 @@ final class ShardSnapshot implements AutoCloseable {
         actualVersions);
     checkUnchanged(unshardedTables, readUnshardedTables());
     for (Table table : catalog.tables()) {
-      checkUnchanged(
-          table.getPartitionsOnShard(shardId).stream()
-              .collect(Collectors.toMap(Partition::partitionId, Partition::name)),
-          CatalogRecords.readPartitions(connection, table.tableId()));
+      lockNewPartitions(Sql.qualifyName(table.getNamespace(), table.name()));
       Jdbc.queryList(
               connection,
               """
@@ -130,6 +126,27 @@ final class ShardSnapshot implements AutoCloseable {
           .forEach(entry -> oidsByPartitionId.put(entry.getKey(), entry.getValue()));
     }
     Jdbc.execute(connection, "SAVEPOINT snapshot_taken");
+  }
+
+  /** A partition that was attached after {@link #lockTables} could have been truncated since. */
+  private void lockNewPartitions(String table) throws SQLException {
+    Jdbc.execute(
+        connection,
+        "SET lock_timeout = '1s'; LOCK " + table + " IN ACCESS SHARE MODE; RESET lock_timeout");
+    checkUnchanged(
+        List.of(),
+        Jdbc.queryList(
+            connection,
+            """
+            SELECT relname FROM pg_inherits JOIN pg_class ON oid = inhrelid
+            WHERE inhparent = ?::regclass AND relfilenode IS DISTINCT FROM pg_relation_filenode(oid)
+            """,
+            row -> row.getString(1),
+            table));
+  }
+
+  boolean hasPartition(Partition partition) {
+    return oidsByPartitionId.containsKey(partition.partitionId());
   }
 
   private void checkUnchanged(Object expected, Object actual) throws SQLException {

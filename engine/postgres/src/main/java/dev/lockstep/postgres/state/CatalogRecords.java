@@ -67,7 +67,11 @@ public final class CatalogRecords {
   public static void storePendingCatalog(Connection connection, Catalog catalog)
       throws SQLException {
     Jdbc.update(
-        connection, "UPDATE lockstep.shard_state SET catalog = ?::json", Json.toText(catalog));
+        connection,
+        "UPDATE lockstep.shard_state SET catalog = ?::json WHERE (catalog ->> 'version')::bigint <"
+            + " ?",
+        Json.toText(catalog),
+        catalog.version());
   }
 
   /** Records that the local tables and partitions match {@code catalog}. */

@@ -78,7 +78,7 @@ record ShardedSequence(Session session, String schema, String name) {
     client.call(
         shardId,
         ShardMethods.SYNC_CATALOG,
-        new ShardMethods.SyncRequest(shardId, catalogVersion, true),
+        new ShardMethods.SyncRequest(shardId, catalogVersion, true, null),
         Backoff.HOLD_TIMEOUT);
     return client.call(shardId, method, request, Backoff.HOLD_TIMEOUT);
   }

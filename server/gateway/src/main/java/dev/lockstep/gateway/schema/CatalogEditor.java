@@ -99,7 +99,9 @@ record CatalogEditor(Session session, String lastRequestId) {
             throw refusal;
           }
           // A concurrent command has taken an index name; PostgreSQL may generate another.
-          syncShard(Session.HOME_SHARD_ID, catalogVersion, /* ignoresDrops= */ true, SYNC_TIMEOUT);
+          syncShard(
+              new ShardMethods.SyncRequest(Session.HOME_SHARD_ID, catalogVersion, true, null),
+              SYNC_TIMEOUT);
           createTable(create, catalogVersion);
           return;
         }
@@ -108,7 +110,13 @@ record CatalogEditor(Session session, String lastRequestId) {
         }
       }
     }
-    syncShards(getAllShardIds(), /* ignoresDrops= */ true, SYNC_TIMEOUT);
+    getRouter()
+        .getCatalog()
+        .findTable(name)
+        .ifPresent(
+            table ->
+                syncShards(
+                    table.tableId(), getAllShardIds(), /* ignoresDrops= */ true, SYNC_TIMEOUT));
   }
 
   void createPartitions(List<Statement.CreatePartition> statements) {
@@ -140,6 +148,7 @@ record CatalogEditor(Session session, String lastRequestId) {
             .distinct()
             .toList();
     if (!syncShards(
+            table.tableId(),
             shardIds,
             /* ignoresDrops= */ true,
             table.isAdopted() ? Backoff.HOLD_TIMEOUT : SYNC_TIMEOUT)
@@ -217,6 +226,7 @@ record CatalogEditor(Session session, String lastRequestId) {
             ? new CatalogCommand.DropTable(requestId, tableId)
             : new CatalogCommand.DropPartition(requestId, tableId, partition.partitionId()));
     if (!syncShards(
+        tableId,
         partition == null ? getAllShardIds() : List.of(partition.shardId()),
         /* ignoresDrops= */ false,
         Backoff.HOLD_TIMEOUT)) {
@@ -293,14 +303,20 @@ record CatalogEditor(Session session, String lastRequestId) {
    * Returns whether all shards have applied the catalog. The others create its relations before
    * they serve a statement routed by it.
    */
-  private boolean syncShards(List<Integer> shardIds, boolean ignoresDrops, Duration timeout) {
+  private boolean syncShards(
+      long tableId, List<Integer> shardIds, boolean ignoresDrops, Duration timeout) {
     long catalogVersion = getRouter().getCatalog().version();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       return shardIds.stream()
           .map(
               shardId ->
                   CompletableFuture.supplyAsync(
-                      () -> syncShard(shardId, catalogVersion, ignoresDrops, timeout), executor))
+                      () ->
+                          syncShard(
+                              new ShardMethods.SyncRequest(
+                                  shardId, catalogVersion, ignoresDrops, tableId),
+                              timeout),
+                      executor))
           .toList()
           .stream()
           .allMatch(CompletableFuture::join);
@@ -309,18 +325,14 @@ record CatalogEditor(Session session, String lastRequestId) {
     }
   }
 
-  private boolean syncShard(
-      int shardId, long catalogVersion, boolean ignoresDrops, Duration timeout) {
+  private boolean syncShard(ShardMethods.SyncRequest request, Duration timeout) {
+    int shardId = request.shardId();
     try {
       ShardMethods.Refusal refusal =
           session
               .getServices()
               .shardClient()
-              .call(
-                  shardId,
-                  ShardMethods.SYNC_CATALOG,
-                  new ShardMethods.SyncRequest(shardId, catalogVersion, ignoresDrops),
-                  timeout)
+              .call(shardId, ShardMethods.SYNC_CATALOG, request, timeout)
               .refusal();
       if (refusal != null) {
         throw new SqlException(
@@ -333,7 +345,7 @@ record CatalogEditor(Session session, String lastRequestId) {
       LOG.warn(
           "shard={} has not applied catalog version {}: {}",
           shardId,
-          catalogVersion,
+          request.catalogVersion(),
           failure.getMessage());
       return false;
     }

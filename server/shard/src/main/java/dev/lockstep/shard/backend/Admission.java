@@ -2,6 +2,7 @@ package dev.lockstep.shard.backend;
 
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
 import java.time.Duration;
 import java.util.List;
@@ -71,6 +72,16 @@ public final class Admission {
       throw new LinkException(
           LinkException.Kind.ABORTED,
           "a direct client has removed a partition from shard " + primary.shardId());
+    }
+  }
+
+  /** Throws STALE if {@link ServingAuthority#mayNameNewerTable} holds. */
+  public void checkTableNames(StatementTemplate template) {
+    long catalogVersion = template.versions().catalogVersion();
+    if (authority.mayNameNewerTable(catalogVersion, template.sql())) {
+      throw new LinkException(
+          LinkException.Kind.STALE,
+          "the statement names a table that is newer than catalog version " + catalogVersion);
     }
   }
 

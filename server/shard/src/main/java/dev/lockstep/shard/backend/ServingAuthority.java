@@ -38,6 +38,14 @@ public interface ServingAuthority {
     return true;
   }
 
+  /**
+   * Returns whether {@code sql} may name a sharded table that {@code catalogVersion} lacks, which
+   * its gateway has taken for an unsharded one.
+   */
+  default boolean mayNameNewerTable(long catalogVersion, String sql) {
+    return false;
+  }
+
   /** Returns the live namespaces of all tables. Called for every statement. */
   List<String> getLiveNamespaces();
 

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.control;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
@@ -12,52 +13,114 @@ import dev.lockstep.postgres.change.plan.ReservedNames;
 import dev.lockstep.postgres.state.CatalogRecords;
 import dev.lockstep.postgres.state.StateStore;
 import dev.lockstep.postgres.state.StoredState.StoredTable;
+import dev.lockstep.postgres.table.PartitionIndexNames;
 import dev.lockstep.postgres.table.TableDdl;
 import dev.lockstep.shard.data.DataService;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Creates and drops local tables and partitions until they match the catalog.
+ * Creates and drops local tables and partitions until they match the catalog. Each table proceeds
+ * by itself.
  *
  * @param unrefreshedTables the tables with a new partition that some backend may not see
+ * @param indexedVersions by table id, the schema version whose index names are known to be unique
  */
 record CatalogReconciler(
     LocalState state,
     StateStore store,
     PrimaryEnvironment environment,
     DataService dataService,
-    Set<String> unrefreshedTables) {
+    Set<String> unrefreshedTables,
+    Map<Long, Long> indexedVersions) {
   CatalogReconciler(
       LocalState state, StateStore store, PrimaryEnvironment environment, DataService dataService) {
-    this(state, store, environment, dataService, new HashSet<>());
+    this(state, store, environment, dataService, new HashSet<>(), new HashMap<>());
   }
 
   /**
-   * Applies {@code catalog}. A drop that waits for a reader, or a relation that PostgreSQL refuses
-   * to create, fails the call, but does not keep the shard from serving the other relations of that
-   * version. The caller runs exclusively and has applied all decisions.
+   * Applies {@code catalog} to every table, and then throws the last failure. The caller runs
+   * exclusively and has applied all decisions.
    */
   void applyCatalog(Catalog catalog) throws SQLException, InterruptedException {
     if (catalog.version() <= state.getStored().catalogVersion()) {
       return;
     }
-    SQLException dropFailure = null;
-    for (LocalState.Operation drop : planDrops(catalog)) {
-      try {
-        state.applyWrite(drop);
-      } catch (SQLException failure) {
-        dropFailure = failure;
-        break;
+    List<LocalState.Operation> operations = new ArrayList<>();
+    for (StoredTable stored : state.getStored().tables().values()) {
+      if (catalog.findTable(stored.tableId()).isEmpty()) {
+        operations.add(() -> state.applyWrite(() -> dropTable(stored, catalog.version())));
       }
     }
+    catalog.tables().forEach(table -> operations.add(() -> applyTable(table, catalog)));
+    SQLException failure = runAll(operations);
+    if (failure != null) {
+      throw failure;
+    } else if (!lacksRevision(catalog.tables())) {
+      state.applyWrite(
+          () ->
+              store.runTransaction(connection -> CatalogRecords.storeCatalog(connection, catalog)));
+    }
+  }
+
+  private static @Nullable SQLException runAll(List<LocalState.Operation> operations)
+      throws InterruptedException {
+    SQLException lastFailure = null;
+    for (LocalState.Operation operation : operations) {
+      try {
+        operation.run();
+      } catch (SQLException failure) {
+        lastFailure = failure;
+      }
+    }
+    return lastFailure;
+  }
+
+  private void applyTable(Table table, Catalog catalog) throws SQLException, InterruptedException {
+    if (!state.getCatalogVersions().isApplied(table.tableId(), catalog.version())) {
+      applyPartitions(table, catalog);
+    }
+    StoredTable stored = state.getStored().tables().get(table.tableId());
+    if (stored != null
+        && !table.isAdopted()
+        && findRunningChange(table).isEmpty()
+        && indexedVersions.getOrDefault(table.tableId(), Table.INITIAL_VERSION)
+            != stored.schemaVersion()) {
+      store.runTransaction(
+          connection ->
+              new PartitionIndexNames(getDdl(table), environment.stride())
+                  .renameIndexes(connection, null));
+      indexedVersions.put(table.tableId(), stored.schemaVersion());
+    }
+  }
+
+  /**
+   * A drop that waits for a reader, or a relation that PostgreSQL refuses to create, fails the
+   * call, but does not keep the shard from serving the other partitions.
+   */
+  private void applyPartitions(Table table, Catalog catalog)
+      throws SQLException, InterruptedException {
+    Map<Long, String> obsolete = readPartitions(table.tableId());
+    List<LocalState.Operation> creations = new ArrayList<>();
+    if (!state.getStored().tables().containsKey(table.tableId())) {
+      checkNameFree(table);
+      creations.add(() -> state.applyWrite(() -> createTable(table, catalog.version())));
+    }
+    for (Partition partition : table.partitions()) {
+      if (obsolete.remove(partition.partitionId()) == null) {
+        creations.add(() -> createPartition(table, partition));
+      }
+    }
+    SQLException dropFailure = dropPartitions(table, obsolete, catalog.version());
     SQLException creationFailure = null;
-    for (LocalState.Operation creation : planCreations(catalog)) {
+    for (LocalState.Operation creation : creations) {
       try {
         creation.run();
       } catch (SQLException failure) {
@@ -71,60 +134,51 @@ record CatalogReconciler(
         creationFailure = failure;
       }
     }
-    for (String table : unrefreshedTables) {
-      dataService.createCacheRefresh(table).refreshAllBackends();
+    SQLException failure = dropFailure == null ? creationFailure : dropFailure;
+    if (unrefreshedTables.contains(getDdl(table).getTable())) {
+      dataService.createCacheRefresh(getDdl(table).getTable()).refreshAllBackends();
+      unrefreshedTables.remove(getDdl(table).getTable());
     }
-    unrefreshedTables.clear();
-    if (catalog.tables().stream()
-        .anyMatch(
-            table ->
-                LostStateRebuilder.findMissingRevision(table, state.getStored()).isPresent())) {
-      return;
-    }
-    if (catalog.version() > state.getServableCatalogVersion()) {
+    if (!lacksRevision(List.of(table))) {
       // A recovered catalog that omitted a served partition would make the shard drop its rows.
       store.runTransaction(connection -> CatalogRecords.storePendingCatalog(connection, catalog));
+      state
+          .getCatalogVersions()
+          .markServable(table.tableId(), catalog.version(), failure == null, creationFailure);
+      state.signalProgress();
     }
-    state.setServableCatalogVersion(catalog.version(), creationFailure);
-    if (dropFailure != null) {
-      throw dropFailure;
-    } else if (creationFailure != null) {
-      throw creationFailure;
+    if (failure != null) {
+      throw failure;
     }
-    state.applyWrite(
-        () -> store.runTransaction(connection -> CatalogRecords.storeCatalog(connection, catalog)));
   }
 
-  private List<LocalState.Operation> planCreations(Catalog catalog) throws SQLException {
-    List<LocalState.Operation> creations = new ArrayList<>();
-    for (Table table : catalog.tables()) {
-      if (!state.getStored().tables().containsKey(table.tableId())) {
-        creations.add(() -> state.applyWrite(() -> createTable(table, catalog.version())));
-      }
-      Map<Long, String> existing = readPartitions(table.tableId());
-      for (Partition partition : table.partitions()) {
-        if (!existing.containsKey(partition.partitionId())) {
-          creations.add(() -> createPartition(table, partition));
-        }
-      }
+  /** Statements would resolve the name to a predecessor that still awaits its drop. */
+  private void checkNameFree(Table table) throws SQLException {
+    if (state.getStored().tables().values().stream()
+        .anyMatch(stored -> stored.name().equals(table.name()))) {
+      throw new SQLException(
+          "an earlier table \"%s\" is not dropped yet".formatted(table.name()),
+          SqlState.LOCK_NOT_AVAILABLE);
     }
-    return creations;
   }
 
-  private List<LocalState.Operation> planDrops(Catalog catalog) throws SQLException {
-    List<LocalState.Operation> drops = new ArrayList<>();
-    for (StoredTable stored : state.getStored().tables().values()) {
-      Table table = catalog.findTable(stored.tableId()).orElse(null);
-      if (table == null) {
-        drops.add(() -> dropTable(stored, catalog.version()));
-        continue;
+  /** Returns the first failure; each further attempt would delay the table's clients again. */
+  private @Nullable SQLException dropPartitions(
+      Table table, Map<Long, String> namesById, long catalogVersion) throws InterruptedException {
+    try {
+      for (Map.Entry<Long, String> partition : namesById.entrySet()) {
+        dropPartition(table, partition.getKey(), partition.getValue(), catalogVersion);
       }
-      Map<Long, String> obsolete = readPartitions(table.tableId());
-      table.partitions().forEach(partition -> obsolete.remove(partition.partitionId()));
-      obsolete.forEach(
-          (id, name) -> drops.add(() -> dropPartition(table, id, name, catalog.version())));
+      return null;
+    } catch (SQLException failure) {
+      return failure;
     }
-    return drops;
+  }
+
+  private boolean lacksRevision(List<Table> tables) {
+    return tables.stream()
+        .anyMatch(
+            table -> LostStateRebuilder.findMissingRevision(table, state.getStored()).isPresent());
   }
 
   private void createTable(Table table, long catalogVersion) throws SQLException {
@@ -144,6 +198,7 @@ record CatalogReconciler(
           CatalogRecords.insertTable(connection, table);
           if (environment.primary().shardId() == 0) {
             // A gateway that does not know the table routes it here, as an unpartitioned one.
+            state.getCatalogVersions().recordCreation(table, catalogVersion);
             CatalogRecords.raiseMinimumVersion(connection, catalogVersion);
           }
         });
@@ -154,6 +209,7 @@ record CatalogReconciler(
         connection -> {
           CatalogRecords.raiseMinimumVersion(connection, catalogVersion);
           CatalogRecords.deleteTable(connection, table.tableId());
+          indexedVersions.remove(table.tableId());
           if (!table.isAdopted()) {
             TableDdl.ofManagedTable(table.tableId(), table.name()).dropTable(connection);
           }
@@ -170,6 +226,8 @@ record CatalogReconciler(
             getDdl(table).ensureAdoptedPartition(connection, partition, table.keyType());
           } else {
             getDdl(table).createPartition(connection, partition, table.keyType());
+            new PartitionIndexNames(getDdl(table), environment.stride())
+                .renameIndexes(connection, partition.name());
           }
           unrefreshedTables.add(getDdl(table).getTable());
         };
@@ -191,6 +249,7 @@ record CatalogReconciler(
           if (getDdl(table).hasPartition(connection, name)) {
             getDdl(table).dropPartition(connection, name);
           }
+          state.getCatalogVersions().raiseMinimumVersion(table.tableId(), catalogVersion);
         };
     Optional<ChangeExecution> change = findRunningChange(table);
     if (change.isPresent()) {

@@ -49,10 +49,7 @@ public final class ControlService implements PrimaryLifecycle {
         ShardMethods.VALIDATE_TABLE,
         request -> getPrimary(request.shardId()).getPreflight().validateTable(request));
     server.register(
-        ShardMethods.SYNC_CATALOG,
-        request ->
-            getPrimary(request.shardId())
-                .syncCatalog(request.catalogVersion(), request.ignoresDrops()));
+        ShardMethods.SYNC_CATALOG, request -> getPrimary(request.shardId()).syncCatalog(request));
     server.register(
         ShardMethods.FOLLOW_PARTITIONS,
         request -> getPrimary(request.shardId()).followPartitions());

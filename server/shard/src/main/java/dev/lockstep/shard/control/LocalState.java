@@ -16,7 +16,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The in-memory image of a primary's durable state. Only a read of the database modifies it, so a
@@ -35,10 +34,10 @@ final class LocalState {
   private final ReentrantLock writerLock = new ReentrantLock(true);
   private final Object progressMonitor = new Object();
   private final Map<String, LocalChange> changes = new ConcurrentHashMap<>();
+  private final CatalogVersions catalogVersions;
   private volatile StoredState stored;
   private volatile List<String> liveNamespaces = List.of();
-  private volatile long servableCatalogVersion;
-  private volatile @Nullable SQLException creationFailure;
+
   private boolean inDoubt;
 
   LocalState(StateStore store, ChangeEngine engine) throws SQLException {
@@ -47,6 +46,7 @@ final class LocalState {
     // A transaction of the previous agent process may still be committing.
     store.runTransaction(StepLog::lockState);
     this.stored = store.readState();
+    this.catalogVersions = new CatalogVersions(stored, store.readCatalog());
     publishState(stored);
   }
 
@@ -58,20 +58,8 @@ final class LocalState {
     return liveNamespaces;
   }
 
-  /** Returns the newest catalog version by which statements may be routed here. */
-  long getServableCatalogVersion() {
-    return Math.max(servableCatalogVersion, stored.catalogVersion());
-  }
-
-  /** Returns the permanent failure to create a relation of the servable catalog version. */
-  @Nullable SQLException getCreationFailure() {
-    return creationFailure;
-  }
-
-  void setServableCatalogVersion(long version, @Nullable SQLException failure) {
-    creationFailure = failure;
-    servableCatalogVersion = version;
-    signalProgress();
+  CatalogVersions getCatalogVersions() {
+    return catalogVersions;
   }
 
   /** Returns a live view of the open changes. */

@@ -100,20 +100,24 @@ final class ShardPrimary implements AutoCloseable {
     return preflight;
   }
 
-  /** Waits until the shard has applied {@code catalogVersion}. */
-  ShardMethods.SyncResult syncCatalog(long catalogVersion, boolean ignoresDrops)
+  /** See {@link ShardMethods#SYNC_CATALOG}. */
+  ShardMethods.SyncResult syncCatalog(ShardMethods.SyncRequest request)
       throws SQLException, InterruptedException {
     leaseRenewal.trigger();
+    CatalogVersions versions = state.getCatalogVersions();
+    // Only the stored version proves that the schema changes of all tables are applied too.
+    boolean awaitsAll = request.tableId() == null && !request.ignoresDrops();
     if (!state.awaitCondition(
             () ->
-                state.getStored().catalogVersion() >= catalogVersion
-                    || (state.getServableCatalogVersion() >= catalogVersion
-                        && (ignoresDrops || state.getCreationFailure() != null)),
+                state.getStored().catalogVersion() >= request.catalogVersion()
+                    || (versions.isSynchronized(request, state.getStored().tables().keySet())
+                        && (!awaitsAll || versions.findCreationFailure(request).isPresent())),
             SYNC_TIMEOUT)
         || !authority.confirmPrimary()) {
-      throw new RequestDeclinedException("the shard does not serve catalog " + catalogVersion);
+      throw new RequestDeclinedException(
+          "the shard does not serve catalog " + request.catalogVersion());
     }
-    SQLException failure = state.getCreationFailure();
+    SQLException failure = versions.findCreationFailure(request).orElse(null);
     return new ShardMethods.SyncResult(
         failure == null ? null : PreflightHandler.convertToRefusal(failure));
   }

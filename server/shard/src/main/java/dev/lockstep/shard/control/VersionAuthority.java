@@ -28,12 +28,9 @@ record VersionAuthority(
 
   @Override
   public Verdict checkVersions(Versions versions) {
-    if (versions.dependsOnCatalog()
-        && versions.catalogVersion() < state.getStored().minimumCatalogVersion()) {
-      return Verdict.STALE;
-    }
-    if (versions.catalogVersion() > state.getServableCatalogVersion()) {
-      return Verdict.BEHIND;
+    Verdict catalogVerdict = state.getCatalogVersions().checkVersions(versions);
+    if (catalogVerdict != Verdict.CURRENT) {
+      return catalogVerdict;
     }
     for (Versions.TableVersion table : versions.tables()) {
       Verdict verdict = checkTable(table);
@@ -92,6 +89,11 @@ record VersionAuthority(
     return partitionFollower == null
         || versions.tables().isEmpty()
         || partitionFollower.confirmPartitions(versions);
+  }
+
+  @Override
+  public boolean mayNameNewerTable(long catalogVersion, String sql) {
+    return state.getCatalogVersions().mayNameNewerTable(catalogVersion, sql);
   }
 
   @Override

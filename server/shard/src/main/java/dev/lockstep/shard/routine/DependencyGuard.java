@@ -1,6 +1,6 @@
 package dev.lockstep.shard.routine;
 
-import dev.lockstep.postgres.table.TableDependencies;
+import dev.lockstep.postgres.change.plan.TableDependencies;
 import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.shard.backend.ConnectionPool;
 import dev.lockstep.sql.SqlException;

@@ -162,6 +162,7 @@ public final class GatedSession implements AutoCloseable {
     boolean hasNoSnapshot = swapCountAtSnapshot == NO_SNAPSHOT;
     if (versions.dependsOnCatalog()) {
       admission.checkServing();
+      admission.checkTableNames(template);
       List<Long> tableIds = versions.tables().stream().map(Versions.TableVersion::tableId).toList();
       do {
         exitAfterBind();

@@ -2,17 +2,24 @@ package dev.lockstep.acceptance.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.testkit.TestCluster;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** DDL that is valid on one shard, but that some shard could not reproduce. */
+/** Creation of tables and partitions where shards differ, fail or wait. */
 class TableCreationTest {
   @AutoClose private static TestCluster cluster;
   private static Connection client;
@@ -58,5 +65,72 @@ class TableCreationTest {
     assertThat(Jdbc.update(client, "INSERT INTO t VALUES (0), (1)")).isEqualTo(2);
     Jdbc.execute(client, "DROP TABLE t_n_seq");
     assertThat(cluster.runCli("verify").exitCode()).isZero();
+  }
+
+  /** A session on the shard holds the lock that attaching a partition needs. */
+  @Test
+  void servesOtherTablesWhileACreationWaits() throws Exception {
+    createTable("waiting");
+    createTable("independent");
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection creator = cluster.connectToGateway();
+        Connection shard = cluster.connectToShard(0)) {
+      Jdbc.execute(
+          shard,
+          "BEGIN; LOCK ONLY %s.waiting IN SHARE UPDATE EXCLUSIVE MODE"
+              .formatted(readTable("waiting").getNamespace()));
+      Future<Long> creation =
+          executor.submit(
+              () ->
+                  Jdbc.update(
+                      creator,
+                      "CREATE TABLE waiting_2 PARTITION OF waiting FOR VALUES FROM (2) TO (3)"));
+      await().until(() -> readTable("waiting").getPartitionsOnShard(0).size() == 2);
+      // A key outside the partitions makes the gateway read the newest catalog.
+      assertThat(Jdbc.update(client, "DELETE FROM independent WHERE id = 9")).isZero();
+      assertThat(Jdbc.update(client, "INSERT INTO independent VALUES (0), (1)")).isEqualTo(2);
+      Jdbc.execute(client, "DROP TABLE independent_0");
+      Jdbc.execute(shard, "COMMIT");
+      creation.get();
+      assertThat(Jdbc.update(client, "INSERT INTO waiting VALUES (2)")).isOne();
+    }
+  }
+
+  @Test
+  void generatesIndexNamesThatAreUniqueAcrossShards() throws Exception {
+    Jdbc.execute(
+        client, "CREATE TABLE lengthy (id int PRIMARY KEY, n int) PARTITION BY RANGE (id)");
+    for (int index = 0; index < 4; index++) {
+      Jdbc.execute(
+          client,
+          "CREATE TABLE lengthy_%s_%2$d PARTITION OF lengthy FOR VALUES FROM (%2$d) TO (%2$d + 1)"
+              .formatted("é".repeat(26), index));
+    }
+    String query =
+        "SELECT count(DISTINCT indexname) FROM pg_indexes WHERE tablename LIKE 'lengthy_%'";
+    assertThat(Jdbc.<Integer>queryOne(client, query, row -> row.getInt(1))).isEqualTo(4);
+    Jdbc.execute(client, "CREATE INDEX ON lengthy (n)");
+    Jdbc.execute(client, "ALTER TABLE lengthy ADD UNIQUE (n, id)");
+    await().until(() -> Jdbc.queryOne(client, query, row -> row.getInt(1)) == 12);
+  }
+
+  private static void createTable(String name) throws SQLException {
+    Jdbc.execute(
+        client,
+        """
+        CREATE TABLE %1$s (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE %1$s_0 PARTITION OF %1$s FOR VALUES FROM (0) TO (1);
+        CREATE TABLE %1$s_1 PARTITION OF %1$s FOR VALUES FROM (1) TO (2)
+        """
+            .formatted(name));
+  }
+
+  private static Table readTable(String name) {
+    return cluster
+        .getConnection()
+        .metadata()
+        .query(new Query.GetCatalog())
+        .findTable(name)
+        .orElseThrow();
   }
 }

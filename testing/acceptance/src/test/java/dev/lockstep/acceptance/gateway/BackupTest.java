@@ -26,7 +26,9 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -178,6 +180,40 @@ class BackupTest {
             .containsExactly("1001\ta\t0");
         drop.get();
       }
+    }
+  }
+
+  @Test
+  void containsEveryEarlierRowWhilePartitionsAreCreated() throws Exception {
+    AtomicInteger rowCount = new AtomicInteger();
+    try (Connection creator = GATEWAY.createTable("growing");
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      Future<?> creation =
+          executor.submit(
+              () -> {
+                for (int id = 3000; !stopped; id++) {
+                  Jdbc.execute(
+                      creator,
+                      "CREATE TABLE growing_%1$d PARTITION OF growing FOR VALUES FROM (%1$d) TO (%1$d + 1)"
+                          .formatted(id));
+                  Jdbc.execute(creator, "INSERT INTO growing VALUES (" + id + ")");
+                  rowCount.incrementAndGet();
+                }
+                return true;
+              });
+      try {
+        await().until(() -> rowCount.get() > 2);
+        int earlierCount = rowCount.get();
+        List<String> rows = readRows(directory, writeBackup(directory), "growing");
+        assertThat(rows)
+            .hasSizeGreaterThanOrEqualTo(earlierCount)
+            .containsExactlyInAnyOrderElementsOf(
+                IntStream.range(3000, 3000 + rows.size()).mapToObj(id -> id + "\t\\N\t0").toList());
+      } finally {
+        stopped = true;
+      }
+      creation.get();
+      Jdbc.execute(creator, "DROP TABLE growing");
     }
   }
 

@@ -4,7 +4,6 @@ import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.postgres.ConnectionSource;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
-import dev.lockstep.postgres.table.TableDependencies;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;

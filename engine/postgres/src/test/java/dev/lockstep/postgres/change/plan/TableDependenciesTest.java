@@ -1,4 +1,4 @@
-package dev.lockstep.postgres.table;
+package dev.lockstep.postgres.change.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.lockstep.postgres.table;
+package dev.lockstep.postgres.change.plan;
 
 import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
