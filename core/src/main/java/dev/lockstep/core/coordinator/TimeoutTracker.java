@@ -98,6 +98,7 @@ final class TimeoutTracker {
         adjustStart.applyAsLong(new Timer(Kind.SUBMISSION, changeId, active.submittedAtMillis())),
         active.change().phase() == ChangePhase.VOTING
             ? adjustStart.applyAsLong(new Timer(Kind.VOTE, changeId, active.voteOpenedAtMillis()))
-            : active.voteOpenedAtMillis());
+            : active.voteOpenedAtMillis(),
+        active.voteAttempt());
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.Change;
 import java.util.Collections;
 import java.util.List;
@@ -11,19 +12,21 @@ import java.util.List;
  * @param startEpoch the epoch that recorded the first intent, or 0
  * @param submittedAtMillis the quorum clock at submission
  * @param voteOpenedAtMillis the quorum clock when the vote opened, or 0
+ * @param voteAttempt the number of votes that were closed without a decision
  */
 public record ActiveChange(
     Change change,
     List<Integer> intentShardIds,
     long startEpoch,
     long submittedAtMillis,
-    long voteOpenedAtMillis) {
+    long voteOpenedAtMillis,
+    @OptionalField int voteAttempt) {
   public boolean hasIntent(int shardId) {
     return Collections.binarySearch(intentShardIds, shardId) >= 0;
   }
 
   ActiveChange withChange(Change newChange) {
     return new ActiveChange(
-        newChange, intentShardIds, startEpoch, submittedAtMillis, voteOpenedAtMillis);
+        newChange, intentShardIds, startEpoch, submittedAtMillis, voteOpenedAtMillis, voteAttempt);
   }
 }

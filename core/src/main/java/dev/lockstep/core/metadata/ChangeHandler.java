@@ -128,7 +128,7 @@ final class ChangeHandler {
             event.epoch(),
             List.of(event));
     return state.putActiveChange(
-        new ActiveChange(change, List.of(), 0, state.quorumClockMillis, 0));
+        new ActiveChange(change, List.of(), 0, state.quorumClockMillis, 0, 0));
   }
 
   private static CommandResult repeatSubmission(Change change, ChangeCommand.Submit command) {

@@ -68,7 +68,7 @@ final class CommitProtocolHandler {
     }
     long startEpoch = active.startEpoch() == 0 ? command.epoch() : active.startEpoch();
     return state.putActiveChange(
-        new ActiveChange(change, shardIds, startEpoch, active.submittedAtMillis(), 0));
+        new ActiveChange(change, shardIds, startEpoch, active.submittedAtMillis(), 0, 0));
   }
 
   private CommandResult openVote(ActiveChange active, long timestampMillis) {
@@ -94,7 +94,8 @@ final class CommitProtocolHandler {
             active.intentShardIds(),
             active.startEpoch(),
             active.submittedAtMillis(),
-            state.quorumClockMillis));
+            state.quorumClockMillis,
+            active.voteAttempt()));
   }
 
   private CommandResult decideCommit(ActiveChange active, CoordinatorCommand.DecideCommit command) {

@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.common.Polling;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.metadata.CommandResult;
@@ -135,6 +136,28 @@ public final class ChangeClient {
    */
   public ChangeStatus getStatus(String changeId) throws InterruptedException {
     return readStatus(changeId, MetadataClient.DEFAULT_TIMEOUT);
+  }
+
+  /**
+   * Like {@link #getStatus}, for an id whose submission may be in progress in another process: an
+   * unknown id is recorded as ABORTED only after {@code submissionTimeout}.
+   *
+   * @param onUnknownId runs once before that wait
+   */
+  public ChangeStatus awaitSubmission(
+      String changeId, Duration submissionTimeout, Duration quorumTimeout, Runnable onUnknownId)
+      throws InterruptedException {
+    Polling.Condition<RuntimeException> exists =
+        () -> metadata.query(new Query.GetChange(changeId), quorumTimeout).findFirst().isPresent();
+    try {
+      if (!exists.isSatisfied()) {
+        onUnknownId.run();
+        var _ = Polling.waitUntil(submissionTimeout, Duration.ofMillis(MAX_POLL_MILLIS), exists);
+      }
+    } catch (MetadataUnavailableException failure) {
+      return ChangeStatus.ofUnknown(changeId, failure);
+    }
+    return readStatus(changeId, quorumTimeout);
   }
 
   /** Returns the newest {@code limit} changes, newest first. */

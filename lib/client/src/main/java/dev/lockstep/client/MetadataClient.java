@@ -56,6 +56,7 @@ public final class MetadataClient {
 
   /** Creates the client of a shard node, whose views pass through its {@link MetadataWitness}. */
   public static MetadataClient createWithWitness(NodeContext context) throws IOException {
+    DecisionWitness.registerMethods(context);
     MetadataClient client =
         new MetadataClient(context.cluster(), context.rpcClient(), new MetadataWitness(context));
     // Shards send most of the queries, so they start at different replicas.

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.ExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,11 +27,15 @@ public final class MetadataNode implements LeaderCandidate, NodeRelocation.Liste
   private final PeriodicTask supervisor =
       new PeriodicTask("raft-supervisor", SUPERVISION_INTERVAL, this::restartClosedReplica);
   private final ShardLossDriver shardLoss;
+  private final DecisionPublisher decisions;
+  private final PeriodicTask witnessRepair =
+      new PeriodicTask("witness-repair", DecisionPublisher.REPAIR_INTERVAL, this::repairWitnesses);
   private volatile RaftReplica replica;
   private boolean closed;
 
   private MetadataNode(NodeContext context) throws IOException {
     this.context = context;
+    this.decisions = new DecisionPublisher(context);
     this.replica = new RaftReplica(context, null);
     this.shardLoss = new ShardLossDriver(context, () -> replica);
   }
@@ -40,7 +45,9 @@ public final class MetadataNode implements LeaderCandidate, NodeRelocation.Liste
     MetadataNode node = new MetadataNode(context);
     context
         .rpcServer()
-        .register(MetadataMethods.EXECUTE, command -> node.replica.executeCommand(command));
+        .register(
+            MetadataMethods.EXECUTE,
+            command -> node.decisions.awaitPublication(node.replica.executeCommand(command)));
     context
         .rpcServer()
         .register(
@@ -50,16 +57,24 @@ public final class MetadataNode implements LeaderCandidate, NodeRelocation.Liste
         .rpcServer()
         .register(MetadataMethods.GET_LEASE_AGE, node.servingLeases::getLeaseAgeMillis);
     context.rpcServer().register(RestoreRequest.METHOD, node::restoreReplica);
+    context.rpcServer().register(MetadataRecovery.REPLAY_LOG, _ -> node.replica.replayLog());
     node.registerGauges();
     node.supervisor.start();
+    node.witnessRepair.start();
     node.shardLoss.start();
     return node;
   }
 
-  private <R> R executeQuery(Query<R> query) {
+  private <R> R executeQuery(Query<R> query) throws InterruptedException, ExecutionException {
     servingLeases.recordArrival(query);
     shardLoss.recordQuery();
-    return replica.executeQuery(query);
+    return decisions.awaitPublication(replica.executeQuery(query));
+  }
+
+  private void repairWitnesses() throws IOException, InterruptedException {
+    if (replica.isLeader()) {
+      decisions.repairWitnesses(replica.getAppliedState().changes());
+    }
   }
 
   private void registerGauges() {
@@ -98,6 +113,7 @@ public final class MetadataNode implements LeaderCandidate, NodeRelocation.Liste
   public synchronized void close() throws IOException {
     closed = true;
     supervisor.close();
+    witnessRepair.close();
     shardLoss.close();
     replica.close();
   }

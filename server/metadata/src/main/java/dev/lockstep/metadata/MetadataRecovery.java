@@ -1,5 +1,6 @@
 package dev.lockstep.metadata;
 
+import dev.lockstep.client.DecisionWitness;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.client.MetadataWitness;
@@ -14,20 +15,32 @@ import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.metadata.MetadataSnapshot;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.rpc.Credentials;
 import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcException;
+import dev.lockstep.rpc.RpcMethod;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Rebuilds a metadata group that has lost a majority of its disks. */
 public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
+  /** Returns the state at the end of a replica's log. It requires no quorum. */
+  static final RpcMethod<String, MetadataSnapshot> REPLAY_LOG =
+      new RpcMethod<>("ReplayMetadataLog", String.class, MetadataSnapshot.class);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Duration REPLAY_TIMEOUT = Duration.ofHours(1);
 
@@ -36,8 +49,8 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
       long epoch, int tableCount, int changeCount, List<String> backupDirectories) {}
 
   /**
-   * Replaces the log of every replica. It requires every replica to be running, and of each shard
-   * the primary or all nodes, and can be repeated after a failure.
+   * Replaces the log of every replica. It requires every replica to be running, most shard nodes,
+   * and of each shard the primary or all nodes, and can be repeated after a failure.
    *
    * @throws IllegalStateException before any modification, if a node does not answer or the group
    *     has a quorum
@@ -47,19 +60,23 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
     checkNoQuorum();
     List<ReplicaSurvey.Status> statuses = replicas.stream().map(this::readStatus).toList();
     List<ExportedState> shards = exportShards();
-    List<WitnessedPosition> witnessed =
-        rpc.collectReplies(
-            cluster.getNodes(NodeRole.SHARD),
-            MetadataWitness.GET_POSITION,
-            Credentials.CLIENT_IDENTITY,
-            TIMEOUT);
+    Map<String, WitnessedPosition> witnesses = readWitnessedPositions();
+    Collection<WitnessedPosition> witnessed = witnesses.values();
+    NodeConfig newestReplica =
+        replicas.get(
+            statuses.indexOf(
+                Collections.max(
+                    statuses, Comparator.comparing(ReplicaSurvey.Status::getLastEntry))));
+    MetadataSnapshot survivingLog =
+        rpc.call(newestReplica.name(), REPLAY_LOG, Credentials.CLIENT_IDENTITY, TIMEOUT);
     long position =
         SnapshotRebuilder.skipCounter(
             LongStream.concat(
                 witnessed.stream().mapToLong(WitnessedPosition::index),
                 statuses.stream().mapToLong(ReplicaSurvey.Status::lastIndex)));
     MetadataSnapshot snapshot =
-        new SnapshotRebuilder(shards, System.currentTimeMillis())
+        new SnapshotRebuilder(
+                shards, readDecisions(witnesses.keySet()), survivingLog, System.currentTimeMillis())
             .buildSnapshot(
                 position,
                 IntStream.range(0, cluster.shardCount())
@@ -74,7 +91,9 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
     RestoreRequest request =
         new RestoreRequest(
             SnapshotRebuilder.skipCounter(
-                statuses.stream().mapToLong(ReplicaSurvey.Status::currentTerm)),
+                LongStream.concat(
+                    witnessed.stream().mapToLong(WitnessedPosition::term),
+                    statuses.stream().mapToLong(ReplicaSurvey.Status::currentTerm))),
             snapshot);
     List<String> backups =
         replicas.stream()
@@ -88,6 +107,35 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
         snapshot.catalog().tables().size(),
         snapshot.changes().size(),
         backups);
+  }
+
+  private Map<String, WitnessedPosition> readWitnessedPositions() {
+    Map<String, WitnessedPosition> positions = new ConcurrentHashMap<>();
+    List<String> names = cluster.getNodes(NodeRole.SHARD).stream().map(NodeConfig::name).toList();
+    names.stream()
+        .map(
+            name ->
+                rpc.callAsync(
+                        name, MetadataWitness.GET_POSITION, Credentials.CLIENT_IDENTITY, TIMEOUT)
+                    .thenAccept(position -> positions.put(name, position))
+                    .handle((_, _) -> name))
+        .toList()
+        .forEach(CompletableFuture::join);
+    if (positions.size() <= names.size() / 2) {
+      throw new IllegalStateException(
+          "only %d of %d shard nodes answer; start a majority first, with empty data directories if necessary"
+              .formatted(positions.size(), names.size()));
+    }
+    return positions;
+  }
+
+  private List<Change> readDecisions(Set<String> witnessNames) {
+    Set<Change> changes = new HashSet<>();
+    for (String name : witnessNames) {
+      changes.addAll(
+          rpc.call(name, DecisionWitness.READ, Credentials.CLIENT_IDENTITY, TIMEOUT).changes());
+    }
+    return List.copyOf(changes);
   }
 
   private void checkNoQuorum() {

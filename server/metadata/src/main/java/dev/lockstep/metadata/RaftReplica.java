@@ -4,6 +4,7 @@ import dev.lockstep.common.Json;
 import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.LeaseCommand;
+import dev.lockstep.core.metadata.MetadataSnapshot;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.metadata.RejectionCode;
 import dev.lockstep.rpc.NodeContext;
@@ -79,6 +80,16 @@ final class RaftReplica implements AutoCloseable {
 
   DivisionInfo getInfo() {
     return division.getInfo();
+  }
+
+  /** Returns the committed state as far as this replica has applied it. */
+  MetadataSnapshot getAppliedState() {
+    return stateMachine.getAppliedState();
+  }
+
+  /** Returns the state at the end of the local log, whose last entries may be uncommitted. */
+  MetadataSnapshot replayLog() throws IOException {
+    return stateMachine.replayLog(division.getRaftLog());
   }
 
   boolean isCaughtUp() {

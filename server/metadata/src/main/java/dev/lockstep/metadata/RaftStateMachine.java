@@ -20,6 +20,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
@@ -75,6 +76,27 @@ final class RaftStateMachine extends BaseStateMachine {
     return lastCriticalEntry;
   }
 
+  synchronized MetadataSnapshot getAppliedState() {
+    return machine.takeSnapshot();
+  }
+
+  /** Applies the unapplied entries of {@code log} to a copy of the state. */
+  MetadataSnapshot replayLog(RaftLog log) throws IOException {
+    RaftStateMachine copy = new RaftStateMachine(null);
+    long appliedIndex;
+    synchronized (this) {
+      copy.machine.restoreSnapshot(machine.takeSnapshot());
+      appliedIndex = getLastAppliedTermIndex().getIndex();
+    }
+    for (long index = appliedIndex + 1; index < log.getNextIndex(); index++) {
+      LogEntryProto entry = log.get(index);
+      if (entry.hasStateMachineLogEntry()) {
+        var _ = copy.applyEntry(entry);
+      }
+    }
+    return copy.getAppliedState();
+  }
+
   /** Answers from the applied state, which may be stale. */
   synchronized <R> R queryLocalState(Query<R> query) {
     return machine.query(query);
@@ -114,21 +136,19 @@ final class RaftStateMachine extends BaseStateMachine {
   @Override
   public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    CommandResult result =
-        applyCommand(
-            new WitnessedPosition(entry.getTerm(), entry.getIndex()),
-            decodeCommand(entry.getIndex(), entry.getStateMachineLogEntry().getLogData()));
+    CommandResult result = applyEntry(entry);
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(
         Message.valueOf(ByteString.copyFrom(Json.toBytes(result))));
   }
 
   /** A malformed command fails identically on every replica, so it must not stop the group. */
-  private CommandResult applyCommand(WitnessedPosition entry, Command command) {
-    long logIndex = entry.index();
+  private CommandResult applyEntry(LogEntryProto entry) {
+    long logIndex = entry.getIndex();
+    Command command = decodeCommand(logIndex, entry.getStateMachineLogEntry().getLogData());
     try {
       if (!machine.isRecomputable(command)) {
-        lastCriticalEntry = entry;
+        lastCriticalEntry = new WitnessedPosition(entry.getTerm(), logIndex);
       }
       return machine.apply(logIndex, command);
     } catch (RuntimeException failure) {

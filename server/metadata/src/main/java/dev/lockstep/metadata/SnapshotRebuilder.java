@@ -1,5 +1,7 @@
 package dev.lockstep.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.client.ShardMethods.ExportedState;
 import dev.lockstep.core.metadata.MetadataSnapshot;
 import dev.lockstep.core.metadata.ShardChange;
@@ -26,45 +28,58 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
- * Reconstructs the metadata from what every shard has stored. A change is committed if any shard
- * has evidence of its COMMIT, and aborted otherwise.
+ * Reconstructs the metadata. The decision of a change is the first that exists of: the one that a
+ * shard applied, the one that a witness stores, the one in the surviving log, and ABORT.
  */
 final class SnapshotRebuilder {
   /** Exceeds what the lost group can have allocated without any shard seeing it. */
   static final long COUNTER_GAP = 1_000_000;
 
   private final List<ExportedState> shards;
+  private final List<Change> witnessed;
+  private final MetadataSnapshot survivingLog;
   private final long timestampMillis;
   private final Catalog newestCatalog;
   private final long epoch;
 
-  /** {@code shards} has one element per shard. */
-  SnapshotRebuilder(List<ExportedState> shards, long timestampMillis) {
+  /**
+   * Creates a rebuilder.
+   *
+   * @param shards one element per shard
+   * @param witnessed the decided changes of all witnesses
+   * @param survivingLog the state at the end of the newest log, with its uncommitted entries
+   */
+  SnapshotRebuilder(
+      List<ExportedState> shards,
+      List<Change> witnessed,
+      MetadataSnapshot survivingLog,
+      long timestampMillis) {
     this.shards = shards;
+    this.witnessed = witnessed;
+    this.survivingLog = survivingLog;
     this.timestampMillis = timestampMillis;
     newestCatalog =
         shards.stream()
             .map(ExportedState::catalog)
             .max(Comparator.comparingLong(Catalog::version))
             .orElseThrow();
-    epoch = skipCounter(shards.stream().mapToLong(ExportedState::epoch));
+    epoch =
+        skipCounter(
+            Stream.of(
+                    shards.stream().mapToLong(ExportedState::epoch),
+                    witnessed.stream().mapToLong(Change::epoch),
+                    LongStream.of(survivingLog.lease().epoch()))
+                .flatMapToLong(Function.identity()));
   }
 
   MetadataSnapshot buildSnapshot(long position, List<ShardPlacement> placements) {
-    List<Change> changes =
-        shards.stream()
-            .flatMap(shard -> shard.changes().stream())
-            .collect(
-                Collectors.groupingBy(ShardChange::changeId, TreeMap::new, Collectors.toList()))
-            .values()
-            .stream()
-            .map(this::rebuildChange)
-            .sorted(Comparator.comparingLong(Change::targetVersion))
-            .toList();
+    List<Change> changes = rebuildChanges();
     List<Table> tables =
         newestCatalog.tables().stream().map(table -> rebuildTable(table, changes)).toList();
     // The epoch is a lower bound of each counter, so that a second recovery skips the first one's
@@ -100,8 +115,89 @@ final class SnapshotRebuilder {
     return observedValues.max().orElse(0) + COUNTER_GAP;
   }
 
-  private Change rebuildChange(List<ShardChange> records) {
-    String changeId = records.getFirst().changeId();
+  private List<Change> rebuildChanges() {
+    Map<String, List<ShardChange>> records =
+        shards.stream()
+            .flatMap(shard -> shard.changes().stream())
+            .collect(Collectors.groupingBy(ShardChange::changeId));
+    Map<String, Change> changes = new TreeMap<>();
+    for (Change logged : survivingLog.changes()) {
+      // A tombstone of a change that a shard knows is an uncommitted entry.
+      if (logged.tableId() != 0 || !records.containsKey(logged.changeId())) {
+        Decision decision =
+            findSafeDecision(logged, records.getOrDefault(logged.changeId(), List.of()));
+        changes.put(logged.changeId(), finishChange(logged, decision));
+      }
+    }
+    // A witness that missed an earlier recovery can have a decision that the recovery replaced.
+    witnessed.stream()
+        .sorted(Comparator.comparingLong(change -> requireNonNull(change.decision()).epoch()))
+        .forEach(
+            change ->
+                changes.put(
+                    change.changeId(), finishChange(change, requireNonNull(change.decision()))));
+    records.forEach(
+        (changeId, stored) -> {
+          Change rebuilt = rebuildChange(changeId, stored);
+          boolean applied = stored.stream().anyMatch(record -> record.decision() != null);
+          changes.merge(
+              changeId,
+              rebuilt,
+              (known, _) ->
+                  applied && !Objects.equals(known.decision(), rebuilt.decision())
+                      ? rebuilt
+                      : known);
+        });
+    return changes.values().stream()
+        .sorted(Comparator.comparingLong(Change::targetVersion))
+        .toList();
+  }
+
+  /**
+   * The COMMIT of an unfinished change may be an entry that a later leader replaced. It is adopted
+   * only if every shard still has the yes vote that it counted.
+   */
+  private Decision findSafeDecision(Change logged, List<ShardChange> records) {
+    boolean withdrawn =
+        logged.hasOutcome(Outcome.COMMIT)
+            && survivingLog.activeChanges().stream()
+                .filter(active -> active.change().changeId().equals(logged.changeId()))
+                .anyMatch(active -> countYesVotes(records, active.voteAttempt()) < shards.size());
+    return logged.decision() == null || withdrawn ? createAbort() : logged.decision();
+  }
+
+  private static long countYesVotes(List<ShardChange> records, int voteAttempt) {
+    return records.stream()
+        .filter(
+            record -> record.phase() == ChangePhase.VOTING && record.voteAttempt() == voteAttempt)
+        .count();
+  }
+
+  private Decision createAbort() {
+    return new Decision(
+        Outcome.ABORT,
+        "the metadata was lost before any shard applied a decision",
+        epoch,
+        timestampMillis);
+  }
+
+  private static Change finishChange(Change change, Decision decision) {
+    Change decided =
+        decision.equals(change.decision())
+            ? change
+            : change.withDecision(decision).withEvent(createEvent(decision));
+    return decided.withPhase(ChangePhase.FINISHED);
+  }
+
+  private static TimelineEvent createEvent(Decision decision) {
+    return new TimelineEvent(
+        decision.timestampMillis(),
+        TimelineEvent.Kind.DECIDED,
+        decision.epoch(),
+        decision.outcome() + " (recovered from the shards)");
+  }
+
+  private Change rebuildChange(String changeId, List<ShardChange> records) {
     Intent intent =
         records.stream()
             .map(ShardChange::intent)
@@ -113,20 +209,7 @@ final class SnapshotRebuilder {
     if (decisions.stream().map(Decision::outcome).distinct().count() > 1) {
       throw new IllegalStateException("shards hold conflicting decisions for change " + changeId);
     }
-    Decision decision =
-        decisions.isEmpty()
-            ? new Decision(
-                Outcome.ABORT,
-                "the metadata was lost before any shard applied a decision",
-                epoch,
-                timestampMillis)
-            : decisions.getFirst();
-    TimelineEvent event =
-        new TimelineEvent(
-            decision.timestampMillis(),
-            TimelineEvent.Kind.DECIDED,
-            decision.epoch(),
-            decision.outcome() + " (recovered from the shards)");
+    Decision decision = decisions.isEmpty() ? createAbort() : decisions.getFirst();
     return new Change(
         changeId,
         intent.tableId(),
@@ -139,7 +222,7 @@ final class SnapshotRebuilder {
         ChangePhase.FINISHED,
         decision,
         decision.epoch(),
-        List.of(event));
+        List.of(createEvent(decision)));
   }
 
   private Table rebuildTable(Table stored, List<Change> changes) {

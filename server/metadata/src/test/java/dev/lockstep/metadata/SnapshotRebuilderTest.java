@@ -3,14 +3,22 @@ package dev.lockstep.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.client.ShardMethods.ExportedState;
+import dev.lockstep.core.metadata.CatalogCommand;
+import dev.lockstep.core.metadata.ChangeCommand;
+import dev.lockstep.core.metadata.CoordinatorCommand;
+import dev.lockstep.core.metadata.LeaseCommand;
 import dev.lockstep.core.metadata.MetadataSnapshot;
+import dev.lockstep.core.metadata.MetadataStateMachine;
+import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.CoordinatorLease;
 import dev.lockstep.core.model.Decision;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.KeyType;
@@ -21,6 +29,7 @@ import dev.lockstep.core.model.TableDefinition;
 import dev.lockstep.core.model.TableSchema;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SnapshotRebuilderTest {
@@ -49,7 +58,8 @@ class SnapshotRebuilderTest {
   }
 
   private static MetadataSnapshot rebuildSnapshot(ExportedState... shards) {
-    return new SnapshotRebuilder(List.of(shards), 0).buildSnapshot(10, List.of());
+    return new SnapshotRebuilder(List.of(shards), List.of(), MetadataSnapshot.EMPTY, 0)
+        .buildSnapshot(10, List.of());
   }
 
   @Test
@@ -81,5 +91,54 @@ class SnapshotRebuilderTest {
         rebuildSnapshot(createShard(3, List.of(kept, dropped)), createShard(5, List.of(recreated)));
     assertThat(snapshot.catalog().tables().getFirst().partitions())
         .containsExactly(kept, recreated);
+  }
+
+  @Test
+  void witnessedCommitThatNoShardAppliedCommitsTheChange() {
+    List<ExportedState> shards = List.of(createShard(1, List.of(), createRecord(null)));
+
+    MetadataSnapshot snapshot =
+        new SnapshotRebuilder(shards, createCommittedLog().changes(), MetadataSnapshot.EMPTY, 0)
+            .buildSnapshot(10, List.of());
+
+    assertThat(snapshot.changes())
+        .extracting(Change::state)
+        .containsExactly(ChangeState.ABORTED, ChangeState.COMMITTED);
+    assertThat(snapshot.catalog().tables()).extracting(Table::schemaVersion).containsExactly(2L);
+  }
+
+  @Test
+  void commitInASurvivingLogRequiresTheYesVotesThatItCounted() {
+    ShardChange prepared = createRecord(null);
+    ShardChange withdrawn =
+        new ShardChange("a", prepared.intent(), prepared.controls(), ChangePhase.COPYING, null, 1);
+
+    assertThat(recoverFromLog(prepared)).containsExactly("tombstone ABORTED", "a COMMITTED");
+    assertThat(recoverFromLog(withdrawn)).containsExactly("tombstone ABORTED", "a ABORTED");
+  }
+
+  private static Stream<String> recoverFromLog(ShardChange record) {
+    return new SnapshotRebuilder(
+            List.of(createShard(1, List.of(), record)), List.of(), createCommittedLog(), 0)
+        .buildSnapshot(10, List.of()).changes().stream()
+            .map(change -> change.changeId() + " " + change.state());
+  }
+
+  private static MetadataSnapshot createCommittedLog() {
+    MetadataStateMachine machine = new MetadataStateMachine();
+    Stream.of(
+            new PlacementCommand.InitializeTopology(List.of(List.of("shard-0"))),
+            new CatalogCommand.CreateTable(
+                "create",
+                new TableDefinition("events", "", Map.of(), "day", KeyType.DATE),
+                TableSchema.EMPTY),
+            new LeaseCommand.AcquireLease("coordinator-0", 1, CoordinatorLease.NONE, 0),
+            new ChangeCommand.ResolveStatus("tombstone", 0),
+            new ChangeCommand.Submit("a", 1, 1, ChangePlan.EMPTY, ChangeOptions.DEFAULT, 0),
+            new CoordinatorCommand.RecordIntents(1, "a", List.of(0), 0),
+            new CoordinatorCommand.OpenVote(1, "a", 0),
+            new CoordinatorCommand.DecideCommit(1, "a", List.of(0), 0))
+        .forEach(command -> machine.apply(1, command));
+    return machine.takeSnapshot();
   }
 }

@@ -2,10 +2,12 @@ package dev.lockstep.cli.change;
 
 import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.ChangeStatus;
+import dev.lockstep.client.MetadataClient;
 import dev.lockstep.core.model.ChangeState;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** The {@code status} command. */
@@ -16,6 +18,8 @@ import picocli.CommandLine.Parameters;
       "An id that was never submitted is recorded as ABORTED. Exit code: 3 for UNKNOWN."
     })
 public final class StatusCommand extends ChangeClientCommand {
+  @Mixin SubmissionOptions submissionOptions = new SubmissionOptions();
+
   @Parameters(paramLabel = "ID", arity = "0..1", description = "The newest change by default.")
   @Nullable String changeId;
 
@@ -26,7 +30,9 @@ public final class StatusCommand extends ChangeClientCommand {
 
   @Override
   int runCommand(ChangeClient client) throws IOException, InterruptedException {
-    ChangeStatus status = client.getStatus(resolveChangeId(client));
+    ChangeStatus status =
+        submissionOptions.awaitSubmission(
+            client, resolveChangeId(client), MetadataClient.DEFAULT_TIMEOUT);
     output.printReport(status, StatusText::printDetails);
     return status.state() == ChangeState.UNKNOWN ? EXIT_UNKNOWN : 0;
   }

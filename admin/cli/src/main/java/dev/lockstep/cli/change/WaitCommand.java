@@ -1,6 +1,8 @@
 package dev.lockstep.cli.change;
 
 import dev.lockstep.client.ChangeClient;
+import dev.lockstep.client.ChangeStatus;
+import dev.lockstep.core.model.ChangeState;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -17,6 +19,8 @@ import picocli.CommandLine.Parameters;
 public final class WaitCommand extends ChangeClientCommand {
   @Mixin WaitOptions waitOptions = new WaitOptions();
 
+  @Mixin SubmissionOptions submissionOptions = new SubmissionOptions();
+
   @Parameters(paramLabel = "ID", arity = "0..1", description = "The newest change by default.")
   @Nullable String changeId;
 
@@ -27,6 +31,12 @@ public final class WaitCommand extends ChangeClientCommand {
 
   @Override
   int runCommand(ChangeClient client) throws IOException, InterruptedException {
-    return reportOutcome(waitOptions.awaitOutcome(client, resolveChangeId(client)));
+    String resolvedId = resolveChangeId(client);
+    ChangeStatus status =
+        submissionOptions.awaitSubmission(client, resolvedId, waitOptions.quorumTimeout);
+    return reportOutcome(
+        status.state() == ChangeState.RUNNING
+            ? waitOptions.awaitOutcome(client, resolvedId)
+            : status);
   }
 }

@@ -87,8 +87,22 @@ class AlterCommandTest {
   }
 
   @Test
+  void waitThatPrecedesTheSubmissionReportsTheCommit() throws Exception {
+    Process waiter = fixture.cluster().createCliProcess("wait", "concurrent").start();
+    try {
+      assertThat(waiter.errorReader().readLine()).contains("the id is unknown");
+
+      fixture.runCli(0, "alter", "--id=concurrent", "-c", "ALTER TABLE events ADD concurrent int");
+
+      assertThat(waiter.waitFor()).isZero();
+    } finally {
+      waiter.destroyForcibly();
+    }
+  }
+
+  @Test
   void statusOfAnUnknownIdPreventsItsSubmission() throws Exception {
-    assertThat(fixture.runCli(0, "status", "delayed").stdout())
+    assertThat(fixture.runCli(0, "status", "delayed", "--submission-timeout=1s").stdout())
         .contains("ABORTED", "never submitted");
 
     fixture.runCli(1, "alter", "--id=delayed", "-c", "ALTER TABLE events ADD delayed int");

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.common.NodeRole;
+import dev.lockstep.common.Parallel;
+import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.RecoveryPolicy;
@@ -12,6 +14,7 @@ import dev.lockstep.testkit.CommandOutput;
 import dev.lockstep.testkit.TestCluster;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +37,7 @@ class MetadataRecoveryTest {
       Change undecided = protocol.submitChange("undecided", "int", RecoveryPolicy.RESUME);
       hit.get();
 
-      replaceMetadataDisks(cluster);
+      replaceMetadataDisks(cluster, 5);
       assertThat(cluster.runCli("status", "committed", "--json").parseJson().get("state").asText())
           .isEqualTo("UNKNOWN");
       CommandOutput recovery = cluster.runCli("metadata", "recover", "--json");
@@ -51,19 +54,67 @@ class MetadataRecoveryTest {
       assertThat(protocol.submitChange("later", "int", RecoveryPolicy.RESUME).targetVersion())
           .isGreaterThan(undecided.targetVersion());
       protocol.assertPromises(protocol.waitForOutcome("later", ChangeState.COMMITTED));
+
+      assertUnappliedCommitIsRecoveredFromALog(protocol);
+      assertTombstoneIsRecoveredFromTheWitnesses(protocol);
     }
   }
 
-  private static void replaceMetadataDisks(TestCluster cluster) throws Exception {
+  /** All shard nodes are down from before the decision until three metadata disks are lost. */
+  private static void assertUnappliedCommitIsRecoveredFromALog(ProtocolCluster protocol)
+      throws Exception {
+    TestCluster cluster = protocol.getCluster();
+    List<String> shardNodes = List.of("shard-0", "shard-1", "shard-2");
+    CompletableFuture<String> hit =
+        protocol.setBreakpoint(
+            protocol.getCoordinators(),
+            new Breakpoint(
+                "unapplied", "DecideCommit", Breakpoint.Mode.BEFORE, Breakpoint.ANY_SHARD));
+    protocol.submitChange("unapplied", "int", RecoveryPolicy.RESUME);
+    hit.get();
+    Parallel.forEach(shardNodes, protocol::killNode);
+    protocol.releaseBreakpoints();
+    protocol.waitForOutcome("unapplied", ChangeState.COMMITTED);
+
+    replaceMetadataDisks(cluster, 3);
+    cluster.startNodes(shardNodes.toArray(String[]::new));
+    recoverMetadata(cluster);
+
+    protocol.assertPromises(protocol.waitForOutcome("unapplied", ChangeState.COMMITTED));
+  }
+
+  /** A bare majority writes the tombstone, so the witnesses store the term of a recovered group. */
+  private static void assertTombstoneIsRecoveredFromTheWitnesses(ProtocolCluster protocol)
+      throws Exception {
+    TestCluster cluster = protocol.getCluster();
+    Parallel.forEach(List.of("metadata-3", "metadata-4"), protocol::killNode);
+    protocol
+        .getMetadata()
+        .execute(new ChangeCommand.ResolveStatus("tombstone", 0), ProtocolCluster.TIMEOUT);
+
+    replaceMetadataDisks(cluster, 5);
+    recoverMetadata(cluster);
+
+    assertThat(protocol.submitChange("tombstone", "int", RecoveryPolicy.RESUME).reason())
+        .isEqualTo("never submitted");
+  }
+
+  private static void recoverMetadata(TestCluster cluster) throws Exception {
+    CommandOutput recovery = cluster.runCli("metadata", "recover");
+    assertThat(recovery.exitCode()).as(recovery.stderr()).isZero();
+  }
+
+  private static void replaceMetadataDisks(TestCluster cluster, int diskCount) throws Exception {
     List<LocalNode> replicas =
         cluster.getCluster().getNodes().stream()
             .filter(node -> node.config().role() == NodeRole.METADATA)
+            .limit(diskCount)
             .toList();
     for (LocalNode replica : replicas) {
       replica.kill();
       Files.move(
           replica.getDataDirectory(),
-          replica.getDataDirectory().resolveSibling("lost-" + replica.config().name()));
+          replica.getDataDirectory().resolveSibling("lost-" + UUID.randomUUID()));
     }
     cluster.getCluster().startNodes(replicas);
   }
