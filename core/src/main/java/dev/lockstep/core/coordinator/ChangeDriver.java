@@ -5,6 +5,7 @@ import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CoordinatorCommand;
 import dev.lockstep.core.metadata.CoordinatorView;
+import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.ShardReport;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,9 @@ final class ChangeDriver {
 
   private static final long LAST_SHARD_POLL_FACTOR = 5;
 
+  /** The time between two votes, in which partitions can be created and dropped. */
+  private static final long VOTE_RETRY_MILLIS = 5_000;
+
   private final long epoch;
   private final String changeId;
   private final CoordinatorEnvironment environment;
@@ -51,6 +56,12 @@ final class ChangeDriver {
 
   private @Nullable Long decisionReadAtMillis;
   private long copyingShardCount;
+  private int voteAttempt;
+  private long nextVoteMillis = Long.MIN_VALUE;
+
+  /** While the vote could open, the shards that have not reported since then. */
+  private @Nullable Set<Integer> unconfirmedShardIds;
+
   private Transition transition = new Transition.RecordIntents();
 
   /** The request that is being repeated to a shard: a step, or a report request if null. */
@@ -90,6 +101,7 @@ final class ChangeDriver {
                 unreachableShardIds,
                 intentWriter.getFailure(),
                 decisionReadAtMillis == null ? 0 : nowMillis - decisionReadAtMillis));
+    transition = confirmReadiness(active, nowMillis);
     executeTransition(active);
     if (transition instanceof Transition.Abort) {
       // A further Begin or Prepare would lock out writers for a change that cannot commit.
@@ -102,7 +114,8 @@ final class ChangeDriver {
       }
       if (step != null
           || report.phase() == ShardPhase.COPYING
-          || report.phase() == ShardPhase.READY) {
+          || report.phase() == ShardPhase.READY
+          || active.change().phase() == ChangePhase.COPYING) {
         callShard(report.shardId(), step, nowMillis);
       }
     }
@@ -115,6 +128,26 @@ final class ChangeDriver {
     return progressTracker.summarizeProgress(changeId, reports, transition, includeShards);
   }
 
+  /** Delays a planned vote until every shard has repeated READY, which depends on its backlog. */
+  private Transition confirmReadiness(ActiveChange active, long nowMillis) {
+    if (active.voteAttempt() != voteAttempt) {
+      voteAttempt = active.voteAttempt();
+      nextVoteMillis = nowMillis + VOTE_RETRY_MILLIS;
+    }
+    boolean ready = transition instanceof Transition.OpenVote;
+    if (!ready || nowMillis < nextVoteMillis) {
+      unconfirmedShardIds = null;
+      return ready ? new Transition.Wait("the next vote attempt", List.of()) : transition;
+    }
+    if (unconfirmedShardIds == null) {
+      unconfirmedShardIds = new TreeSet<>(active.intentShardIds());
+      shardCalls.replaceAll(_ -> new ShardCall(null, new CallSchedule()));
+    }
+    return unconfirmedShardIds.isEmpty()
+        ? transition
+        : new Transition.Wait("a current report", List.copyOf(unconfirmedShardIds));
+  }
+
   private void executeTransition(ActiveChange active) {
     long timestamp = environment.getWallClockMillis();
     switch (transition) {
@@ -124,16 +157,17 @@ final class ChangeDriver {
           executeCommand(new CoordinatorCommand.OpenVote(epoch, changeId, timestamp));
       case Transition.Commit _ ->
           executeCommand(
-              new CoordinatorCommand.DecideCommit(epoch, changeId, collectYesVotes(), timestamp));
+              new CoordinatorCommand.DecideCommit(
+                  epoch, changeId, collectYesVotes(active), timestamp, active.voteAttempt()));
       case Transition.Abort(String reason) ->
           executeCommand(new CoordinatorCommand.DecideAbort(epoch, changeId, reason, timestamp));
       case Transition.Finish _ -> executeCommand(new ChangeCommand.Finish(changeId, timestamp));
     }
   }
 
-  private List<Integer> collectYesVotes() {
+  private List<Integer> collectYesVotes(ActiveChange active) {
     return reports.stream()
-        .filter(report -> report.phase() == ShardPhase.PREPARED)
+        .filter(report -> ChangePlanner.isYesVote(active, report))
         .map(ShardReport::shardId)
         .toList();
   }
@@ -182,7 +216,6 @@ final class ChangeDriver {
     }
   }
 
-  /** A refusal counts as a failed call, so the shard timeout also bounds repeated refusals. */
   private void receiveReport(int shardId, ShardCall call, @Nullable ShardReport report) {
     if (!call.equals(shardCalls.get(shardId))) {
       return;
@@ -195,6 +228,9 @@ final class ChangeDriver {
     }
     unreachableShardIds.remove(shardId);
     reports.set(shardId, report);
+    if (unconfirmedShardIds != null) {
+      unconfirmedShardIds.remove(shardId);
+    }
     // The interval grows with the age of the change: polling adds about 5% to a short change.
     boolean waitingForOthers = call.step() == null && report.phase() == ShardPhase.READY;
     long delayMillis =

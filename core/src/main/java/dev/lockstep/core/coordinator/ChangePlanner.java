@@ -13,8 +13,6 @@ import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.ShardReport;
 import dev.lockstep.core.model.Step;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +38,7 @@ final class ChangePlanner {
       return phase == ShardPhase.ABORTED ? null : new Step.Abort(epoch, change.changeId());
     }
     if (change.phase() == ChangePhase.VOTING) {
-      return phase == ShardPhase.PREPARED ? null : new Step.Prepare(epoch, change.changeId());
+      return isYesVote(active, report) ? null : new Step.Prepare(epoch, change.changeId());
     }
     return phase == ShardPhase.IDLE ? new Step.Begin(epoch, change.changeId()) : null;
   }
@@ -58,7 +56,7 @@ final class ChangePlanner {
     return switch (change.phase()) {
       case SUBMITTED -> new Transition.RecordIntents();
       case COPYING -> planVote(active, observations);
-      default -> planDecision(view, active, observations);
+      default -> planDecision(active, observations);
     };
   }
 
@@ -98,19 +96,17 @@ final class ChangePlanner {
         : new Transition.Wait(OLD_SNAPSHOTS, draining);
   }
 
-  private static Transition planDecision(
-      CoordinatorView view, ActiveChange active, ChangeObservations observations) {
-    List<Integer> missing = findShardsNotIn(ShardPhase.PREPARED, active, observations);
-    if (missing.isEmpty()) {
-      return new Transition.Commit();
-    }
-    if (view.quorumClockMillis() - active.voteOpenedAtMillis()
-        >= ProtocolTimeouts.VOTE_TIMEOUT_MILLIS) {
-      return new Transition.Abort(
-          "%s did not vote within %d ms"
-              .formatted(formatShardIds(missing), ProtocolTimeouts.VOTE_TIMEOUT_MILLIS));
-    }
-    return new Transition.Wait("the vote", missing);
+  private static Transition planDecision(ActiveChange active, ChangeObservations observations) {
+    List<Integer> missing =
+        active.intentShardIds().stream()
+            .filter(shardId -> !isYesVote(active, observations.reports().get(shardId)))
+            .toList();
+    return missing.isEmpty() ? new Transition.Commit() : new Transition.Wait("the vote", missing);
+  }
+
+  /** A shard may withdraw its vote of a closed attempt at any time. */
+  static boolean isYesVote(ActiveChange active, ShardReport report) {
+    return report.phase() == ShardPhase.PREPARED && report.voteAttempt() == active.voteAttempt();
   }
 
   private static Transition planFinish(ActiveChange active, ChangeObservations observations) {
@@ -139,25 +135,7 @@ final class ChangePlanner {
         return "shard " + report.shardId() + ": " + report.failure();
       }
     }
-    String timeoutReason = findShardTimeout(view, active, observations.unreachableShardIds());
-    return timeoutReason != null ? timeoutReason : observations.intentFailure();
-  }
-
-  /** Returns the abort reason if the timeout of one of {@code unreachableShardIds} has expired. */
-  static @Nullable String findShardTimeout(
-      CoordinatorView view, ActiveChange active, Set<Integer> unreachableShardIds) {
-    ChangeOptions options = active.change().options();
-    for (int shardId : unreachableShardIds) {
-      long sinceMillis =
-          Math.max(
-              active.submittedAtMillis(),
-              view.unreachableSinceMillis().getOrDefault(shardId, view.quorumClockMillis()));
-      if (view.quorumClockMillis() - sinceMillis >= options.shardTimeoutMillis()) {
-        return "shard %d had no reachable primary for %d ms"
-            .formatted(shardId, options.shardTimeoutMillis());
-      }
-    }
-    return null;
+    return observations.intentFailure();
   }
 
   private static List<Integer> findShardsNotIn(
@@ -165,20 +143,5 @@ final class ChangePlanner {
     return active.intentShardIds().stream()
         .filter(shardId -> observations.reports().get(shardId).phase() != phase)
         .toList();
-  }
-
-  /** Returns a bounded description such as "shards 1, 2, 3, 4, 5 and 7 more". */
-  static String formatShardIds(List<Integer> shardIds) {
-    int listedCount = Math.min(shardIds.size(), 5);
-    return shardIds.stream()
-        .limit(listedCount)
-        .map(String::valueOf)
-        .collect(
-            Collectors.joining(
-                ", ",
-                shardIds.size() == 1 ? "shard " : "shards ",
-                shardIds.size() > listedCount
-                    ? " and " + (shardIds.size() - listedCount) + " more"
-                    : ""));
   }
 }

@@ -27,7 +27,6 @@ public final class Coordinator {
   private final CallSchedule viewSchedule = new CallSchedule();
   private final CallSchedule acquireSchedule = new CallSchedule();
 
-  private final TimeoutTracker timeoutTracker = new TimeoutTracker();
   private @Nullable CoordinatorView view;
   private @Nullable LeaseHolder holder;
   private long lastHeldEpoch;
@@ -56,7 +55,7 @@ public final class Coordinator {
       holder = null;
     }
     if (holder != null) {
-      holder.sendDueRequests(view, timeoutTracker.getOmittedMillis());
+      holder.sendDueRequests(view);
     } else if (isAvailable(view.lease()) && acquireSchedule.tryStartCall(nowMillis)) {
       environment.executeCommand(
           new LeaseCommand.AcquireLease(
@@ -102,7 +101,7 @@ public final class Coordinator {
     }
     CoordinatorLease lease = reply.get().lease();
     leaseMonitor = leaseMonitor.observeLease(lease);
-    view = timeoutTracker.adjustTimers(reply.get(), nowMillis);
+    view = reply.get();
     if (!lease.isHeldBy(nodeName, incarnationId)) {
       holder = null;
     } else if (lease.epoch() > lastHeldEpoch) {

@@ -3,6 +3,7 @@ package dev.lockstep.core.coordinator;
 import dev.lockstep.core.metadata.ActiveChange;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.CoordinatorCommand;
+import dev.lockstep.core.model.AbortReasons;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -68,7 +69,7 @@ final class IntentWriter {
         && ++batch.failureCount >= MAX_ATTEMPTS) {
       failure =
           "the intent write for %s failed %d times"
-              .formatted(ChangePlanner.formatShardIds(batch.shardIds), batch.failureCount);
+              .formatted(AbortReasons.formatShardIds(batch.shardIds), batch.failureCount);
     }
   }
 

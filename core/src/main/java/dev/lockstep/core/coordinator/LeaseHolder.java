@@ -33,21 +33,18 @@ final class LeaseHolder {
   private final CallSchedule renewalSchedule = new CallSchedule();
   private final List<CallSchedule> fenceSchedules = new ArrayList<>();
   private final Set<Integer> fencedShardIds = new HashSet<>();
-  private final Set<Integer> unreachableShardIds;
+  private final Set<Integer> unreachableShardIds = new TreeSet<>();
   private final Map<String, ChangeDriver> drivers = new HashMap<>();
 
   private long renewalCount;
-  private long renewalSentAtMillis;
+
   private long renewedAtMillis;
 
   LeaseHolder(CoordinatorView view, CoordinatorEnvironment environment, Runnable refreshView) {
     this.epoch = view.lease().epoch();
     this.environment = environment;
     this.refreshView = refreshView;
-    // Inherited, so that a takeover does not restart the shard timeout.
-    this.unreachableShardIds = new TreeSet<>(view.unreachableSinceMillis().keySet());
     this.renewedAtMillis = environment.getMonotonicMillis();
-    this.renewalSentAtMillis = renewedAtMillis;
   }
 
   boolean hasLostLease() {
@@ -58,10 +55,9 @@ final class LeaseHolder {
     return Optional.ofNullable(drivers.get(changeId));
   }
 
-  /** Adds {@code omittedMillis} to the quorum clock, so that restarted candidates count it too. */
-  void sendDueRequests(CoordinatorView view, long omittedMillis) {
-    renewLease(view.lease().renewalCount() == renewalCount ? omittedMillis : 0);
+  void sendDueRequests(CoordinatorView view) {
     fenceShards(view);
+    renewLease();
     Set<String> activeIds = new HashSet<>();
     for (ActiveChange active : view.changes()) {
       String changeId = active.change().changeId();
@@ -82,18 +78,14 @@ final class LeaseHolder {
     drivers.keySet().retainAll(activeIds);
   }
 
-  private void renewLease(long omittedMillis) {
+  private void renewLease() {
     long nowMillis = environment.getMonotonicMillis();
     if (!renewalSchedule.tryStartCall(nowMillis)) {
       return;
     }
     Command renewal =
-        new LeaseCommand.RenewLease(
-            epoch,
-            ++renewalCount,
-            Math.max(nowMillis - renewalSentAtMillis, omittedMillis),
-            List.copyOf(unreachableShardIds));
-    renewalSentAtMillis = nowMillis;
+        new LeaseCommand.RenewLease(epoch, ++renewalCount, List.copyOf(unreachableShardIds));
+
     environment.executeCommand(
         renewal,
         reply -> {
@@ -108,6 +100,8 @@ final class LeaseHolder {
   private void fenceShards(CoordinatorView view) {
     long nowMillis = environment.getMonotonicMillis();
     while (fenceSchedules.size() < view.shardCount()) {
+      // Unreachable until it answers, so that a takeover does not restart the shard timeout.
+      unreachableShardIds.add(fenceSchedules.size());
       fenceSchedules.add(new CallSchedule());
     }
     for (int shardId = 0; shardId < view.shardCount(); shardId++) {

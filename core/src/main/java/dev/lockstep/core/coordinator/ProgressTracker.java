@@ -1,5 +1,6 @@
 package dev.lockstep.core.coordinator;
 
+import dev.lockstep.core.model.AbortReasons;
 import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.core.model.ChangeProgress.SlowShard;
 import dev.lockstep.core.model.PartitionProgress;
@@ -129,7 +130,7 @@ final class ProgressTracker {
             .findFirst()
             .map(report -> " (shard " + report.shardId() + ": " + report.waitingFor() + ")")
             .orElse("");
-    return condition + " on " + ChangePlanner.formatShardIds(shardIds) + detail;
+    return condition + " on " + AbortReasons.formatShardIds(shardIds) + detail;
   }
 
   private static Work measureShard(ShardReport report) {

@@ -10,7 +10,6 @@ import java.util.List;
  *
  * @param intentShardIds the shards that have an intent, ascending
  * @param startEpoch the epoch that recorded the first intent, or 0
- * @param submittedAtMillis the quorum clock at submission
  * @param voteOpenedAtMillis the quorum clock when the vote opened, or 0
  * @param voteAttempt the number of votes that were closed without a decision
  */
@@ -18,7 +17,6 @@ public record ActiveChange(
     Change change,
     List<Integer> intentShardIds,
     long startEpoch,
-    long submittedAtMillis,
     long voteOpenedAtMillis,
     @OptionalField int voteAttempt) {
   public boolean hasIntent(int shardId) {
@@ -26,7 +24,10 @@ public record ActiveChange(
   }
 
   ActiveChange withChange(Change newChange) {
-    return new ActiveChange(
-        newChange, intentShardIds, startEpoch, submittedAtMillis, voteOpenedAtMillis, voteAttempt);
+    return new ActiveChange(newChange, intentShardIds, startEpoch, voteOpenedAtMillis, voteAttempt);
+  }
+
+  ActiveChange withVote(long openedAtMillis, int attempt) {
+    return new ActiveChange(change, intentShardIds, startEpoch, openedAtMillis, attempt);
   }
 }

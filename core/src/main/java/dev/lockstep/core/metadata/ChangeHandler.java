@@ -127,8 +127,12 @@ final class ChangeHandler {
             null,
             event.epoch(),
             List.of(event));
-    return state.putActiveChange(
-        new ActiveChange(change, List.of(), 0, state.quorumClockMillis, 0, 0));
+    if (state.activeChanges.values().stream()
+        .allMatch(active -> active.change().decision() != null)) {
+      // No tick has maintained these timers since the last decision.
+      state.unreachableSinceMillis.clear();
+    }
+    return state.putActiveChange(new ActiveChange(change, List.of(), 0, 0, 0));
   }
 
   private static CommandResult repeatSubmission(Change change, ChangeCommand.Submit command) {

@@ -5,4 +5,9 @@ package dev.lockstep.core.metadata;
  * the sender's wall clock and are used only for display.
  */
 public sealed interface Command
-    permits CatalogCommand, ChangeCommand, CoordinatorCommand, LeaseCommand, PlacementCommand {}
+    permits CatalogCommand,
+        ChangeCommand,
+        CoordinatorCommand,
+        LeaseCommand,
+        PlacementCommand,
+        TimerCommand {}

@@ -67,8 +67,7 @@ final class CommitProtocolHandler {
                       shardCount + " shards"));
     }
     long startEpoch = active.startEpoch() == 0 ? command.epoch() : active.startEpoch();
-    return state.putActiveChange(
-        new ActiveChange(change, shardIds, startEpoch, active.submittedAtMillis(), 0, 0));
+    return state.putActiveChange(new ActiveChange(change, shardIds, startEpoch, 0, 0));
   }
 
   private CommandResult openVote(ActiveChange active, long timestampMillis) {
@@ -89,29 +88,29 @@ final class CommitProtocolHandler {
             .withPhase(ChangePhase.VOTING)
             .withEvent(state.createEvent(timestampMillis, TimelineEvent.Kind.VOTE_OPENED, ""));
     return state.putActiveChange(
-        new ActiveChange(
-            voting,
-            active.intentShardIds(),
-            active.startEpoch(),
-            active.submittedAtMillis(),
-            state.quorumClockMillis,
-            active.voteAttempt()));
+        active
+            .withChange(voting)
+            .withVote(
+                TimerHandler.getProvisionalStartMillis(state.quorumClockMillis),
+                active.voteAttempt()));
   }
 
   private CommandResult decideCommit(ActiveChange active, CoordinatorCommand.DecideCommit command) {
     Change change = active.change();
     boolean unanimous =
         change.phase() == ChangePhase.VOTING
+            && command.voteAttempt() == active.voteAttempt()
             && new HashSet<>(command.yesVotes()).containsAll(active.intentShardIds());
     if (!unanimous && change.decision() == null) {
       return new Rejected(
           RejectionCode.INVALID_STATE,
-          "cannot commit change %s in phase %s with %d of %d yes votes"
+          "cannot commit change %s in phase %s with %d of %d yes votes of attempt %d"
               .formatted(
                   change.changeId(),
                   change.phase(),
                   command.yesVotes().size(),
-                  state.placements.size()));
+                  state.placements.size(),
+                  command.voteAttempt()));
     }
     return DecisionSlot.writeOnce(state, change, Outcome.COMMIT, null, command.timestampMillis());
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.TypeName;
 import java.util.List;
 
@@ -21,9 +22,17 @@ public sealed interface CoordinatorCommand extends Command {
   record OpenVote(long epoch, String changeId, long timestampMillis)
       implements CoordinatorCommand {}
 
-  /** Writes COMMIT if the slot is empty and {@code yesVotes} contains every shard id. */
+  /**
+   * Writes COMMIT if the slot is empty, {@code voteAttempt} is open, and {@code yesVotes} contains
+   * every shard id.
+   */
   @TypeName("DecideCommit")
-  record DecideCommit(long epoch, String changeId, List<Integer> yesVotes, long timestampMillis)
+  record DecideCommit(
+      long epoch,
+      String changeId,
+      List<Integer> yesVotes,
+      long timestampMillis,
+      @OptionalField int voteAttempt)
       implements CoordinatorCommand {}
 
   /** Writes ABORT if the slot is empty. */

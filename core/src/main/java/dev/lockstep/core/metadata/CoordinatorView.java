@@ -7,7 +7,7 @@ import java.util.Map;
 /**
  * The metadata input of the coordinator's planner.
  *
- * @param quorumClockMillis accumulated time during which renewals or clock steps committed
+ * @param quorumClockMillis the sum of all ticks; 0 before the first
  * @param unreachableSinceMillis for each unreachable shard id, the quorum clock when it was first
  *     reported
  */
@@ -17,4 +17,8 @@ public record CoordinatorView(
     int shardCount,
     long quorumClockMillis,
     Map<Integer, Long> unreachableSinceMillis,
-    List<ActiveChange> changes) {}
+    List<ActiveChange> changes) {
+  public List<ActiveChange> listUndecidedChanges() {
+    return changes.stream().filter(active -> active.change().decision() == null).toList();
+  }
+}

@@ -31,11 +31,14 @@ public record MetadataSnapshot(
     List<ActiveChange> activeChanges,
     List<String> recentRequests,
     List<TimelineEvent> timeline) {
-  public static final int FORMAT_VERSION = 1;
+  public static final int INITIAL_FORMAT_VERSION = 1;
+
+  /** The version from the first tick on, which the previous release refuses. */
+  public static final int FORMAT_VERSION = 2;
 
   public static final MetadataSnapshot EMPTY =
       new MetadataSnapshot(
-          FORMAT_VERSION,
+          INITIAL_FORMAT_VERSION,
           0,
           CoordinatorLease.NONE,
           0,

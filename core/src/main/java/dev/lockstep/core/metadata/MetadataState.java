@@ -9,6 +9,7 @@ import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TimelineEvent;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -26,10 +28,11 @@ import java.util.stream.Stream;
 final class MetadataState {
   private static final int MAX_TIMELINE_EVENTS = 1_000;
 
+  int formatVersion = MetadataSnapshot.INITIAL_FORMAT_VERSION;
   long position;
   CoordinatorLease lease = CoordinatorLease.NONE;
   long quorumClockMillis;
-  Map<Integer, Long> unreachableSinceMillis = Map.of();
+  final Map<Integer, Long> unreachableSinceMillis = new TreeMap<>();
   List<ShardPlacement> placements = new ArrayList<>();
   Catalog catalog = Catalog.EMPTY;
   long lastId;
@@ -101,13 +104,17 @@ final class MetadataState {
     return catalog.tables().stream().filter(table -> table.tableId() != tableId);
   }
 
+  Map<Integer, Long> copyShardTimers() {
+    return Collections.unmodifiableMap(new TreeMap<>(unreachableSinceMillis));
+  }
+
   MetadataSnapshot takeSnapshot() {
     return new MetadataSnapshot(
-        MetadataSnapshot.FORMAT_VERSION,
+        formatVersion,
         position,
         lease,
         quorumClockMillis,
-        unreachableSinceMillis,
+        copyShardTimers(),
         List.copyOf(placements),
         catalog,
         lastId,
@@ -119,15 +126,15 @@ final class MetadataState {
   }
 
   void restoreSnapshot(MetadataSnapshot snapshot) {
-    if (snapshot.formatVersion() != MetadataSnapshot.FORMAT_VERSION) {
+    if (snapshot.formatVersion() < MetadataSnapshot.INITIAL_FORMAT_VERSION
+        || snapshot.formatVersion() > MetadataSnapshot.FORMAT_VERSION) {
       throw new IllegalArgumentException(
-          "metadata snapshot has formatVersion %d; expected %d"
+          "metadata snapshot has formatVersion %d; expected 1 to %d"
               .formatted(snapshot.formatVersion(), MetadataSnapshot.FORMAT_VERSION));
     }
     position = snapshot.position();
     lease = snapshot.lease();
-    quorumClockMillis = snapshot.quorumClockMillis();
-    unreachableSinceMillis = snapshot.unreachableSinceMillis();
+    formatVersion = snapshot.formatVersion();
     placements = new ArrayList<>(snapshot.placements());
     catalog = snapshot.catalog();
     lastId = snapshot.lastId();
@@ -138,5 +145,22 @@ final class MetadataState {
     snapshot.activeChanges().forEach(this::putActiveChange);
     recentRequests = new LinkedHashSet<>(snapshot.recentRequests());
     timeline = new ArrayList<>(snapshot.timeline());
+    restoreTimers(snapshot);
+  }
+
+  /** The timers of version 1 restart, as on a replica that replays the same entries instead. */
+  private void restoreTimers(MetadataSnapshot snapshot) {
+    unreachableSinceMillis.clear();
+    if (formatVersion > MetadataSnapshot.INITIAL_FORMAT_VERSION) {
+      quorumClockMillis = snapshot.quorumClockMillis();
+      unreachableSinceMillis.putAll(snapshot.unreachableSinceMillis());
+      return;
+    }
+    quorumClockMillis = 0;
+    activeChanges.replaceAll(
+        (_, active) ->
+            active.change().phase() == ChangePhase.VOTING
+                ? active.withVote(TimerHandler.getProvisionalStartMillis(0), 0)
+                : active);
   }
 }

@@ -1,5 +1,8 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.model.ChangePhase;
+import java.util.List;
+
 /**
  * The replicated state machine of the metadata group. It checks every precondition of every
  * command, and its state is a function of the log alone.
@@ -13,6 +16,7 @@ public final class MetadataStateMachine {
   private final CommitProtocolHandler commitProtocolHandler = new CommitProtocolHandler(state);
   private final LeaseHandler leaseHandler = new LeaseHandler(state);
   private final PlacementHandler placementHandler = new PlacementHandler(state);
+  private final TimerHandler timerHandler = new TimerHandler(state);
   private final QueryHandler queryHandler = new QueryHandler(state);
 
   /** Applies the command that is committed at {@code logIndex}. */
@@ -23,19 +27,25 @@ public final class MetadataStateMachine {
       case ChangeCommand change -> changeHandler.apply(change);
       case CoordinatorCommand coordinator -> commitProtocolHandler.apply(coordinator);
       case LeaseCommand lease -> leaseHandler.apply(lease);
+      case TimerCommand timer -> timerHandler.apply(timer);
       case PlacementCommand placement -> placementHandler.apply(placement);
     };
   }
 
   /**
    * Returns whether applying {@code command} now would only refresh values that are sent
-   * periodically.
+   * periodically, unless it expires a deadline.
    */
   public boolean isRecomputable(Command command) {
     return command instanceof LeaseCommand.RenewLease
-        || command instanceof LeaseCommand.AdvanceClock
+        || command instanceof TimerCommand
         || (command instanceof PlacementCommand.RecordPositions record
             && record.positions().stream().allMatch(placementHandler::continuesTerm));
+  }
+
+  /** Returns the phases of the unfinished changes. An expired deadline modifies one. */
+  public List<ChangePhase> listActivePhases() {
+    return state.activeChanges.values().stream().map(active -> active.change().phase()).toList();
   }
 
   /** Answers {@code query} from the applied state. */

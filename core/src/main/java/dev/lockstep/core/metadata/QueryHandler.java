@@ -34,7 +34,7 @@ final class QueryHandler {
               state.lease,
               state.placements.size(),
               state.quorumClockMillis,
-              state.unreachableSinceMillis,
+              state.copyShardTimers(),
               List.copyOf(state.activeChanges.values()));
       case Query.GetChange(String changeId) ->
           new ChangeList(Stream.ofNullable(state.changes.get(changeId)).toList());
@@ -63,7 +63,8 @@ final class QueryHandler {
                         findIntent(change, shardId),
                         change.controls(),
                         change.phase(),
-                        change.decision()))
+                        change.decision(),
+                        getVoteAttempt(change)))
             .toList();
     ShardPlacement placement =
         shardId >= 0 && shardId < state.placements.size() ? state.placements.get(shardId) : null;
@@ -71,6 +72,11 @@ final class QueryHandler {
         query.knownCatalogVersion() < state.catalog.version() ? buildShardCatalog(shardId) : null;
     return new ShardView(
         state.position, state.lease.epoch(), placement, state.catalog.version(), catalog, changes);
+  }
+
+  private int getVoteAttempt(Change change) {
+    ActiveChange active = state.activeChanges.get(change.changeId());
+    return active == null ? 0 : active.voteAttempt();
   }
 
   private Catalog buildShardCatalog(int shardId) {

@@ -1,7 +1,9 @@
 package dev.lockstep.core.model;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** An abort reason that PostgreSQL caused ends with its SQLSTATE, which a gateway reports. */
 public final class AbortReasons {
@@ -15,5 +17,20 @@ public final class AbortReasons {
 
   public static Optional<String> findSqlState(String reason) {
     return SQLSTATE_SUFFIX.matcher(reason).results().map(match -> match.group(1)).findFirst();
+  }
+
+  /** Returns a bounded description such as "shards 1, 2, 3, 4, 5 and 7 more". */
+  public static String formatShardIds(List<Integer> shardIds) {
+    int listedCount = Math.min(shardIds.size(), 5);
+    return shardIds.stream()
+        .limit(listedCount)
+        .map(String::valueOf)
+        .collect(
+            Collectors.joining(
+                ", ",
+                shardIds.size() == 1 ? "shard " : "shards ",
+                shardIds.size() > listedCount
+                    ? " and " + (shardIds.size() - listedCount) + " more"
+                    : ""));
   }
 }

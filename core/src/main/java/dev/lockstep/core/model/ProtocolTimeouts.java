@@ -8,14 +8,17 @@ public final class ProtocolTimeouts {
   /** The wait after which another node's serving lease has expired, allowing 10% clock drift. */
   public static final long SERVING_LEASE_EXPIRY_MILLIS = 2_200;
 
-  /** The time with a metadata quorum after which an open vote aborts. */
+  /** The time on the quorum clock after which an open vote ends. */
   public static final long VOTE_TIMEOUT_MILLIS = 30_000;
 
-  /** Bounds how much of an outage one delayed renewal can add to the quorum clock. */
-  public static final long MAX_CLOCK_STEP_MILLIS = 1_000;
+  /** The number of votes of one change; the timeout of the last one aborts the change. */
+  public static final int MAX_VOTE_ATTEMPTS = 1;
 
-  /** How much of a gap between two metadata reads counts as an election, not as a lost quorum. */
-  public static final long MAX_VIEW_GAP_MILLIS = 5_000;
+  /** The delay between two ticks of the quorum clock. */
+  public static final int TICK_INTERVAL_MILLIS = 400;
+
+  /** How much of a gap between two ticks counts as an election, not as a lost quorum. */
+  public static final long MAX_TICK_MILLIS = 5_000;
 
   private ProtocolTimeouts() {}
 }

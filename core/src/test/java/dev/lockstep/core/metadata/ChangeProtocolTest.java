@@ -8,7 +8,6 @@ import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.CoordinatorLease;
 import dev.lockstep.core.model.Outcome;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ChangeProtocolTest {
@@ -17,7 +16,7 @@ class ChangeProtocolTest {
   @Test
   void commitPublishesTheVersionAndIsReportedOnlyAfterFinish() {
     metadata.startVote("a");
-    metadata.apply(new CoordinatorCommand.DecideCommit(1, "a", SHARD_IDS, 0));
+    metadata.apply(new CoordinatorCommand.DecideCommit(1, "a", SHARD_IDS, 0, 0));
     assertThat(metadata.getTable().schemaVersion()).isEqualTo(2);
     assertThat(metadata.getChange("a").state()).isEqualTo(ChangeState.RUNNING);
     metadata.assertRejected(metadata.createSubmit("b", "DDL"), RejectionCode.CHANGE_IN_PROGRESS);
@@ -29,27 +28,27 @@ class ChangeProtocolTest {
   void commitRequiresAnOpenVoteEveryVoteAndTheCurrentEpoch() {
     metadata.startCopy("a");
     metadata.assertRejected(
-        new CoordinatorCommand.DecideCommit(1, "a", SHARD_IDS, 0), RejectionCode.INVALID_STATE);
+        new CoordinatorCommand.DecideCommit(1, "a", SHARD_IDS, 0, 0), RejectionCode.INVALID_STATE);
     metadata.apply(new CoordinatorCommand.OpenVote(1, "a", 0));
     metadata.assertRejected(
-        new CoordinatorCommand.DecideCommit(1, "a", List.of(0, 1, 1), 0),
+        new CoordinatorCommand.DecideCommit(1, "a", List.of(0, 1, 1), 0, 0),
         RejectionCode.INVALID_STATE);
     metadata.assertRejected(new ChangeCommand.Finish("a", 0), RejectionCode.INVALID_STATE);
     metadata.acquireLease("coordinator-1");
     metadata.assertRejected(
-        new CoordinatorCommand.DecideCommit(1, "a", SHARD_IDS, 0), RejectionCode.STALE_EPOCH);
+        new CoordinatorCommand.DecideCommit(1, "a", SHARD_IDS, 0, 0), RejectionCode.STALE_EPOCH);
   }
 
   @Test
   void firstDecisionWinsInBothOrders() {
     metadata.startVote("a");
     metadata.apply(new ChangeCommand.Cancel("a", "cancelled", 0));
-    metadata.apply(new CoordinatorCommand.DecideCommit(1, "a", SHARD_IDS, 0));
+    metadata.apply(new CoordinatorCommand.DecideCommit(1, "a", SHARD_IDS, 0, 0));
     assertThat(metadata.getChange("a").state()).isEqualTo(ChangeState.ABORTED);
     assertThat(metadata.getTable().schemaVersion()).isEqualTo(1);
 
     metadata.startVote("b");
-    metadata.apply(new CoordinatorCommand.DecideCommit(1, "b", SHARD_IDS, 0));
+    metadata.apply(new CoordinatorCommand.DecideCommit(1, "b", SHARD_IDS, 0, 0));
     metadata.apply(new ChangeCommand.Cancel("b", "cancelled", 0));
     assertThat(metadata.getChange("b").hasOutcome(Outcome.COMMIT)).isTrue();
     assertThat(metadata.getTable().schemaVersion()).as("version 2 is not reused").isEqualTo(3);
@@ -77,7 +76,7 @@ class ChangeProtocolTest {
   void planForAnOlderVersionIsRejected() {
     Command stale = metadata.createSubmit("b", "DDL");
     metadata.startVote("a");
-    metadata.apply(new CoordinatorCommand.DecideCommit(1, "a", SHARD_IDS, 0));
+    metadata.apply(new CoordinatorCommand.DecideCommit(1, "a", SHARD_IDS, 0, 0));
     metadata.apply(new ChangeCommand.Finish("a", 0));
     metadata.assertRejected(stale, RejectionCode.STALE_SCHEMA_VERSION);
   }
@@ -118,19 +117,9 @@ class ChangeProtocolTest {
   @Test
   void renewalDefeatsAConcurrentTakeover() {
     CoordinatorLease observed = metadata.getView().lease();
-    metadata.apply(new LeaseCommand.RenewLease(1, 1, 300, List.of()));
+    metadata.apply(new LeaseCommand.RenewLease(1, 1, List.of()));
     metadata.assertRejected(
         new LeaseCommand.AcquireLease("coordinator-1", 1, observed, 0), RejectionCode.LEASE_HELD);
-  }
-
-  @Test
-  void quorumClockIgnoresOutagesAndDuplicatesAndSurvivesATakeover() {
-    metadata.apply(new LeaseCommand.RenewLease(1, 1, 300, List.of(2)));
-    metadata.apply(new LeaseCommand.RenewLease(1, 1, 300, List.of(2)));
-    metadata.acquireLease("coordinator-1");
-    metadata.apply(new LeaseCommand.RenewLease(2, 1, 600_000, List.of(2)));
-    assertThat(metadata.getView().quorumClockMillis()).isEqualTo(1_300);
-    assertThat(metadata.getView().unreachableSinceMillis()).isEqualTo(Map.of(2, 300L));
   }
 
   @Test
@@ -138,7 +127,7 @@ class ChangeProtocolTest {
     metadata.startVote("a");
     MetadataStateMachine restored = new MetadataStateMachine();
     restored.restoreSnapshot(metadata.machine.takeSnapshot());
-    Command commit = new CoordinatorCommand.DecideCommit(1, "a", SHARD_IDS, 0);
+    Command commit = new CoordinatorCommand.DecideCommit(1, "a", SHARD_IDS, 0, 0);
     assertThat(restored.apply(100, commit)).isEqualTo(metadata.machine.apply(100, commit));
     assertThat(restored.takeSnapshot()).isEqualTo(metadata.machine.takeSnapshot());
   }

@@ -19,6 +19,7 @@ import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
 import java.net.ConnectException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -124,6 +125,12 @@ public final class RpcClient implements AutoCloseable {
    */
   public <Q, R> List<R> collectReplies(
       List<NodeConfig> nodes, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return List.copyOf(collectRepliesByNode(nodes, method, request, timeout).values());
+  }
+
+  /** Like {@link #collectReplies}, by node name. */
+  public <Q, R> Map<String, R> collectRepliesByNode(
+      List<NodeConfig> nodes, RpcMethod<Q, R> method, Q request, Duration timeout) {
     List<CompletableFuture<Optional<R>>> calls =
         nodes.stream()
             .map(
@@ -131,7 +138,12 @@ public final class RpcClient implements AutoCloseable {
                     callAsync(node.name(), method, request, timeout)
                         .handle((response, _) -> Optional.ofNullable(response)))
             .toList();
-    return calls.stream().map(CompletableFuture::join).flatMap(Optional::stream).toList();
+    Map<String, R> replies = new LinkedHashMap<>();
+    for (int index = 0; index < nodes.size(); index++) {
+      String nodeName = nodes.get(index).name();
+      calls.get(index).join().ifPresent(reply -> replies.put(nodeName, reply));
+    }
+    return replies;
   }
 
   /** Returns the cluster file's content, with the current address of every node. */

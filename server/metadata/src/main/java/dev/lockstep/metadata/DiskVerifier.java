@@ -5,13 +5,21 @@ import dev.lockstep.client.WitnessedPosition;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Polling;
+import dev.lockstep.core.metadata.MetadataSnapshot;
+import dev.lockstep.core.metadata.TimerCommand;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.rpc.RpcMethod;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +49,10 @@ final class DiskVerifier implements AutoCloseable {
   private final ReadBarrier readBarrier;
   private final Thread thread =
       Thread.ofVirtual().name("disk-verifier").unstarted(this::verifyDisk);
+  private final AtomicReference<TimerCommand.@Nullable ReportUnreachable> startupReport =
+      new AtomicReference<>();
+  private final Set<String> answeredNodeNames = new HashSet<>();
+  private long witnessWaitMillis;
   private long majoritySinceNanos = System.nanoTime();
   private boolean requiresWitnesses;
   private @Nullable String loggedReason;
@@ -68,6 +80,30 @@ final class DiskVerifier implements AutoCloseable {
     thread.interrupt();
   }
 
+  /** Returns, once, the shards that were unreachable throughout the wait for the witnesses. */
+  Optional<TimerCommand.ReportUnreachable> pollStartupReport() {
+    return Optional.ofNullable(startupReport.getAndSet(null));
+  }
+
+  /** No quorum could have helped a shard without a majority, so that time counts as its outage. */
+  private void reportUnreachableShards() {
+    List<Integer> shardIds =
+        IntStream.range(0, context.cluster().shardCount())
+            .filter(shardId -> !hasMajorityAnswered(context.cluster().getReplicas(shardId)))
+            .boxed()
+            .toList();
+    if (witnessWaitMillis > 0 && !shardIds.isEmpty()) {
+      startupReport.set(
+          new TimerCommand.ReportUnreachable(
+              shardIds, Math.min(witnessWaitMillis, ReplicaSurvey.WITNESS_TIMEOUT_MILLIS)));
+    }
+  }
+
+  private boolean hasMajorityAnswered(List<NodeConfig> nodes) {
+    return nodes.stream().map(NodeConfig::name).filter(answeredNodeNames::contains).count()
+        > nodes.size() / 2;
+  }
+
   private void verifyDisk() {
     try {
       while (!runSurvey()
@@ -76,6 +112,7 @@ final class DiskVerifier implements AutoCloseable {
       }
       disk.markAsCurrent();
       gate.open();
+      reportUnreachableShards();
       LOG.info("index={} caught up", division.getInfo().getLastAppliedIndex());
     } catch (InterruptedException | RequestDeclinedException _) {
       LOG.info("stopped before catching up");
@@ -115,6 +152,7 @@ final class DiskVerifier implements AutoCloseable {
     if (survey.permitsBootstrap()) {
       disk.markAsCurrent();
     }
+    witnessWaitMillis = asksWitnesses ? waitedMillis : witnessWaitMillis;
     gate.applySurvey(survey);
     String reason = survey.findWaitReason();
     if (reason != null && !reason.equals(loggedReason)) {
@@ -126,13 +164,16 @@ final class DiskVerifier implements AutoCloseable {
 
   private <R> List<R> collectReplies(
       List<NodeConfig> nodes, RpcMethod<String, R> method, Duration timeout) {
-    return context
-        .rpcClient()
-        .collectReplies(
-            nodes.stream().filter(node -> !node.equals(context.node())).toList(),
-            method,
-            context.node().name(),
-            timeout);
+    Map<String, R> replies =
+        context
+            .rpcClient()
+            .collectRepliesByNode(
+                nodes.stream().filter(node -> !node.equals(context.node())).toList(),
+                method,
+                context.node().name(),
+                timeout);
+    answeredNodeNames.addAll(replies.keySet());
+    return List.copyOf(replies.values());
   }
 
   private boolean hasCaughtUp() {
@@ -158,6 +199,6 @@ final class DiskVerifier implements AutoCloseable {
         division.getInfo().getCurrentTerm(),
         last.getTerm(),
         last.getIndex(),
-        true);
+        MetadataSnapshot.FORMAT_VERSION);
   }
 }

@@ -4,6 +4,9 @@ import dev.lockstep.client.MetadataMethods;
 import dev.lockstep.common.Json;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.PeriodicTask;
+import dev.lockstep.core.metadata.Command;
+import dev.lockstep.core.metadata.CommandResult;
+import dev.lockstep.core.metadata.LeaseCommand;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.rpc.LeaderCandidate;
 import dev.lockstep.rpc.Metrics;
@@ -14,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +30,7 @@ public final class MetadataNode implements LeaderCandidate, NodeRelocation.Liste
   private final ServingLeaseTracker servingLeases = new ServingLeaseTracker();
   private final PeriodicTask supervisor =
       new PeriodicTask("raft-supervisor", SUPERVISION_INTERVAL, this::restartClosedReplica);
-  private final ShardLossDriver shardLoss;
+  private final TickDriver tickDriver;
   private final DecisionPublisher decisions;
   private final PeriodicTask witnessRepair =
       new PeriodicTask("witness-repair", DecisionPublisher.REPAIR_INTERVAL, this::repairWitnesses);
@@ -37,17 +41,13 @@ public final class MetadataNode implements LeaderCandidate, NodeRelocation.Liste
     this.context = context;
     this.decisions = new DecisionPublisher(context);
     this.replica = new RaftReplica(context, null);
-    this.shardLoss = new ShardLossDriver(context, () -> replica);
+    this.tickDriver = new TickDriver(context, () -> replica);
   }
 
   /** Starts the replica and registers its methods. */
   public static MetadataNode start(NodeContext context) throws IOException {
     MetadataNode node = new MetadataNode(context);
-    context
-        .rpcServer()
-        .register(
-            MetadataMethods.EXECUTE,
-            command -> node.decisions.awaitPublication(node.replica.executeCommand(command)));
+    context.rpcServer().register(MetadataMethods.EXECUTE, node::executeCommand);
     context
         .rpcServer()
         .register(
@@ -61,13 +61,23 @@ public final class MetadataNode implements LeaderCandidate, NodeRelocation.Liste
     node.registerGauges();
     node.supervisor.start();
     node.witnessRepair.start();
-    node.shardLoss.start();
+    node.tickDriver.start();
     return node;
+  }
+
+  private CommandResult executeCommand(Command command)
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    CommandResult result = replica.executeCommand(command);
+    if (command instanceof LeaseCommand.RenewLease renewal
+        && result instanceof CommandResult.LeaseGranted) {
+      tickDriver.recordRenewal(renewal);
+    }
+    return decisions.awaitPublication(result);
   }
 
   private <R> R executeQuery(Query<R> query) throws InterruptedException, ExecutionException {
     servingLeases.recordArrival(query);
-    shardLoss.recordQuery();
+    tickDriver.recordQuery();
     return decisions.awaitPublication(replica.executeQuery(query));
   }
 
@@ -114,7 +124,7 @@ public final class MetadataNode implements LeaderCandidate, NodeRelocation.Liste
     closed = true;
     supervisor.close();
     witnessRepair.close();
-    shardLoss.close();
+    tickDriver.close();
     replica.close();
   }
 

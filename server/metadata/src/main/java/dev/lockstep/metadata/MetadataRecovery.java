@@ -30,8 +30,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -110,21 +108,14 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
   }
 
   private Map<String, WitnessedPosition> readWitnessedPositions() {
-    Map<String, WitnessedPosition> positions = new ConcurrentHashMap<>();
-    List<String> names = cluster.getNodes(NodeRole.SHARD).stream().map(NodeConfig::name).toList();
-    names.stream()
-        .map(
-            name ->
-                rpc.callAsync(
-                        name, MetadataWitness.GET_POSITION, Credentials.CLIENT_IDENTITY, TIMEOUT)
-                    .thenAccept(position -> positions.put(name, position))
-                    .handle((_, _) -> name))
-        .toList()
-        .forEach(CompletableFuture::join);
-    if (positions.size() <= names.size() / 2) {
+    List<NodeConfig> nodes = cluster.getNodes(NodeRole.SHARD);
+    Map<String, WitnessedPosition> positions =
+        rpc.collectRepliesByNode(
+            nodes, MetadataWitness.GET_POSITION, Credentials.CLIENT_IDENTITY, TIMEOUT);
+    if (positions.size() <= nodes.size() / 2) {
       throw new IllegalStateException(
           "only %d of %d shard nodes answer; start a majority first, with empty data directories if necessary"
-              .formatted(positions.size(), names.size()));
+              .formatted(positions.size(), nodes.size()));
     }
     return positions;
   }

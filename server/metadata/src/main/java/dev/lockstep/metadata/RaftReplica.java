@@ -7,9 +7,11 @@ import dev.lockstep.core.metadata.LeaseCommand;
 import dev.lockstep.core.metadata.MetadataSnapshot;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.metadata.RejectionCode;
+import dev.lockstep.core.metadata.TimerCommand;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RequestDeclinedException;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -87,6 +89,14 @@ final class RaftReplica implements AutoCloseable {
     return stateMachine.getAppliedState();
   }
 
+  <R> R queryAppliedState(Query<R> query) {
+    return stateMachine.queryLocalState(query);
+  }
+
+  Optional<TimerCommand.ReportUnreachable> pollStartupReport() {
+    return diskVerifier.pollStartupReport();
+  }
+
   /** Returns the state at the end of the local log, whose last entries may be uncommitted. */
   MetadataSnapshot replayLog() throws IOException {
     return stateMachine.replayLog(division.getRaftLog());
@@ -137,7 +147,8 @@ final class RaftReplica implements AutoCloseable {
     if (!reply.isSuccess()) {
       throw reply.getException();
     }
-    if (!(command instanceof LeaseCommand.RenewLease)) {
+    // Their results reveal no decision.
+    if (!(command instanceof LeaseCommand.RenewLease || command instanceof TimerCommand)) {
       redundancyBarrier.waitUntilRedundant(stateMachine.getLastCriticalEntry());
     }
     return Json.fromBytes(reply.getMessage().getContent().toByteArray(), CommandResult.class);

@@ -9,10 +9,12 @@ import dev.lockstep.core.metadata.MetadataSnapshot;
 import dev.lockstep.core.metadata.MetadataStateMachine;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.metadata.RejectionCode;
+import dev.lockstep.core.model.ChangePhase;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -147,10 +149,13 @@ final class RaftStateMachine extends BaseStateMachine {
     long logIndex = entry.getIndex();
     Command command = decodeCommand(logIndex, entry.getStateMachineLogEntry().getLogData());
     try {
-      if (!machine.isRecomputable(command)) {
+      boolean recomputable = machine.isRecomputable(command);
+      List<ChangePhase> phases = machine.listActivePhases();
+      CommandResult result = machine.apply(logIndex, command);
+      if (!recomputable || !phases.equals(machine.listActivePhases())) {
         lastCriticalEntry = new WitnessedPosition(entry.getTerm(), logIndex);
       }
-      return machine.apply(logIndex, command);
+      return result;
     } catch (RuntimeException failure) {
       LOG.error("index={} invalid command", logIndex, failure);
       return new CommandResult.Rejected(RejectionCode.INVALID_ARGUMENT, failure.toString());

@@ -6,7 +6,6 @@ import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.rpc.RpcMethod;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
@@ -79,26 +78,20 @@ final class ReadBarrier {
   }
 
   private long requestReadIndex() {
-    return callLeader(context, division, GET_READ_INDEX, context.node().name())
-        .orElseThrow(() -> new RequestDeclinedException("the metadata leader is starting"));
+    return callLeader(context, division, GET_READ_INDEX, context.node().name());
   }
 
-  /**
-   * Calls the leader that {@code division} knows, and declines the request if that fails. The
-   * result is empty if the leader has no such method.
-   */
-  static <Q, R> Optional<R> callLeader(
+  /** Calls the leader that {@code division} knows, and declines the request if that fails. */
+  static <Q, R> R callLeader(
       NodeContext context, RaftServer.Division division, RpcMethod<Q, R> method, Q request) {
     RaftPeerId leader = division.getInfo().getLeaderId();
     if (leader == null) {
       throw new RequestDeclinedException("the metadata group has no leader");
     }
     try {
-      return Optional.of(context.rpcClient().call(leader.toString(), method, request, TIMEOUT));
+      return context.rpcClient().call(leader.toString(), method, request, TIMEOUT);
     } catch (RpcException failure) {
-      if (failure.isMethodUnknown()) {
-        return Optional.empty();
-      }
+
       throw new RequestDeclinedException(String.valueOf(failure.getMessage()));
     }
   }

@@ -91,8 +91,7 @@ final class RedundancyBarrier {
     WitnessedPosition entry = requireNonNull(requested.get());
     if (entry.index() > redundantIndex) {
       if (!division.getInfo().isLeaderReady()) {
-        // During a rolling upgrade, a leader of release 0.1.0 answers without this barrier.
-        var _ = ReadBarrier.callLeader(context, division, AWAIT_REDUNDANCY, entry);
+        ReadBarrier.callLeader(context, division, AWAIT_REDUNDANCY, entry);
       } else if (!awaitFollowers(entry.index()) && !storeOnWitnesses(entry)) {
         LOG.warn(
             "index={} is on a bare majority, and most shard nodes have not confirmed it",

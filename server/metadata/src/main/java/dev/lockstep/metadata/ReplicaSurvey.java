@@ -1,6 +1,7 @@
 package dev.lockstep.metadata;
 
 import dev.lockstep.client.WitnessedPosition;
+import dev.lockstep.core.OptionalField;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -34,7 +35,7 @@ record ReplicaSurvey(
    * @param member its disk has taken part in the bootstrap or has caught up at some time
    * @param verified it has caught up since its process started
    * @param lastIndex the index of its last log entry, or -1 if it has none
-   * @param supportsAdvanceClock false in the reply of release 0.1.0, which lacks the property
+   * @param formatVersion the newest metadata format that it can apply; 0 for the previous release
    */
   record Status(
       boolean member,
@@ -42,7 +43,7 @@ record ReplicaSurvey(
       long currentTerm,
       long lastTerm,
       long lastIndex,
-      boolean supportsAdvanceClock) {
+      @OptionalField int formatVersion) {
     TermIndex getLastEntry() {
       return TermIndex.valueOf(lastTerm, lastIndex);
     }

@@ -11,9 +11,9 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.junit.jupiter.api.Test;
 
 class ReplicaSurveyTest {
-  private static final Status EMPTY = new Status(false, false, 0, 0, -1, true);
-  private static final Status OLD = new Status(true, false, 1, 1, 100, true);
-  private static final Status CURRENT = new Status(true, true, 2, 2, 200, true);
+  private static final Status EMPTY = new Status(false, false, 0, 0, -1, 2);
+  private static final Status OLD = new Status(true, false, 1, 1, 100, 2);
+  private static final Status CURRENT = new Status(true, true, 2, 2, 200, 2);
 
   private static ReplicaSurvey createSurvey(
       Status local, List<Status> peers, List<Long> witnessedPositions, long waitedMillis) {
@@ -58,7 +58,7 @@ class ReplicaSurveyTest {
     gate.applySurvey(createSurvey(OLD, List.of(OLD, OLD, CURRENT), List.of(), 0));
     gate.applySurvey(
         createSurvey(
-            OLD, List.of(OLD, OLD, new Status(true, true, 3, 2, 200, true)), List.of(), 0));
+            OLD, List.of(OLD, OLD, new Status(true, true, 3, 2, 200, 2)), List.of(), 0));
 
     assertThat(gate.permitsMessage(request.setCandidateTerm(3).build())).isTrue();
     assertThat(gate.permitsMessage(request.setCandidateTerm(2).build())).isFalse();
@@ -87,7 +87,7 @@ class ReplicaSurveyTest {
 
   @Test
   void soleReplicaBootstrapsAfterElectingItself() {
-    Status elected = new Status(false, false, 1, 1, 0, true);
+    Status elected = new Status(false, false, 1, 1, 0, 2);
     assertThat(
             new ReplicaSurvey(1, elected, false, List.of(), 1, List.of(WitnessedPosition.NONE), 0)
                 .findWaitReason())

@@ -137,7 +137,7 @@ class SnapshotRebuilderTest {
             new ChangeCommand.Submit("a", 1, 1, ChangePlan.EMPTY, ChangeOptions.DEFAULT, 0),
             new CoordinatorCommand.RecordIntents(1, "a", List.of(0), 0),
             new CoordinatorCommand.OpenVote(1, "a", 0),
-            new CoordinatorCommand.DecideCommit(1, "a", List.of(0), 0))
+            new CoordinatorCommand.DecideCommit(1, "a", List.of(0), 0, 0))
         .forEach(command -> machine.apply(1, command));
     return machine.takeSnapshot();
   }

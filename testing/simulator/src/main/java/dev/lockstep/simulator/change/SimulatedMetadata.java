@@ -27,6 +27,7 @@ final class SimulatedMetadata extends SimulatedNode {
   private final Network network;
   private final PromiseChecker checker;
   private final List<Command> logSuffix = new ArrayList<>();
+  private final List<Consumer<LeaseCommand.RenewLease>> renewalListeners = new ArrayList<>();
   private MetadataSnapshot snapshot = MetadataSnapshot.EMPTY;
   private MetadataStateMachine machine = new MetadataStateMachine();
   private Predicate<Command> writeFault = _ -> false;
@@ -50,6 +51,10 @@ final class SimulatedMetadata extends SimulatedNode {
         machine.takeSnapshot().equals(expected),
         "P3: replay from a snapshot yields another state",
         snapshot.position());
+  }
+
+  void addRenewalListener(Consumer<LeaseCommand.RenewLease> listener) {
+    renewalListeners.add(listener);
   }
 
   /** Sets a predicate that sees each arriving command and returns true to fail the write. */
@@ -86,9 +91,11 @@ final class SimulatedMetadata extends SimulatedNode {
   CommandResult applyCommand(Command command) {
     logSuffix.add(command);
     CommandResult result = machine.apply(snapshot.position() + logSuffix.size(), command);
-    if (!(command instanceof LeaseCommand.RenewLease)) {
+    if (!(command instanceof LeaseCommand.RenewLease renewal)) {
       scheduler.recordEvent("metadata record", command, result.getClass().getSimpleName());
       checker.checkMetadata(machine.takeSnapshot());
+    } else if (result instanceof CommandResult.LeaseGranted) {
+      renewalListeners.forEach(listener -> listener.accept(renewal));
     }
     if (scheduler.drawBoolean(0.05)) {
       snapshot = machine.takeSnapshot();

@@ -1,0 +1,125 @@
+package dev.lockstep.core.metadata;
+
+import dev.lockstep.core.model.CoordinatorLease;
+import dev.lockstep.core.model.ProtocolTimeouts;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans the metadata leader's ticks: how much time has passed, and which shards are unreachable. A
+ * shard is unreachable if neither the lease holder nor the leader's probe reaches it. Every replica
+ * feeds one with views, so that a new leader counts the time of its election. Thread-safe.
+ */
+public final class TickPlanner {
+  public static final long PROBE_TIMEOUT_MILLIS = 2_000;
+
+  /** The age after which the holder's report is ignored, and all shards are probed. */
+  private static final long RENEWAL_TIMEOUT_MILLIS = 2_000;
+
+  /** Longer than any takeover. */
+  private static final long COORDINATOR_TIMEOUT_MILLIS = 10_000;
+
+  /** Covers a round and its successor. An older result could clear the timer of a later loss. */
+  private static final long MAX_ROUND_AGE_MILLIS = 5_000;
+
+  private long clockMillis = -1;
+  private long clockObservedAtMillis;
+  private @Nullable CoordinatorLease lease;
+  private long leaseObservedAtMillis;
+  private LeaseCommand.@Nullable RenewLease renewal;
+  private long renewedAtMillis;
+  private @Nullable ProbeRound round;
+
+  /**
+   * The results of concurrent probes.
+   *
+   * @param reachability by id of each probed shard, whether it answers or is recovering
+   * @param clientReachable whether the replica was in contact with a gateway or another client
+   */
+  public record ProbeRound(
+      long startMillis, Map<Integer, Boolean> reachability, boolean clientReachable) {}
+
+  /** Records a renewal that this replica has committed as the leader. */
+  public synchronized void recordRenewal(LeaseCommand.RenewLease latest, long nowMillis) {
+    if (renewal == null
+        || latest.epoch() != renewal.epoch()
+        || latest.renewalCount() > renewal.renewalCount()) {
+      renewal = latest;
+      renewedAtMillis = nowMillis;
+    }
+  }
+
+  /** Records the replica's applied state, which may be stale. */
+  public synchronized void observeView(CoordinatorView view, long nowMillis) {
+    if (view.quorumClockMillis() != clockMillis) {
+      clockMillis = view.quorumClockMillis();
+      clockObservedAtMillis = nowMillis;
+    }
+    if (!view.lease().equals(lease)) {
+      lease = view.lease();
+      leaseObservedAtMillis = nowMillis;
+    }
+  }
+
+  /** Returns the shards that the leader must probe. */
+  public synchronized List<Integer> listSuspectedShardIds(CoordinatorView view, long nowMillis) {
+    if (view.listUndecidedChanges().isEmpty()) {
+      return List.of();
+    }
+    return renewal != null && nowMillis - renewedAtMillis < RENEWAL_TIMEOUT_MILLIS
+        ? renewal.unreachableShardIds()
+        : IntStream.range(0, view.shardCount()).boxed().toList();
+  }
+
+  public synchronized void recordRound(ProbeRound latest) {
+    round = latest;
+  }
+
+  /**
+   * Returns the tick that follows {@code view}, if one is required. A failed tick needs no retry.
+   */
+  public synchronized Optional<TimerCommand.Tick> planTick(
+      CoordinatorView view, long nowMillis, long timestampMillis) {
+    observeView(view, nowMillis);
+    if (round != null && nowMillis - round.startMillis() > MAX_ROUND_AGE_MILLIS) {
+      round = null;
+    }
+    boolean renewed = renewal != null && nowMillis - renewedAtMillis < RENEWAL_TIMEOUT_MILLIS;
+    if (view.listUndecidedChanges().isEmpty() || (!renewed && isIsolated(view))) {
+      return Optional.empty();
+    }
+    Map<Integer, Boolean> reachability = round == null ? Map.of() : round.reachability();
+    // Until its probe completes, a shard is as the holder or the last tick reported it.
+    List<Integer> unreachableShardIds =
+        listSuspectedShardIds(view, nowMillis).stream()
+            .filter(
+                shardId ->
+                    !reachability.getOrDefault(
+                        shardId, !renewed && !view.unreachableSinceMillis().containsKey(shardId)))
+            .toList();
+    return Optional.of(
+        new TimerCommand.Tick(
+            clockMillis,
+            Math.clamp(nowMillis - clockObservedAtMillis, 1, ProtocolTimeouts.MAX_TICK_MILLIS),
+            unreachableShardIds,
+            nowMillis - leaseObservedAtMillis < COORDINATOR_TIMEOUT_MILLIS,
+            timestampMillis));
+  }
+
+  /** Records that {@code tick} was accepted, so that the next one includes its commit latency. */
+  public synchronized void recordAcceptance(TimerCommand.Tick tick, long plannedAtMillis) {
+    clockMillis = tick.observedClockMillis() + tick.elapsedMillis();
+    clockObservedAtMillis = plannedAtMillis;
+  }
+
+  /** A quorum that reaches no other node is no quorum to the cluster, so no timeout runs. */
+  private boolean isIsolated(CoordinatorView view) {
+    return round != null
+        && !round.clientReachable()
+        && round.reachability().size() == view.shardCount()
+        && !round.reachability().containsValue(true);
+  }
+}

@@ -1,0 +1,136 @@
+package dev.lockstep.core.metadata;
+
+import dev.lockstep.core.model.AbortReasons;
+import dev.lockstep.core.model.ChangePhase;
+import dev.lockstep.core.model.Outcome;
+import dev.lockstep.core.model.ProtocolTimeouts;
+import dev.lockstep.core.model.TimelineEvent;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Owns the quorum clock, the shard timeout and the vote timeout. Runs on the state machine's
+ * thread.
+ */
+final class TimerHandler {
+  /** Every shard is unreachable to a new coordinator until its first reply. */
+  private static final long MIN_OUTAGE_MILLIS = 2_000;
+
+  private final MetadataState state;
+
+  TimerHandler(MetadataState state) {
+    this.state = state;
+  }
+
+  /**
+   * Returns the start of a timer that begins between two ticks. The next tick lowers it, because
+   * part of that tick's time precedes the timer.
+   */
+  static long getProvisionalStartMillis(long clockMillis) {
+    return clockMillis + ProtocolTimeouts.MAX_TICK_MILLIS + ProtocolTimeouts.TICK_INTERVAL_MILLIS;
+  }
+
+  CommandResult apply(TimerCommand command) {
+    return switch (command) {
+      case TimerCommand.Tick tick -> applyTick(tick);
+      case TimerCommand.ReportUnreachable report -> backdateShardTimers(report);
+      case TimerCommand.AdvanceClock _ -> state.acceptCommand();
+    };
+  }
+
+  private CommandResult applyTick(TimerCommand.Tick tick) {
+    if (tick.observedClockMillis() != state.quorumClockMillis) {
+      return new CommandResult.Rejected(
+          RejectionCode.INVALID_STATE,
+          "observedClockMillis %d is not the quorum clock %d"
+              .formatted(tick.observedClockMillis(), state.quorumClockMillis));
+    }
+    advanceClock(tick.elapsedMillis());
+    state.unreachableSinceMillis.keySet().retainAll(Set.copyOf(tick.unreachableShardIds()));
+    for (int shardId : tick.unreachableShardIds()) {
+      state.unreachableSinceMillis.putIfAbsent(shardId, state.quorumClockMillis);
+    }
+    for (ActiveChange active : List.copyOf(state.activeChanges.values())) {
+      if (active.change().decision() == null) {
+        expireDeadlines(active, tick);
+      }
+    }
+    return state.acceptCommand();
+  }
+
+  private CommandResult backdateShardTimers(TimerCommand.ReportUnreachable report) {
+    advanceClock(0);
+    for (int shardId : report.shardIds()) {
+      state.unreachableSinceMillis.merge(
+          shardId, state.quorumClockMillis - report.durationMillis(), Math::min);
+    }
+    return state.acceptCommand();
+  }
+
+  /**
+   * Advances by at least 1 ms, which rejects every tick that was planned from the earlier state.
+   */
+  private void advanceClock(long elapsedMillis) {
+    state.formatVersion = MetadataSnapshot.FORMAT_VERSION;
+    state.quorumClockMillis += Math.clamp(elapsedMillis, 1, ProtocolTimeouts.MAX_TICK_MILLIS);
+  }
+
+  private void expireDeadlines(ActiveChange active, TimerCommand.Tick tick) {
+    long timeoutMillis = active.change().options().shardTimeoutMillis();
+    List<Integer> lostShardIds = findUnreachableShards(timeoutMillis);
+    if (!lostShardIds.isEmpty()) {
+      abortChange(
+          active,
+          "shard %d had no reachable primary for %d ms"
+              .formatted(lostShardIds.getFirst(), timeoutMillis),
+          tick);
+    } else if (active.change().phase() == ChangePhase.VOTING) {
+      long startMillis =
+          Math.min(
+              active.voteOpenedAtMillis(),
+              state.quorumClockMillis + ProtocolTimeouts.TICK_INTERVAL_MILLIS);
+      if (state.quorumClockMillis - startMillis >= ProtocolTimeouts.VOTE_TIMEOUT_MILLIS) {
+        endVote(active, tick);
+      } else {
+        state.putActiveChange(active.withVote(startMillis, active.voteAttempt()));
+      }
+    }
+  }
+
+  /** A vote that only slow shards have missed is closed, which keeps their copies for another. */
+  private void endVote(ActiveChange active, TimerCommand.Tick tick) {
+    String cause = " did not vote within " + ProtocolTimeouts.VOTE_TIMEOUT_MILLIS + " ms";
+    List<Integer> unreachableShardIds = findUnreachableShards(MIN_OUTAGE_MILLIS);
+    int attemptCount = active.voteAttempt() + 1;
+    if (!tick.coordinatorRunning()) {
+      abortChange(active, "no coordinator was running, or the shards" + cause, tick);
+    } else if (!unreachableShardIds.isEmpty()) {
+      abortChange(active, AbortReasons.formatShardIds(unreachableShardIds) + cause, tick);
+    } else if (attemptCount >= ProtocolTimeouts.MAX_VOTE_ATTEMPTS) {
+      abortChange(active, "a shard" + cause + " in " + attemptCount + " attempts", tick);
+    } else {
+      // CONTROL is a kind that nodes of the previous release can read.
+      TimelineEvent event =
+          state.createEvent(
+              tick.timestampMillis(),
+              TimelineEvent.Kind.CONTROL,
+              "closed vote " + attemptCount + ": a shard" + cause);
+      state.putActiveChange(
+          active
+              .withChange(active.change().withPhase(ChangePhase.COPYING).withEvent(event))
+              .withVote(0, attemptCount));
+    }
+  }
+
+  private List<Integer> findUnreachableShards(long minimumMillis) {
+    return state.unreachableSinceMillis.entrySet().stream()
+        .filter(timer -> state.quorumClockMillis - timer.getValue() >= minimumMillis)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private void abortChange(ActiveChange active, String reason, TimerCommand.Tick tick) {
+    DecisionSlot.writeOnce(state, active.change(), Outcome.ABORT, reason, tick.timestampMillis());
+  }
+}
