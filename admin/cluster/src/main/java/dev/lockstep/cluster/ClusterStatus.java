@@ -39,7 +39,8 @@ public record ClusterStatus(
       boolean leader,
       @Nullable Long pid,
       String dataDirectory,
-      String metricsUrl) {}
+      String metricsUrl,
+      @Nullable String problem) {}
 
   /**
    * A shard; its primary is null during a failover and without a metadata quorum.
@@ -86,7 +87,8 @@ public record ClusterStatus(
             .or(() -> local.findProcess().map(ProcessHandle::pid))
             .orElse(null),
         health.map(NodeHealth::dataDirectory).orElse(local.getDataDirectory().toString()),
-        "http://" + node.host() + ":" + node.getHttpPort() + "/metrics");
+        "http://" + node.host() + ":" + node.getHttpPort() + "/metrics",
+        health.map(NodeHealth::problem).orElse(null));
   }
 
   private static List<Shard> readShards(

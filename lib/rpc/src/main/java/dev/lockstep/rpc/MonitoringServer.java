@@ -23,7 +23,8 @@ public final class MonitoringServer implements AutoCloseable {
             new NodeHealth(
                 ProcessHandle.current().pid(),
                 node instanceof LeaderCandidate candidate && candidate.isLeader(),
-                context.dataDirectory().toString());
+                context.dataDirectory().toString(),
+                node instanceof LeaderCandidate candidate ? candidate.findProblem() : null);
     server = HttpServer.create(context.node().getBindAddress(context.node().getHttpPort()), 0);
     server.setExecutor(Thread::startVirtualThread);
     server.createContext(

@@ -1,7 +1,11 @@
 package dev.lockstep.rpc;
 
-/** The reply of a node that has finished starting. */
-public record NodeHealth(long pid, boolean leader, String dataDirectory) {
+import dev.lockstep.core.OptionalField;
+import org.jspecify.annotations.Nullable;
+
+/** The reply of a node that has finished starting; {@code problem} says why it does not serve. */
+public record NodeHealth(
+    long pid, boolean leader, String dataDirectory, @OptionalField @Nullable String problem) {
   /** The request is the name of the node. */
   public static final RpcMethod<String, NodeHealth> METHOD =
       new RpcMethod<>("GetHealth", String.class, NodeHealth.class);

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -54,8 +55,9 @@ final class DiskVerifier implements AutoCloseable {
   private final Set<String> answeredNodeNames = new HashSet<>();
   private long witnessWaitMillis;
   private long majoritySinceNanos = System.nanoTime();
+  private volatile @Nullable IOException writeFailure;
   private boolean requiresWitnesses;
-  private @Nullable String loggedReason;
+  private volatile @Nullable String loggedReason;
 
   DiskVerifier(
       NodeContext context,
@@ -104,6 +106,14 @@ final class DiskVerifier implements AutoCloseable {
         > nodes.size() / 2;
   }
 
+  @Nullable IOException getWriteFailure() {
+    return writeFailure;
+  }
+
+  String describeWait() {
+    return "not voting: " + Objects.requireNonNullElse(loggedReason, "it has not caught up");
+  }
+
   private void verifyDisk() {
     try {
       while (!runSurvey()
@@ -117,7 +127,7 @@ final class DiskVerifier implements AutoCloseable {
     } catch (InterruptedException | RequestDeclinedException _) {
       LOG.info("stopped before catching up");
     } catch (IOException failure) {
-      LOG.error("cannot write the member file; this replica will not answer", failure);
+      writeFailure = failure;
     }
   }
 

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +30,7 @@ public final class MetadataNode implements LeaderCandidate, NodeRelocation.Liste
   private final NodeContext context;
   private final ServingLeaseTracker servingLeases = new ServingLeaseTracker();
   private final PeriodicTask supervisor =
-      new PeriodicTask("raft-supervisor", SUPERVISION_INTERVAL, this::restartClosedReplica);
+      new PeriodicTask("raft-supervisor", SUPERVISION_INTERVAL, this::restartFailedReplica);
   private final TickDriver tickDriver;
   private final DecisionPublisher decisions;
   private final PeriodicTask witnessRepair =
@@ -110,6 +111,11 @@ public final class MetadataNode implements LeaderCandidate, NodeRelocation.Liste
     return replica.isLeader();
   }
 
+  @Override
+  public @Nullable String findProblem() {
+    return replica.findProblem();
+  }
+
   /** Restarts the Raft server if a peer moved, because Ratis never changes a peer's address. */
   @Override
   public synchronized void handleRelocation(NodeRelocation relocation) throws IOException {
@@ -128,11 +134,12 @@ public final class MetadataNode implements LeaderCandidate, NodeRelocation.Liste
     replica.close();
   }
 
-  /** Ratis closes its server after a failure of its log worker or its state machine updater. */
-  private synchronized void restartClosedReplica() throws IOException {
-    if (!closed && !replica.getInfo().isAlive()) {
-      LOG.warn("the Raft server has closed; restarting it");
+  private synchronized void restartFailedReplica() throws IOException {
+    String failure = replica.findFailure();
+    if (!closed && failure != null) {
       replica.close();
+      StorageRepair.checkWritable(context.dataDirectory());
+      LOG.warn("restarting the replica: {}", failure);
       replica = new RaftReplica(context, null);
     }
   }

@@ -28,6 +28,10 @@ final class RaftDisk {
     } else {
       fingerprint.invalidateFingerprint();
     }
+    if (Files.isDirectory(directory.resolve("current"))
+        && StorageRepair.repairFiles(directory.resolve("current"))) {
+      replaced = true;
+    }
   }
 
   /**

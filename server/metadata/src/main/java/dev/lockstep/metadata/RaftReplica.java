@@ -11,6 +11,7 @@ import dev.lockstep.core.metadata.TimerCommand;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RequestDeclinedException;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -102,12 +103,31 @@ final class RaftReplica implements AutoCloseable {
     return stateMachine.replayLog(division.getRaftLog());
   }
 
+  /** Returns why only a new server can use the directory, or null if this one works. */
+  @Nullable String findFailure() {
+    Throwable cause =
+        stateMachine.getLogFailure() != null
+            ? stateMachine.getLogFailure()
+            : diskVerifier.getWriteFailure();
+    if (cause != null) {
+      return "cannot write to its disk: "
+          + Objects.requireNonNullElse(cause.getCause(), cause).getMessage();
+    }
+    return division.getInfo().isAlive() ? null : "the Raft server has closed";
+  }
+
+  /** Returns why the replica does not count toward a quorum, or null if it does. */
+  @Nullable String findProblem() {
+    String failure = findFailure();
+    return failure != null || gate.isOpen() ? failure : diskVerifier.describeWait();
+  }
+
   boolean isCaughtUp() {
-    return gate.isOpen();
+    return findProblem() == null;
   }
 
   boolean isLeader() {
-    return gate.isOpen() && division.getInfo().isLeaderReady();
+    return isCaughtUp() && division.getInfo().isLeaderReady();
   }
 
   <R> R executeQuery(Query<R> query) {

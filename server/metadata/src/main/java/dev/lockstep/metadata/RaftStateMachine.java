@@ -54,6 +54,8 @@ final class RaftStateMachine extends BaseStateMachine {
   private final @Nullable RestoreRequest seed;
   private volatile WitnessedPosition lastCriticalEntry = WitnessedPosition.NONE;
 
+  private volatile @Nullable Throwable logFailure;
+
   RaftStateMachine(@Nullable RestoreRequest seed) {
     this.seed = seed;
   }
@@ -114,6 +116,16 @@ final class RaftStateMachine extends BaseStateMachine {
       writeSnapshot(TermIndex.valueOf(seed.term(), seed.snapshot().position()), seed.snapshot());
     }
     reinitialize();
+  }
+
+  /** Ratis accepts no further entry, but keeps its server running. */
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    logFailure = cause;
+  }
+
+  @Nullable Throwable getLogFailure() {
+    return logFailure;
   }
 
   /** Called before a snapshot from the leader replaces the state. */

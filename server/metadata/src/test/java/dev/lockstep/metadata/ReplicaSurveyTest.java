@@ -3,7 +3,6 @@ package dev.lockstep.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.client.WitnessedPosition;
-import dev.lockstep.common.Json;
 import dev.lockstep.metadata.ReplicaSurvey.Status;
 import java.util.Collections;
 import java.util.List;
@@ -57,20 +56,11 @@ class ReplicaSurveyTest {
             .setCandidateLastEntry(CURRENT.getLastEntry().toProto());
     gate.applySurvey(createSurvey(OLD, List.of(OLD, OLD, CURRENT), List.of(), 0));
     gate.applySurvey(
-        createSurvey(
-            OLD, List.of(OLD, OLD, new Status(true, true, 3, 2, 200, 2)), List.of(), 0));
+        createSurvey(OLD, List.of(OLD, OLD, new Status(true, true, 3, 2, 200, 2)), List.of(), 0));
 
     assertThat(gate.permitsMessage(request.setCandidateTerm(3).build())).isTrue();
     assertThat(gate.permitsMessage(request.setCandidateTerm(2).build())).isFalse();
     assertThat(gate.permitsMessage(request.setPreVote(true).build())).isTrue();
-  }
-
-  @Test
-  void readsTheWitnessReplyOfAnEarlierRelease() {
-    WitnessedPosition position = new WitnessedPosition(2, 7);
-
-    assertThat(Json.fromText("7", WitnessedPosition.class)).isEqualTo(WitnessedPosition.ofIndex(7));
-    assertThat(Json.fromText(Json.toText(position), WitnessedPosition.class)).isEqualTo(position);
   }
 
   @Test

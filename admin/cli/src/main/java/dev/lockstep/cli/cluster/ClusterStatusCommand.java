@@ -36,10 +36,11 @@ final class ClusterStatusCommand implements Callable<Integer> {
     status.dashboards().forEach(url -> System.out.println("dashboard       " + url));
     for (ClusterStatus.Node node : status.nodes()) {
       System.out.printf(
-          "%-15s %s%s%n",
+          "%-15s %s%s%s%n",
           node.name(),
           node.up() ? "up, pid " + node.pid() : "down",
-          node.leader() ? ", leader" : "");
+          node.leader() ? ", leader" : "",
+          node.problem() == null ? "" : ", " + node.problem());
     }
     for (ClusterStatus.Shard shard : status.shards()) {
       System.out.printf(

@@ -30,8 +30,7 @@ final class LocalChange {
       Duration.ofMillis(ProtocolTimeouts.VOTE_TIMEOUT_MILLIS).plusSeconds(10);
 
   /** Of a longer gap between two views, the rest counts as time without a quorum. */
-  private static final Duration MAX_VIEW_GAP =
-      Duration.ofMillis(ProtocolTimeouts.MAX_VIEW_GAP_MILLIS);
+  private static final Duration MAX_VIEW_GAP = Duration.ofMillis(ProtocolTimeouts.MAX_TICK_MILLIS);
 
   private final ChangeExecution execution;
   private volatile ShardChange record;
