@@ -17,7 +17,10 @@ public record LockPolicy(
 
   private static final Duration UNLIMITED = Duration.ofNanos(Long.MAX_VALUE);
 
-  /** Retries until it has the lock, and ends no other session. */
+  /**
+   * Retries until it has the lock. It awaits a transaction of any length, and terminates only long
+   * transactions that overlap without end.
+   */
   public static final LockPolicy WAIT = terminateAfter(UNLIMITED);
 
   /** Terminates idle transactions at once, and running statements once they count as long. */

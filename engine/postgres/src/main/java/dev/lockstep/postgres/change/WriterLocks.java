@@ -69,6 +69,7 @@ public final class WriterLocks {
   private static final Duration MAX_TIMEOUT = Duration.ofMillis(640);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
   private static final int ATTEMPTS_PER_TIMEOUT = 4;
+  private static final int MAX_LONG_WAIT_COUNT = 3;
 
   /**
    * CPU time for an uncontended lock, so that thousands of partitions do not exceed the timeout.
@@ -120,23 +121,17 @@ public final class WriterLocks {
       throws SQLException, InterruptedException {
     long startNanos = System.nanoTime();
     BooleanSupplier expired = () -> System.nanoTime() - startNanos >= policy.grace().toNanos();
-    // With no final attempt, only a longer timeout gets the lock on a saturated server.
-    boolean increasesTimeout = policy.equals(LockPolicy.WAIT);
-    Duration timeout = increasesTimeout ? lastIncrease.getInitialTimeout() : SHORT_TIMEOUT;
     try {
-      for (int attempt = 1; !expired.getAsBoolean(); attempt++) {
-        if (tryTransaction(transaction, timeout)) {
+      if (policy.equals(LockPolicy.WAIT)) {
+        runWithoutDeadline(transaction);
+        return;
+      }
+      while (!expired.getAsBoolean()) {
+        if (tryTransaction(transaction, SHORT_TIMEOUT)) {
           return;
         }
         awaitBlockers(transaction, expired);
-        // Writers run unblocked for most of the time.
-        Thread.sleep(timeout.multipliedBy(increasesTimeout ? 4 : 2));
-        if (increasesTimeout
-            && attempt % ATTEMPTS_PER_TIMEOUT == 0
-            && timeout.compareTo(MAX_TIMEOUT) < 0) {
-          timeout = timeout.multipliedBy(2);
-          lastIncrease = new TimeoutIncrease(timeout, System.nanoTime());
-        }
+        Thread.sleep(SHORT_TIMEOUT.multipliedBy(2));
       }
       runFinalAttempt(transaction, policy);
     } finally {
@@ -175,6 +170,35 @@ public final class WriterLocks {
     }
   }
 
+  /**
+   * A growing timeout outlasts short transactions, and any one long transaction is awaited. Only if
+   * new long ones keep replacing those that ended does an attempt terminate them.
+   */
+  private void runWithoutDeadline(LockedTransaction transaction)
+      throws SQLException, InterruptedException {
+    Duration timeout = lastIncrease.getInitialTimeout();
+    int longWaitCount = 0;
+    for (int attempt = 1; !tryTransaction(transaction, timeout); attempt++) {
+      long startNanos = System.nanoTime();
+      awaitBlockers(transaction, () -> false);
+      boolean starved =
+          System.nanoTime() - startNanos >= LockPolicy.LONG_TRANSACTION_AGE.toNanos()
+              && ++longWaitCount >= MAX_LONG_WAIT_COUNT;
+      if (starved
+          && tryAttempt(
+              transaction,
+              connection -> lockAndTerminateBlockers(connection, transaction, LockPolicy.WAIT))) {
+        return;
+      }
+      // Writers run unblocked for most of the time.
+      Thread.sleep((starved ? MAX_TIMEOUT : timeout).multipliedBy(4));
+      if (attempt % ATTEMPTS_PER_TIMEOUT == 0 && timeout.compareTo(MAX_TIMEOUT) < 0) {
+        timeout = timeout.multipliedBy(2);
+        lastIncrease = new TimeoutIncrease(timeout, System.nanoTime());
+      }
+    }
+  }
+
   private void runFinalAttempt(LockedTransaction transaction, LockPolicy policy)
       throws SQLException, InterruptedException {
     // A request that must time out would only hold up the clients that queue behind it.
@@ -205,8 +229,14 @@ public final class WriterLocks {
 
   private boolean tryTransaction(LockedTransaction transaction, Duration timeout)
       throws SQLException, InterruptedException {
+    return tryAttempt(
+        transaction, connection -> runLockedSection(connection, transaction, timeout));
+  }
+
+  private boolean tryAttempt(LockedTransaction transaction, Action lockedSection)
+      throws SQLException, InterruptedException {
     try {
-      runAttempt(transaction, connection -> runLockedSection(connection, transaction, timeout));
+      runAttempt(transaction, lockedSection);
       return true;
     } catch (SQLException failure) {
       if (!SqlFailures.isLockFailure(failure)) {

@@ -1,7 +1,6 @@
 package dev.lockstep.postgres.change;
 
 import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;
@@ -22,14 +21,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Prints the backend CPU time and the WAL bytes per written row of one busy partition, without a
- * change, while it is READY and while it is PREPARED. It runs only on Linux, and only if it is named:
- * {@code -Dtest=CaptureCostBenchmark}.
+ * change, while it is READY and while it is PREPARED. It runs only on Linux, and only if it is
+ * named: {@code -Dtest=CaptureCostBenchmark}.
  */
 class CaptureCostBenchmark {
   @RegisterExtension
   static final TemporaryPostgres POSTGRES =
       new TemporaryPostgres(
-          Map.of("shared_buffers", "1GB", "max_wal_size", "4GB", "checkpoint_timeout", "1h", "autovacuum", "off"));
+          Map.of(
+              "shared_buffers",
+              "1GB",
+              "max_wal_size",
+              "4GB",
+              "checkpoint_timeout",
+              "1h",
+              "autovacuum",
+              "off"));
 
   private static final int CLIENT_COUNT = 5;
   private static final int TRANSACTIONS_PER_CLIENT = 1_000;
@@ -47,7 +54,8 @@ class CaptureCostBenchmark {
       """;
 
   private static final String DDL =
-      "ALTER TABLE t ADD region text GENERATED ALWAYS AS (left(location, 2)) STORED; CREATE INDEX ON t (region, occurred_at)";
+      "ALTER TABLE t ADD region text GENERATED ALWAYS AS (left(location, 2)) STORED; CREATE INDEX"
+          + " ON t (region, occurred_at)";
 
   private static final String INSERT =
       """
@@ -60,12 +68,15 @@ class CaptureCostBenchmark {
       "UPDATE t SET revision = revision + 1 WHERE day = 0 AND shipment_id = ? AND event_id = 0";
 
   private static final String UPSERT =
-      "INSERT INTO t VALUES (0, ?, 0, now(), 'UPS', 'DE Berlin') ON CONFLICT (day, shipment_id, event_id) DO UPDATE SET revision = t.revision + 1";
+      "INSERT INTO t VALUES (0, ?, 0, now(), 'UPS', 'DE Berlin') ON CONFLICT (day, shipment_id,"
+          + " event_id) DO UPDATE SET revision = t.revision + 1";
 
   private final AtomicLong nextEventId = new AtomicLong();
   private final List<Connection> clients = new ArrayList<>();
 
-  /** With 8 updates and upserts per transaction, the load is 54,000 writes/s, 85% of them inserts. */
+  /**
+   * With 8 updates and upserts per transaction, the load is 54,000 writes/s, 85% of them inserts.
+   */
   @ParameterizedTest
   @ValueSource(ints = {0, 8})
   void measureCapture(int updateCount) throws Exception {
@@ -89,7 +100,8 @@ class CaptureCostBenchmark {
     return table;
   }
 
-  private void measureLoad(TableFixture table, String label, int updateCount, String copy) throws Exception {
+  private void measureLoad(TableFixture table, String label, int updateCount, String copy)
+      throws Exception {
     runLoad(TRANSACTIONS_PER_CLIENT / 4, updateCount);
     waitUntilEqual(table, copy);
     String queryWalBytes = "SELECT pg_current_wal_insert_lsn() - '0/0'";
@@ -102,7 +114,8 @@ class CaptureCostBenchmark {
     waitUntilEqual(table, copy);
     double rowCount = CLIENT_COUNT * TRANSACTIONS_PER_CLIENT * (ROWS_PER_INSERT + updateCount);
     System.out.printf(
-        "%-10s %d updates: %6.0f writes/s; per write: client %5.1f us, replay %5.1f us, WAL %4.0f bytes%n",
+        "%-10s %d updates: %6.0f writes/s; per write: client %5.1f us, replay %5.1f us, WAL %4.0f"
+            + " bytes%n",
         label,
         updateCount,
         rowCount / seconds,
@@ -119,9 +132,13 @@ class CaptureCostBenchmark {
           Connection client = clients.get(index);
           Random random = new Random(index);
           for (int transaction = 0; transaction < transactionCount; transaction++) {
-            Thread.sleep(TRANSACTION_INTERVAL.multipliedBy(transaction).minusNanos(System.nanoTime() - startNanos));
+            Thread.sleep(
+                TRANSACTION_INTERVAL
+                    .multipliedBy(transaction)
+                    .minusNanos(System.nanoTime() - startNanos));
             StringBuilder script = new StringBuilder(INSERT);
-            List<Long> parameters = new ArrayList<>(List.of(nextEventId.getAndAdd(ROWS_PER_INSERT)));
+            List<Long> parameters =
+                new ArrayList<>(List.of(nextEventId.getAndAdd(ROWS_PER_INSERT)));
             for (int update = 0; update < updateCount; update++) {
               script.append(';').append(update % 3 == 0 ? UPSERT : UPDATE);
               parameters.add(random.nextLong(HOT_KEYS_PER_CLIENT) * CLIENT_COUNT + index);
@@ -138,9 +155,14 @@ class CaptureCostBenchmark {
     TableFixture.waitUntil(() -> table.queryNumber(query + copy) == expectedChecksum);
   }
 
-  private static long readCpuNanos(TableFixture table, String applicationName) throws SQLException, IOException {
+  private static long readCpuNanos(TableFixture table, String applicationName)
+      throws SQLException, IOException {
     long nanos = 0;
-    for (String pid : table.queryValues("SELECT pid FROM pg_stat_activity WHERE application_name = '" + applicationName + "'")) {
+    for (String pid :
+        table.queryValues(
+            "SELECT pid FROM pg_stat_activity WHERE application_name = '"
+                + applicationName
+                + "'")) {
       String statistics = Files.readString(Path.of("/proc", pid, "schedstat"));
       nanos += Long.parseLong(statistics.substring(0, statistics.indexOf(' ')));
     }

@@ -181,6 +181,53 @@ class CutoverLockTest extends CutoverTestBase {
   }
 
   @Test
+  void changeCommitsUnderOverlappingLongTransactions() throws Exception {
+    AtomicBoolean stopped = new AtomicBoolean();
+    List<Future<Boolean>> clients = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      String offset = "SELECT pg_sleep(%d * 0.5)".formatted(index);
+      clients.add(startTask(() -> repeatLongTransactions(offset, stopped)));
+    }
+    ConcurrentWriters writers =
+        new ConcurrentWriters(
+            table,
+            1,
+            _ -> "SET lock_timeout = '1s'; DELETE FROM t WHERE day = 0 AND id = 0",
+            _ -> false);
+    waitUntil(
+        () ->
+            table.queryNumber("SELECT count(*) FROM pg_locks WHERE relation = 'p0'::regclass")
+                >= 3);
+    ChangeExecution change = table.beginChange(DDL);
+    try {
+      table.prepareChange(change);
+      change.swap(NO_HOOK, SwapGate.NONE);
+    } finally {
+      stopped.set(true);
+    }
+    writers.close();
+    for (Future<Boolean> client : clients) {
+      client.get();
+    }
+    table.compareSwappedChange(change);
+  }
+
+  private boolean repeatLongTransactions(String offset, AtomicBoolean stopped) {
+    String write = "DELETE FROM t WHERE day = 0 AND id = 0;";
+    while (!stopped.get()) {
+      try (Connection client = table.openClient()) {
+        Jdbc.execute(client, write + offset);
+        while (!stopped.get()) {
+          Jdbc.execute(client, write + "SELECT pg_sleep(1.5)");
+        }
+      } catch (SQLException failure) {
+        assertThat(failure.getSQLState()).isEqualTo("57P01");
+      }
+    }
+    return true;
+  }
+
+  @Test
   void captureDisplacesASlowAutovacuum() throws Exception {
     Map<String, String> settings = Map.of("autovacuum_naptime", "1s");
     try (TemporaryPostgres server = new TemporaryPostgres(settings).start();
