@@ -1,5 +1,6 @@
 package dev.lockstep.common;
 
+import dev.lockstep.core.OptionalField;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +18,7 @@ public record ClusterConfig(
     String clusterId,
     int shardCount,
     List<NodeConfig> nodes,
-    boolean externalShards) {
+    @OptionalField boolean externalShards) {
   public static final int FORMAT_VERSION = 1;
   public static final String FILE_NAME = "cluster.json";
 

@@ -2,6 +2,7 @@ package dev.lockstep.postgres.external;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ClientSearchPath;
@@ -32,7 +33,7 @@ public record ExternalServer(
     List<PostgresLogin> candidates,
     String applicationUser,
     String applicationPassword,
-    long diskCapacityBytes) {
+    @OptionalField long diskCapacityBytes) {
   private static final Pattern SIZE = Pattern.compile("(?i)([1-9][0-9]{0,5})([MGT])i?B");
   private static final int DEFAULT_PORT = 5432;
   private static final Pattern URL =
