@@ -23,5 +23,11 @@ groups:
       - alert: LockstepChangeStalled
         expr: changes(lockstep_change_progress_ratio[30m]) == 0 and lockstep_change_progress_ratio < 1
         for: 30m
+      - alert: LockstepDecisionBlocked
+        expr: lockstep_shard_blocked_seconds{operation!="CLEAN_UP"} > 10 or lockstep_shard_blocked_seconds > 1800
+        annotations:
+          summary: >-
+            Shard {{ $labels.shard }} cannot apply {{ $labels.operation }} of change
+            {{ $labels.change_id }}: {{ $labels.reason }}
       - alert: LockstepWriteOutcomeUnknown
         expr: increase(lockstep_gateway_errors_total{sqlstate="40003"}[5m]) > 0

@@ -8,6 +8,7 @@ import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.core.metadata.PlacementCommand.ElectionResult;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.participant.BlockedOperation;
 import dev.lockstep.rpc.NodeHealth;
 import java.io.IOException;
 import java.util.HashMap;
@@ -40,7 +41,8 @@ public record ClusterStatus(
       @Nullable Long pid,
       String dataDirectory,
       String metricsUrl,
-      @Nullable String problem) {}
+      @Nullable String problem,
+      List<BlockedOperation> blocked) {}
 
   /**
    * A shard; its primary is null during a failover and without a metadata quorum.
@@ -88,7 +90,8 @@ public record ClusterStatus(
             .orElse(null),
         health.map(NodeHealth::dataDirectory).orElse(local.getDataDirectory().toString()),
         "http://" + node.host() + ":" + node.getHttpPort() + "/metrics",
-        health.map(NodeHealth::problem).orElse(null));
+        health.map(NodeHealth::problem).orElse(null),
+        health.map(NodeHealth::blocked).orElse(List.of()));
   }
 
   private static List<Shard> readShards(

@@ -1,24 +1,38 @@
 package dev.lockstep.core.participant;
 
 import dev.lockstep.core.model.ShardPhase;
+import org.jspecify.annotations.Nullable;
 
-/** A durable transition of one change on one shard. */
+/**
+ * An operation of one change on one shard. To add one, give it its phases here, a rule in {@link
+ * TablePlanner} and a case in the agent's executor.
+ */
 public enum ShardAction {
   BEGIN(ShardPhase.COPYING),
   DRAIN(ShardPhase.COPYING),
   PREPARE(ShardPhase.PREPARED),
+  /** Takes back the yes of a vote that was closed without a decision. */
+  WITHDRAW(ShardPhase.COPYING),
   SWAP(ShardPhase.COMMITTED),
   /** From IDLE this only writes the tombstone that stops a late Begin. */
-  ROLL_BACK(ShardPhase.ABORTED);
+  ROLL_BACK(ShardPhase.ABORTED),
+  /** Drops the change's objects and removes its marker. The phase stays. */
+  CLEAN_UP(null);
 
-  private final ShardPhase targetPhase;
+  private final @Nullable ShardPhase targetPhase;
 
-  ShardAction(ShardPhase targetPhase) {
+  ShardAction(@Nullable ShardPhase targetPhase) {
     this.targetPhase = targetPhase;
   }
 
-  public ShardPhase getTargetPhase() {
-    return targetPhase;
+  /** Returns the stored phase after this action has run in {@code phase}. */
+  public ShardPhase getTargetPhase(ShardPhase phase) {
+    return targetPhase == null ? phase : targetPhase;
+  }
+
+  /** Returns whether the action brings a change closer to its vote. */
+  public boolean precedesVote() {
+    return this == BEGIN || this == DRAIN || this == PREPARE;
   }
 
   /** Returns whether the transition is legal from {@code phase}. READY is stored as COPYING. */
@@ -26,7 +40,8 @@ public enum ShardAction {
     return switch (this) {
       case BEGIN -> phase == ShardPhase.IDLE;
       case DRAIN, PREPARE -> phase == ShardPhase.COPYING || phase == ShardPhase.READY;
-      case SWAP -> phase == ShardPhase.PREPARED;
+      case CLEAN_UP -> phase == ShardPhase.COMMITTED || phase == ShardPhase.ABORTED;
+      case WITHDRAW, SWAP -> phase == ShardPhase.PREPARED;
       case ROLL_BACK -> phase != ShardPhase.COMMITTED && phase != ShardPhase.ABORTED;
     };
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Polling;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.metadata.ChangeCommand;
@@ -13,6 +14,7 @@ import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.rpc.NodeHealth;
 import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.SqlException;
@@ -158,6 +160,24 @@ public final class ChangeClient {
       return ChangeStatus.ofUnknown(changeId, failure);
     }
     return readStatus(changeId, quorumTimeout);
+  }
+
+  /**
+   * Adds to the status of a decided change the shards that answer and cannot apply the decision.
+   */
+  public ChangeStatus addBlockedOperations(ChangeStatus status) {
+    if (!status.isFinal()) {
+      return status;
+    }
+    return status.withObservations(
+        status.percent(),
+        rpc
+            .collectReplies(
+                rpc.getCluster().getNodes(NodeRole.SHARD), NodeHealth.METHOD, "", PROGRESS_TIMEOUT)
+            .stream()
+            .flatMap(health -> health.blocked().stream())
+            .filter(blocked -> blocked.changeId().equals(status.id()))
+            .toList());
   }
 
   /** Returns the newest {@code limit} changes, newest first. */

@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangeProgress;
@@ -8,6 +9,7 @@ import dev.lockstep.core.model.Decision;
 import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.TimelineEvent;
+import dev.lockstep.core.participant.BlockedOperation;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitingFor what a running change needs for its next transition
  * @param submittedAt an ISO 8601 instant, as is {@code decidedAt}
  * @param progress null unless the change is running and a coordinator answered
+ * @param blocked the shards that cannot apply the decision; empty unless they were asked
  */
 public record ChangeStatus(
     @Nullable String id,
@@ -35,7 +38,8 @@ public record ChangeStatus(
     @Nullable String decidedAt,
     @Nullable ChangeControls controls,
     @Nullable ChangeProgress progress,
-    List<TimelineEvent> events) {
+    List<TimelineEvent> events,
+    @OptionalField List<BlockedOperation> blocked) {
 
   /** Returns the status UNKNOWN; {@code changeId} is null if the newest change was requested. */
   public static ChangeStatus ofUnknown(
@@ -55,6 +59,7 @@ public record ChangeStatus(
         null,
         null,
         null,
+        List.of(),
         List.of());
   }
 
@@ -77,10 +82,15 @@ public record ChangeStatus(
         decision == null ? null : Instant.ofEpochMilli(decision.timestampMillis()).toString(),
         change.controls(),
         progress,
-        change.events());
+        change.events(),
+        List.of());
   }
 
   ChangeStatus withPercent(double newPercent) {
+    return withObservations(newPercent, blocked);
+  }
+
+  ChangeStatus withObservations(double newPercent, List<BlockedOperation> newBlocked) {
     return new ChangeStatus(
         id,
         table,
@@ -96,7 +106,8 @@ public record ChangeStatus(
         decidedAt,
         controls,
         progress,
-        events);
+        events,
+        newBlocked);
   }
 
   public boolean isFinal() {

@@ -8,6 +8,7 @@ import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
 
@@ -24,14 +25,17 @@ public final class MonitoringServer implements AutoCloseable {
                 ProcessHandle.current().pid(),
                 node instanceof LeaderCandidate candidate && candidate.isLeader(),
                 context.dataDirectory().toString(),
-                node instanceof LeaderCandidate candidate ? candidate.findProblem() : null);
+                node instanceof LeaderCandidate candidate ? candidate.findProblem() : null,
+                node instanceof BlockedOperationSource source
+                    ? source.listBlockedOperations()
+                    : List.of());
     server = HttpServer.create(context.node().getBindAddress(context.node().getHttpPort()), 0);
     server.setExecutor(Thread::startVirtualThread);
     server.createContext(
         "/health",
         exchange -> {
           try (OutputStream body = startResponse(exchange, "application/json")) {
-            body.write(Json.toBytes(health.get()));
+            body.write(Json.toBytes(health.get().redactFailures()));
           }
         });
     server.createContext(

@@ -1,12 +1,27 @@
 package dev.lockstep.rpc;
 
 import dev.lockstep.core.OptionalField;
+import dev.lockstep.core.participant.BlockedOperation;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The reply of a node that has finished starting; {@code problem} says why it does not serve. */
 public record NodeHealth(
-    long pid, boolean leader, String dataDirectory, @OptionalField @Nullable String problem) {
+    long pid,
+    boolean leader,
+    String dataDirectory,
+    @OptionalField @Nullable String problem,
+    @OptionalField List<BlockedOperation> blocked) {
   /** The request is the name of the node. */
   public static final RpcMethod<String, NodeHealth> METHOD =
       new RpcMethod<>("GetHealth", String.class, NodeHealth.class);
+
+  NodeHealth redactFailures() {
+    return new NodeHealth(
+        pid,
+        leader,
+        dataDirectory,
+        problem,
+        blocked.stream().map(BlockedOperation::redactFailure).toList());
+  }
 }

@@ -2,8 +2,10 @@ package dev.lockstep.shard;
 
 import dev.lockstep.core.failover.ReplicaState;
 import dev.lockstep.core.failover.ReplicaStatus;
+import dev.lockstep.core.participant.BlockedOperation;
 import dev.lockstep.rpc.Metrics;
 import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.shard.control.ControlService;
 import dev.lockstep.shard.primary.PrimaryLifecycle;
 import dev.lockstep.shard.primary.Replication;
 import dev.lockstep.shard.replica.HostedReplicas;
@@ -34,6 +36,24 @@ final class ShardMetrics {
         services.close();
       };
     };
+  }
+
+  void registerBlockedGauge(ControlService control) {
+    Metrics.registerGauge(
+        context.metrics(),
+        "lockstep_shard_blocked_seconds",
+        "How long a primary has been unable to apply an operation of a decided change",
+        List.of("shard", "change_id", "operation", "reason"),
+        gauge -> {
+          for (BlockedOperation blocked : control.listBlockedOperations()) {
+            gauge.call(
+                blocked.ageMillis() / 1e3,
+                Integer.toString(blocked.shardId()),
+                blocked.changeId(),
+                blocked.action().name(),
+                blocked.redactFailure().reason());
+          }
+        });
   }
 
   void registerGauges(HostedReplicas replicas) {

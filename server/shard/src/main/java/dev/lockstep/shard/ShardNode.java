@@ -1,6 +1,8 @@
 package dev.lockstep.shard;
 
 import dev.lockstep.client.MetadataClient;
+import dev.lockstep.core.participant.BlockedOperation;
+import dev.lockstep.rpc.BlockedOperationSource;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.shard.control.ControlService;
 import dev.lockstep.shard.data.DataServer;
@@ -8,9 +10,25 @@ import dev.lockstep.shard.external.ExternalShard;
 import dev.lockstep.shard.primary.PrimaryLifecycle;
 import dev.lockstep.shard.replica.HostedReplicas;
 import java.io.IOException;
+import java.util.List;
 
 /** The shard agent: its replicas, and the services that run on those that are primaries. */
 public final class ShardNode {
+  private record RunningNode(ControlService control, DataServer dataServer, AutoCloseable servers)
+      implements AutoCloseable, BlockedOperationSource {
+    @Override
+    public List<BlockedOperation> listBlockedOperations() {
+      return control.listBlockedOperations();
+    }
+
+    @Override
+    public void close() throws Exception {
+      try (dataServer) {
+        servers.close();
+      }
+    }
+  }
+
   private ShardNode() {}
 
   /** Starts the agent. Closing the result stops its PostgreSQL servers. */
@@ -18,23 +36,16 @@ public final class ShardNode {
     MetadataClient metadata = MetadataClient.createWithWitness(context);
     DataServer dataServer = new DataServer(context);
     ShardMetrics metrics = new ShardMetrics(context);
-    PrimaryLifecycle lifecycle =
-        metrics.observePrimaries(new ControlService(context, metadata, dataServer));
+    ControlService control = new ControlService(context, metadata, dataServer);
+    metrics.registerBlockedGauge(control);
+    PrimaryLifecycle lifecycle = metrics.observePrimaries(control);
     if (context.cluster().externalShards()) {
       ExternalShard external = new ExternalShard(context, metadata, lifecycle);
-      return () -> {
-        try (dataServer) {
-          external.close();
-        }
-      };
+      return new RunningNode(control, dataServer, external);
     }
     HostedReplicas replicas = HostedReplicas.start(context, metadata, lifecycle);
     metrics.registerGauges(replicas);
     dataServer.setProblemSource(replicas::findProblem);
-    return () -> {
-      try (dataServer) {
-        replicas.close();
-      }
-    };
+    return new RunningNode(control, dataServer, replicas);
   }
 }

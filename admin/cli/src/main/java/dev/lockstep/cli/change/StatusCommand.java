@@ -31,8 +31,9 @@ public final class StatusCommand extends ChangeClientCommand {
   @Override
   int runCommand(ChangeClient client) throws IOException, InterruptedException {
     ChangeStatus status =
-        submissionOptions.awaitSubmission(
-            client, resolveChangeId(client), MetadataClient.DEFAULT_TIMEOUT);
+        client.addBlockedOperations(
+            submissionOptions.awaitSubmission(
+                client, resolveChangeId(client), MetadataClient.DEFAULT_TIMEOUT));
     output.printReport(status, StatusText::printDetails);
     return status.state() == ChangeState.UNKNOWN ? EXIT_UNKNOWN : 0;
   }

@@ -27,6 +27,7 @@ final class StatusText {
     printField("table", status.table());
     printField("state", status.state().name());
     printField("reason", status.reason());
+    status.blocked().forEach(blocked -> printField("blocked", blocked.formatText()));
     status.statements().forEach(sql -> printField("statement", sql));
     printField("strategy", status.strategy() == null ? null : formatStrategy(status.strategy()));
     if (status.state() == ChangeState.RUNNING) {

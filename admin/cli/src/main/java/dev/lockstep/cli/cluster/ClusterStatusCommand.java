@@ -41,6 +41,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
           node.up() ? "up, pid " + node.pid() : "down",
           node.leader() ? ", leader" : "",
           node.problem() == null ? "" : ", " + node.problem());
+      node.blocked().forEach(blocked -> System.out.println("  " + blocked.formatText()));
     }
     for (ClusterStatus.Shard shard : status.shards()) {
       System.out.printf(

@@ -37,32 +37,43 @@ public final class StateStore implements AutoCloseable {
     runTransaction(initializer);
   }
 
+  private StateStore(StateStore original) {
+    this.source = original.source;
+  }
+
+  /** Returns a store of the same state that opens its own connection on first use. */
+  public StateStore openSibling() {
+    return new StateStore(this);
+  }
+
   /** Opens the state of a standby. */
   public static StateStore openReadOnly(ConnectionSource source) throws SQLException {
     return new StateStore(source, _ -> {});
   }
 
-  /** Reads the state. The caller ensures that no transition runs concurrently. */
+  /** Reads the state from one snapshot. */
   public StoredState readState() throws SQLException {
     return callWithConnection(
-        connection -> {
-          Map<Long, StoredTable> tables =
-              Jdbc.queryList(
-                      connection,
-                      "SELECT table_id, table_name, schema_version, adopted_namespace FROM"
-                          + " lockstep.managed_table",
-                      row ->
-                          new StoredTable(
-                              row.getLong(1), row.getString(2), row.getLong(3), row.getString(4)))
-                  .stream()
-                  .collect(Collectors.toUnmodifiableMap(StoredTable::tableId, Function.identity()));
-          List<StoredChange> changes = readChanges(connection, "marked");
-          return Jdbc.queryOne(
-              connection,
-              "SELECT epoch, catalog_version, minimum_catalog_version FROM lockstep.shard_state",
-              row ->
-                  new StoredState(row.getLong(1), row.getLong(2), row.getLong(3), tables, changes));
-        });
+        connection -> Jdbc.callInTransaction(connection, StateStore::readSnapshot));
+  }
+
+  private static StoredState readSnapshot(Connection connection) throws SQLException {
+    Jdbc.execute(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+    Map<Long, StoredTable> tables =
+        Jdbc.queryList(
+                connection,
+                "SELECT table_id, table_name, schema_version, adopted_namespace FROM"
+                    + " lockstep.managed_table",
+                row ->
+                    new StoredTable(
+                        row.getLong(1), row.getString(2), row.getLong(3), row.getString(4)))
+            .stream()
+            .collect(Collectors.toUnmodifiableMap(StoredTable::tableId, Function.identity()));
+    List<StoredChange> changes = readChanges(connection, "marked");
+    return Jdbc.queryOne(
+        connection,
+        "SELECT epoch, catalog_version, minimum_catalog_version FROM lockstep.shard_state",
+        row -> new StoredState(row.getLong(1), row.getLong(2), row.getLong(3), tables, changes));
   }
 
   /** Returns the stored phase of a change, or IDLE if the shard has no record of it. */

@@ -20,10 +20,23 @@ import org.jspecify.annotations.Nullable;
 public final class StepLog {
   private StepLog() {}
 
-  /** Locks the state row, which waits for any running transition, and returns the stored epoch. */
+  /** Locks the state row, and returns the stored epoch. */
   public static long lockState(Connection connection) throws SQLException {
     return Jdbc.queryOne(
         connection, "SELECT epoch FROM lockstep.shard_state FOR UPDATE", row -> row.getLong(1));
+  }
+
+  /** Locks the row of a table, which waits for any running transition of that table. */
+  public static void lockTable(Connection connection, long tableId) throws SQLException {
+    Jdbc.execute(
+        connection,
+        "SELECT FROM lockstep.managed_table WHERE table_id = " + tableId + " FOR NO KEY UPDATE");
+  }
+
+  /** Waits for every transaction that modifies the state. */
+  public static void lockAll(Connection connection) throws SQLException {
+    Jdbc.execute(connection, "SELECT FROM lockstep.managed_table FOR NO KEY UPDATE");
+    lockState(connection);
   }
 
   /** Checks the epoch of a coordinator's step under the row lock, stores it and audits the step. */
@@ -42,11 +55,12 @@ public final class StepLog {
   /** Audits a decision that the shard read from the metadata itself. It has no step epoch. */
   public static void admitDecision(Connection connection, String changeId, ShardAction action)
       throws SQLException {
-    lockState(connection);
     String step =
         switch (action) {
           case SWAP -> "Commit";
           case ROLL_BACK -> "Abort";
+          case WITHDRAW -> "Withdraw";
+          case CLEAN_UP -> "CleanUp";
           case BEGIN, DRAIN, PREPARE -> "Rebuild";
         };
     appendAudit(connection, changeId, step, null, null);
@@ -59,7 +73,7 @@ public final class StepLog {
     appendAudit(connection, changeId, step.getClass().getSimpleName(), step.epoch(), rejection);
   }
 
-  /** Stores the phase that {@code action} produces. The caller holds the state row's lock. */
+  /** Stores the phase that {@code action} produces. The caller holds its table's row lock. */
   public static void recordTransition(Connection connection, ShardChange change, ShardAction action)
       throws SQLException {
     ShardPhase phase =
@@ -81,7 +95,7 @@ public final class StepLog {
         ON CONFLICT (change_id) DO UPDATE SET phase = excluded.phase, record = excluded.record
         """,
         change.changeId(),
-        action.getTargetPhase().name(),
+        action.getTargetPhase(phase).name(),
         action == ShardAction.BEGIN,
         Json.toText(change));
     Intent intent = change.intent();

@@ -2,9 +2,12 @@ package dev.lockstep.postgres.state;
 
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.metadata.ShardChange;
+import dev.lockstep.core.model.SchemaRevision;
 import dev.lockstep.core.model.ShardPhase;
+import dev.lockstep.core.model.Table;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,14 @@ public record StoredState(
     long minimumCatalogVersion,
     Map<Long, StoredTable> tables,
     List<StoredChange> markedChanges) {
+  /** Returns the next committed revision that the local copy of {@code table} lacks. */
+  public Optional<SchemaRevision> findMissingRevision(Table table) {
+    StoredTable local = tables.get(table.tableId());
+    return table.history().stream()
+        .filter(revision -> local != null && revision.schemaVersion() > local.schemaVersion())
+        .findFirst();
+  }
+
   /** A managed table at its local schema version. */
   public record StoredTable(
       long tableId, String name, long schemaVersion, @Nullable String adoptedNamespace) {

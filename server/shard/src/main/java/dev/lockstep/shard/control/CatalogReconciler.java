@@ -4,6 +4,7 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.core.participant.OperationScheduler;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.ChangeExecution;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Creates and drops local tables and partitions until they match the catalog. Each table proceeds
  * by itself.
  *
+ * @param store has its own connection, because these transactions wait for table locks
  * @param unrefreshedTables the tables with a new partition that some backend may not see
  * @param indexedVersions by table id, the schema version whose index names are known to be unique
  */
@@ -38,42 +40,73 @@ record CatalogReconciler(
     StateStore store,
     PrimaryEnvironment environment,
     DataService dataService,
+    OperationScheduler scheduler,
     Set<String> unrefreshedTables,
     Map<Long, Long> indexedVersions) {
+  @FunctionalInterface
+  private interface Modification {
+    void run() throws SQLException, InterruptedException;
+  }
+
   CatalogReconciler(
-      LocalState state, StateStore store, PrimaryEnvironment environment, DataService dataService) {
-    this(state, store, environment, dataService, new HashSet<>(), new HashMap<>());
+      LocalState state,
+      StateStore store,
+      PrimaryEnvironment environment,
+      DataService dataService,
+      OperationScheduler scheduler) {
+    this(state, store, environment, dataService, scheduler, new HashSet<>(), new HashMap<>());
   }
 
   /**
-   * Applies {@code catalog} to every table, and then throws the last failure. The caller runs
-   * exclusively and has applied all decisions.
+   * Applies {@code catalog} to every table, and then throws the last failure. One thread repeats
+   * the call until the catalog is stored.
    */
   void applyCatalog(Catalog catalog) throws SQLException, InterruptedException {
     if (catalog.version() <= state.getStored().catalogVersion()) {
       return;
     }
-    List<LocalState.Operation> operations = new ArrayList<>();
+    // The previous call may have lost the reply to a commit.
+    state.reloadState();
+    boolean lacksRevision =
+        catalog.tables().stream()
+            .anyMatch(table -> state.getStored().findMissingRevision(table).isPresent());
+    List<Modification> operations = new ArrayList<>();
     for (StoredTable stored : state.getStored().tables().values()) {
       if (catalog.findTable(stored.tableId()).isEmpty()) {
-        operations.add(() -> state.applyWrite(() -> dropTable(stored, catalog.version())));
+        operations.add(
+            () -> modifyTable(stored.tableId(), () -> dropTable(stored, catalog.version())));
       }
     }
     catalog.tables().forEach(table -> operations.add(() -> applyTable(table, catalog)));
     SQLException failure = runAll(operations);
     if (failure != null) {
       throw failure;
-    } else if (!lacksRevision(catalog.tables())) {
-      state.applyWrite(
-          () ->
-              store.runTransaction(connection -> CatalogRecords.storeCatalog(connection, catalog)));
+    } else if (!lacksRevision) {
+      store.runTransaction(connection -> CatalogRecords.storeCatalog(connection, catalog));
+      state.reloadState();
     }
   }
 
-  private static @Nullable SQLException runAll(List<LocalState.Operation> operations)
+  /** Runs {@code modification}, or throws 55P03 while an operation of a change has the table. */
+  private void modifyTable(long tableId, Modification modification)
+      throws SQLException, InterruptedException {
+    if (!scheduler.tryAcquireTable(tableId)) {
+      throw new SQLException(
+          "an operation of a change is running or due on table " + tableId,
+          SqlState.LOCK_NOT_AVAILABLE);
+    }
+    try {
+      modification.run();
+      state.reloadState();
+    } finally {
+      scheduler.releaseTable(tableId);
+    }
+  }
+
+  private static @Nullable SQLException runAll(List<Modification> operations)
       throws InterruptedException {
     SQLException lastFailure = null;
-    for (LocalState.Operation operation : operations) {
+    for (Modification operation : operations) {
       try {
         operation.run();
       } catch (SQLException failure) {
@@ -85,7 +118,7 @@ record CatalogReconciler(
 
   private void applyTable(Table table, Catalog catalog) throws SQLException, InterruptedException {
     if (!state.getCatalogVersions().isApplied(table.tableId(), catalog.version())) {
-      applyPartitions(table, catalog);
+      modifyTable(table.tableId(), () -> applyPartitions(table, catalog));
     }
     StoredTable stored = state.getStored().tables().get(table.tableId());
     if (stored != null
@@ -93,10 +126,13 @@ record CatalogReconciler(
         && findRunningChange(table).isEmpty()
         && indexedVersions.getOrDefault(table.tableId(), Table.INITIAL_VERSION)
             != stored.schemaVersion()) {
-      store.runTransaction(
-          connection ->
-              new PartitionIndexNames(getDdl(table), environment.stride())
-                  .renameIndexes(connection, null));
+      modifyTable(
+          table.tableId(),
+          () ->
+              store.runTransaction(
+                  connection ->
+                      new PartitionIndexNames(getDdl(table), environment.stride())
+                          .renameIndexes(connection, null)));
       indexedVersions.put(table.tableId(), stored.schemaVersion());
     }
   }
@@ -108,10 +144,14 @@ record CatalogReconciler(
   private void applyPartitions(Table table, Catalog catalog)
       throws SQLException, InterruptedException {
     Map<Long, String> obsolete = readPartitions(table.tableId());
-    List<LocalState.Operation> creations = new ArrayList<>();
+    List<Modification> creations = new ArrayList<>();
     if (!state.getStored().tables().containsKey(table.tableId())) {
       checkNameFree(table);
-      creations.add(() -> state.applyWrite(() -> createTable(table, catalog.version())));
+      creations.add(
+          () -> {
+            createTable(table, catalog.version());
+            state.reloadState();
+          });
     }
     for (Partition partition : table.partitions()) {
       if (obsolete.remove(partition.partitionId()) == null) {
@@ -120,7 +160,7 @@ record CatalogReconciler(
     }
     SQLException dropFailure = dropPartitions(table, obsolete, catalog.version());
     SQLException creationFailure = null;
-    for (LocalState.Operation creation : creations) {
+    for (Modification creation : creations) {
       try {
         creation.run();
       } catch (SQLException failure) {
@@ -139,14 +179,13 @@ record CatalogReconciler(
       dataService.createCacheRefresh(getDdl(table).getTable()).refreshAllBackends();
       unrefreshedTables.remove(getDdl(table).getTable());
     }
-    if (!lacksRevision(List.of(table))) {
-      // A recovered catalog that omitted a served partition would make the shard drop its rows.
-      store.runTransaction(connection -> CatalogRecords.storePendingCatalog(connection, catalog));
-      state
-          .getCatalogVersions()
-          .markServable(table.tableId(), catalog.version(), failure == null, creationFailure);
-      state.signalProgress();
-    }
+
+    // A recovered catalog that omitted a served partition would make the shard drop its rows.
+    store.runTransaction(connection -> CatalogRecords.storePendingCatalog(connection, catalog));
+    state
+        .getCatalogVersions()
+        .markServable(table.tableId(), catalog.version(), failure == null, creationFailure);
+    state.signalProgress();
     if (failure != null) {
       throw failure;
     }
@@ -173,12 +212,6 @@ record CatalogReconciler(
     } catch (SQLException failure) {
       return failure;
     }
-  }
-
-  private boolean lacksRevision(List<Table> tables) {
-    return tables.stream()
-        .anyMatch(
-            table -> LostStateRebuilder.findMissingRevision(table, state.getStored()).isPresent());
   }
 
   private void createTable(Table table, long catalogVersion) throws SQLException {

@@ -179,8 +179,13 @@ final class CatalogVersions {
 
   /** Returns whether the local relations of a table equal those of {@code version}. */
   boolean isApplied(long tableId, long version) {
+    return getAppliedVersion(tableId) >= version;
+  }
+
+  /** Returns the newest version whose relations a table has, or -1 for an unknown table. */
+  long getAppliedVersion(long tableId) {
     Progress progress = tables.get(tableId);
-    return progress != null && progress.appliedVersion() >= version;
+    return progress == null ? -1 : progress.appliedVersion();
   }
 
   /** Returns whether {@code request} can be answered; {@code localTableIds} exist on the shard. */

@@ -2,6 +2,7 @@ package dev.lockstep.shard.control;
 
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.ShardMethods;
+import dev.lockstep.core.participant.BlockedOperation;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.postgres.external.ExternalDisk;
 import dev.lockstep.postgres.external.Fleet;
@@ -17,6 +18,7 @@ import dev.lockstep.shard.replica.StandbyLagMonitor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
@@ -79,6 +81,13 @@ public final class ControlService implements PrimaryLifecycle {
       store.close();
       throw failure;
     }
+  }
+
+  /** Returns the decisions that the primaries of this node cannot apply at present. */
+  public List<BlockedOperation> listBlockedOperations() {
+    return primaries.values().stream()
+        .flatMap(primary -> primary.listBlockedOperations().stream())
+        .toList();
   }
 
   private LongSupplier createDiskSampler(PrimaryContext primary) {

@@ -10,6 +10,7 @@ import dev.lockstep.core.model.PartitionProgress;
 import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.ShardReport;
+import dev.lockstep.core.participant.ObservedChange;
 import dev.lockstep.core.participant.Participant;
 import dev.lockstep.postgres.change.BuildProgress;
 import dev.lockstep.postgres.change.ChangeExecution;
@@ -34,7 +35,7 @@ final class LocalChange {
 
   private final ChangeExecution execution;
   private volatile ShardChange record;
-  private volatile ShardPhase storedPhase = ShardPhase.IDLE;
+  private volatile StoredState.StoredChange stored;
   private volatile @Nullable LeasedView sourceVersionLease;
   private volatile @Nullable OpenVote openVote;
 
@@ -46,10 +47,11 @@ final class LocalChange {
     }
   }
 
-  LocalChange(ShardChange record, ChangeEngine engine, StoredState stored) throws SQLException {
+  LocalChange(ShardChange record, ChangeEngine engine, StoredState state) throws SQLException {
     this.record = record;
+    this.stored = new StoredState.StoredChange(ShardPhase.IDLE, record);
     Intent intent = Objects.requireNonNull(record.intent());
-    StoredState.StoredTable table = stored.tables().get(intent.tableId());
+    StoredState.StoredTable table = state.tables().get(intent.tableId());
     this.execution = engine.openChange(intent, table == null ? null : table.adoptedNamespace());
   }
 
@@ -65,24 +67,41 @@ final class LocalChange {
     return Objects.requireNonNull(record.intent());
   }
 
-  void setStoredPhase(ShardPhase phase) {
-    storedPhase = phase;
+  void setStoredChange(StoredState.StoredChange change) {
+    stored = change;
+  }
+
+  ObservedChange observeChange(boolean coveredByView) {
+    StoredState.StoredChange current = stored;
+    Intent intent = getIntent();
+    return new ObservedChange(
+        intent.changeId(),
+        intent.tableId(),
+        intent.sourceVersion(),
+        getPhase(current),
+        current.phase() != ShardPhase.IDLE,
+        current.record().voteAttempt(),
+        coveredByView);
+  }
+
+  ShardPhase getPhase() {
+    return getPhase(stored);
   }
 
   /** Returns the stored phase, or READY while a COPYING change could prepare. */
-  ShardPhase getPhase() {
-    ShardPhase phase = storedPhase;
+  private ShardPhase getPhase(StoredState.StoredChange current) {
+    ShardPhase phase = current.phase();
     return phase == ShardPhase.COPYING && execution.getProgress().ready()
         ? ShardPhase.READY
         : phase;
   }
 
   boolean isPrepared() {
-    return storedPhase == ShardPhase.PREPARED;
+    return stored.phase() == ShardPhase.PREPARED;
   }
 
   boolean isRunning() {
-    ShardPhase phase = storedPhase;
+    ShardPhase phase = stored.phase();
     return phase == ShardPhase.COPYING || phase == ShardPhase.PREPARED;
   }
 
@@ -124,7 +143,10 @@ final class LocalChange {
     sourceVersionLease = null;
   }
 
-  ShardReport buildReport(ShardPhase phase) {
+  /** {@code operationDelay} describes what delays the change's current operation. */
+  ShardReport buildReport(@Nullable String operationDelay) {
+    StoredState.StoredChange current = stored;
+    ShardPhase phase = getPhase(current);
     BuildProgress progress = execution.getProgress();
     BuildProgress.Failure failure = progress.failure();
     // A yes vote is final.
@@ -137,11 +159,12 @@ final class LocalChange {
         failure != null && votesNo
             ? AbortReasons.formatReason(failure.message(), failure.sqlState())
             : null,
-        progress.waitingFor(),
+        operationDelay != null ? operationDelay : progress.waitingFor(),
         intent.partitions().stream()
             .map(partition -> describePartition(partition, progress))
             .toList(),
-        execution.requiresDrain());
+        execution.requiresDrain(),
+        current.record().voteAttempt());
   }
 
   private static PartitionProgress describePartition(Partition partition, BuildProgress progress) {

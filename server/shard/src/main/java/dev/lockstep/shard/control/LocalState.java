@@ -2,6 +2,7 @@ package dev.lockstep.shard.control;
 
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.ShardPhase;
+import dev.lockstep.core.participant.ObservedTable;
 import dev.lockstep.postgres.change.engine.ChangeEngine;
 import dev.lockstep.postgres.state.StateStore;
 import dev.lockstep.postgres.state.StepLog;
@@ -14,40 +15,30 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 
 /**
  * The in-memory image of a primary's durable state. Only a read of the database modifies it, so a
- * commit with an unknown outcome cannot make the two diverge. Writers are serialized, and readers
- * never block.
+ * commit with an unknown outcome cannot make the two diverge. Thread-safe; readers never block.
  */
 final class LocalState {
-  /** Work that may modify the durable state. */
-  @FunctionalInterface
-  interface Operation {
-    void run() throws SQLException, InterruptedException;
-  }
-
   private final StateStore store;
   private final ChangeEngine engine;
-  private final ReentrantLock writerLock = new ReentrantLock(true);
+
   private final Object progressMonitor = new Object();
   private final Map<String, LocalChange> changes = new ConcurrentHashMap<>();
   private final CatalogVersions catalogVersions;
   private volatile StoredState stored;
   private volatile List<String> liveNamespaces = List.of();
 
-  private boolean inDoubt;
-
   LocalState(StateStore store, ChangeEngine engine) throws SQLException {
     this.store = store;
     this.engine = engine;
     // A transaction of the previous agent process may still be committing.
-    store.runTransaction(StepLog::lockState);
+    store.runTransaction(StepLog::lockAll);
     this.stored = store.readState();
     this.catalogVersions = new CatalogVersions(stored, store.readCatalog());
-    publishState(stored);
+    reloadState();
   }
 
   StoredState getStored() {
@@ -60,6 +51,12 @@ final class LocalState {
 
   CatalogVersions getCatalogVersions() {
     return catalogVersions;
+  }
+
+  ObservedTable observeTable(long tableId) {
+    StoredState.StoredTable table = stored.tables().get(tableId);
+    return new ObservedTable(
+        table == null ? 0 : table.schemaVersion(), catalogVersions.getAppliedVersion(tableId));
   }
 
   /** Returns a live view of the open changes. */
@@ -90,30 +87,6 @@ final class LocalState {
     return change == null ? store.readPhase(changeId) : change.getPhase();
   }
 
-  /** Runs {@code operation} with no other writer, on an image that equals the database. */
-  void runExclusively(Operation operation) throws SQLException, InterruptedException {
-    writerLock.lockInterruptibly();
-    try {
-      if (inDoubt) {
-        store.runTransaction(StepLog::lockState);
-        publishState(store.readState());
-      }
-      operation.run();
-    } finally {
-      writerLock.unlock();
-    }
-  }
-
-  /** Runs a durable write and publishes its effect; after a failure the next writer does. */
-  void applyWrite(Operation write) throws SQLException, InterruptedException {
-    runExclusively(
-        () -> {
-          inDoubt = true;
-          write.run();
-          publishState(store.readState());
-        });
-  }
-
   /** Waits until {@code condition} holds or {@code timeout} elapses, and returns the condition. */
   boolean awaitCondition(BooleanSupplier condition, Duration timeout) throws InterruptedException {
     long deadline = System.nanoTime() + timeout.toNanos();
@@ -131,8 +104,12 @@ final class LocalState {
     }
   }
 
-  /** Publishes schema versions before phases; {@link VersionAuthority} reads in reverse order. */
-  private void publishState(StoredState state) throws SQLException {
+  /**
+   * Reads the database. It publishes schema versions before phases; {@link VersionAuthority} reads
+   * in reverse order.
+   */
+  synchronized void reloadState() throws SQLException {
+    StoredState state = store.readState();
     liveNamespaces =
         state.tables().values().stream()
             .map(StoredState.StoredTable::getNamespace)
@@ -141,9 +118,9 @@ final class LocalState {
             .toList();
     stored = state;
     for (StoredState.StoredChange change : state.markedChanges()) {
-      openChange(change.record()).setStoredPhase(change.phase());
+      openChange(change.record()).setStoredChange(change);
     }
-    inDoubt = false;
+
     signalProgress();
   }
 }

@@ -11,6 +11,7 @@ import dev.lockstep.client.ShardMethods.ValidateRequest;
 import dev.lockstep.client.ShardMethods.ValidateResult;
 import dev.lockstep.client.ShardMethods.Validated;
 import dev.lockstep.core.SqlState;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.engine.ChangeEngine;
@@ -18,6 +19,8 @@ import dev.lockstep.postgres.state.StoredState.StoredTable;
 import dev.lockstep.postgres.table.TableValidator;
 import dev.lockstep.sql.SqlException;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /** Answers the requests that validate DDL without effect. Thread-safe. */
 record PreflightHandler(
@@ -25,7 +28,9 @@ record PreflightHandler(
     ChangeEngine engine,
     LocalState state,
     ViewReader views,
-    StepHandler steps) {
+    OperationDispatcher dispatcher) {
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(4);
+
   PlanResult planChange(PlanRequest request) throws SQLException, InterruptedException {
     StoredTable table = resolveTable(request.tableId(), request.sourceVersion());
     if (table.schemaVersion() != request.sourceVersion()) {
@@ -80,12 +85,16 @@ record PreflightHandler(
   /** Returns the local table, after catching up if it is missing or below {@code minVersion}. */
   private StoredTable resolveTable(long tableId, long minVersion)
       throws SQLException, InterruptedException {
-    StoredTable table = state.getStored().tables().get(tableId);
-    if (table == null || table.schemaVersion() < minVersion) {
+    BooleanSupplier isCurrent =
+        () ->
+            state.observeTable(tableId).schemaVersion()
+                >= Math.max(minVersion, Table.INITIAL_VERSION);
+    if (!isCurrent.getAsBoolean()) {
       views.refreshView();
-      steps.followMetadata();
-      table = state.getStored().tables().get(tableId);
+      dispatcher.triggerRound();
+      state.awaitCondition(isCurrent, CATCH_UP_TIMEOUT);
     }
+    StoredTable table = state.getStored().tables().get(tableId);
     if (table == null) {
       throw new SQLException(
           "the table with id " + tableId + " does not exist", SqlState.UNDEFINED_TABLE);

@@ -4,11 +4,14 @@ import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.core.metadata.ChangeCommand;
+import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.ProtocolTimeouts;
-import dev.lockstep.core.model.ShardPhase;
+import dev.lockstep.core.participant.BlockedOperation;
+import dev.lockstep.core.participant.OperationScheduler;
 import dev.lockstep.postgres.change.AutovacuumCanceller;
 import dev.lockstep.postgres.change.engine.ChangeEngine;
 import dev.lockstep.postgres.server.PostgresLogin;
+import dev.lockstep.postgres.state.CatalogRecords;
 import dev.lockstep.postgres.state.StateStore;
 import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.shard.data.DataServer;
@@ -26,19 +29,21 @@ import org.jspecify.annotations.Nullable;
 final class ShardPrimary implements AutoCloseable {
   private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(500);
   private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(1);
+
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(5);
 
   private final StateStore store;
+  private final StateStore catalogStore;
   private final LocalState state;
   private final @Nullable PartitionFollower partitionFollower;
+  private final ViewReader views;
   private final VersionAuthority authority;
   private final DataService dataService;
   private final StepHandler steps;
   private final PreflightHandler preflight;
   private final PeriodicTask leaseRenewal;
-  private final PeriodicTask follower;
-  private final PeriodicTask cleanup;
+  private final OperationScheduler scheduler;
+  private final OperationDispatcher dispatcher;
   private final @Nullable AutovacuumCanceller canceller;
 
   ShardPrimary(
@@ -52,7 +57,7 @@ final class ShardPrimary implements AutoCloseable {
     ChangeEngine engine = new ChangeEngine(environment);
     this.store = store;
     state = new LocalState(store, engine);
-    ViewReader views = new ViewReader(metadata, primary, state);
+    views = new ViewReader(metadata, primary, state);
     leaseRenewal =
         new PeriodicTask(
             name + " lease renewal", RENEWAL_INTERVAL, () -> renewLease(views, metadata));
@@ -61,18 +66,16 @@ final class ShardPrimary implements AutoCloseable {
         new VersionAuthority(
             state, views, primary.replication(), leaseRenewal::trigger, partitionFollower);
     dataService = dataServer.startService(primary, authority, environment.latencyMonitor());
-    steps =
-        new StepHandler(
-            primary,
-            state,
-            store,
+    scheduler = new OperationScheduler(primary.shardId());
+    catalogStore = store.openSibling();
+    dispatcher =
+        new OperationDispatcher(
+            new OperationExecutor(
+                primary.shardId(), state, store, scheduler, dataService::getSwapGate),
             views,
-            new TransitionRunner(primary.shardId(), state, store, dataService::getSwapGate),
-            new CatalogReconciler(state, store, environment, dataService));
-    preflight = new PreflightHandler(environment, engine, state, views, steps);
-    follower =
-        new PeriodicTask(name + " metadata follower", Duration.ofMinutes(1), steps::followMetadata);
-    cleanup = new PeriodicTask(name + " cleanup", CLEANUP_INTERVAL, this::cleanUpEndedChanges);
+            new CatalogReconciler(state, catalogStore, environment, dataService, scheduler));
+    steps = new StepHandler(primary, state, store, views, scheduler, dispatcher);
+    preflight = new PreflightHandler(environment, engine, state, views, dispatcher);
     PostgresLogin superuser = primary.superuserLogin();
     canceller =
         superuser == null
@@ -86,7 +89,8 @@ final class ShardPrimary implements AutoCloseable {
                             .findLatest()
                             .filter(leased -> leased.view().catalog() != null)
                             .isPresent());
-    List.of(leaseRenewal, follower, cleanup).forEach(PeriodicTask::start);
+    dispatcher.startDispatching();
+    leaseRenewal.start();
     if (partitionFollower != null) {
       partitionFollower.startPolling();
     }
@@ -127,15 +131,22 @@ final class ShardPrimary implements AutoCloseable {
         partitionFollower == null ? List.of() : partitionFollower.followPartitions());
   }
 
+  List<BlockedOperation> listBlockedOperations() {
+    return scheduler.listBlockedOperations(OperationDispatcher.getMonotonicMillis());
+  }
+
+  /** A COMMIT that the primary has read must be in the export, because its swap may still run. */
   ShardMethods.ExportedState exportState() throws SQLException, InterruptedException {
-    steps.followMetadata();
+    Catalog catalog = views.findLatest().map(leased -> leased.view().catalog()).orElse(null);
+    if (catalog != null) {
+      store.runTransaction(connection -> CatalogRecords.storePendingCatalog(connection, catalog));
+    }
     return StateExporter.exportState(store);
   }
 
-  /** The follower has its own thread, so that a slow transition cannot delay a renewal. */
   private void renewLease(ViewReader views, MetadataClient metadata) {
     views.refreshView();
-    follower.trigger();
+    dispatcher.triggerRound();
     abortAbandonedVotes(metadata);
   }
 
@@ -154,34 +165,17 @@ final class ShardPrimary implements AutoCloseable {
     }
   }
 
-  private void cleanUpEndedChanges() throws SQLException, InterruptedException {
-    SQLException lastFailure = null;
-    for (LocalChange change : state.getChanges()) {
-      ShardPhase phase = change.getPhase();
-      try {
-        if (phase == ShardPhase.COMMITTED || phase == ShardPhase.ABORTED) {
-          change.getExecution().cleanUp();
-          state.applyWrite(() -> store.clearMarker(change.getRecord().changeId()));
-          state.closeChange(change);
-        }
-      } catch (SQLException failure) {
-        lastFailure = failure;
-      }
-    }
-    if (lastFailure != null) {
-      throw lastFailure;
-    }
-  }
-
   @Override
   public void close() throws SQLException {
-    try (store;
+    try (catalogStore;
+        store;
         partitionFollower) {
       dataService.close();
       if (canceller != null) {
         canceller.close();
       }
-      List.of(leaseRenewal, follower, cleanup).forEach(PeriodicTask::close);
+      leaseRenewal.close();
+      dispatcher.close();
     } finally {
       state.getChanges().forEach(change -> change.getExecution().close());
     }

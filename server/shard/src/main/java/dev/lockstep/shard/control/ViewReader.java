@@ -4,7 +4,9 @@ import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.SharedRead;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.metadata.ShardView;
+import dev.lockstep.core.model.SchemaRevision;
 import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.shard.primary.PrimaryContext;
 import java.time.Duration;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,11 +59,22 @@ final class ViewReader {
     subscribedChangeIds.remove(changeId);
   }
 
+  /** Returns the committed changes that an adopted table lacks, according to the previous view. */
+  private Stream<String> listLostChangeIds() {
+    return findLatest().map(leased -> leased.view().catalog()).stream()
+        .flatMap(catalog -> catalog.tables().stream())
+        .filter(Table::isAdopted)
+        .flatMap(table -> state.getStored().findMissingRevision(table).stream())
+        .map(SchemaRevision::changeId);
+  }
+
   private LeasedView queryView() {
     List<String> changeIds =
-        Stream.concat(
+        Stream.of(
                 subscribedChangeIds.stream(),
-                state.getChanges().stream().map(change -> change.getRecord().changeId()))
+                state.getChanges().stream().map(change -> change.getRecord().changeId()),
+                listLostChangeIds())
+            .flatMap(Function.identity())
             .distinct()
             .toList();
     long sentNanos = System.nanoTime();

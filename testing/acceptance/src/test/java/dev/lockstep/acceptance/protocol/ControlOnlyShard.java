@@ -47,8 +47,10 @@ final class ControlOnlyShard implements AutoCloseable {
     }
     if (verdict instanceof StepVerdict.Perform(ShardAction action)) {
       phases.put(
-          changeId, action == ShardAction.BEGIN ? ShardPhase.READY : action.getTargetPhase());
-      return new StepResult.Applied(ShardReport.of(shardId, changeId, action.getTargetPhase()));
+          changeId,
+          action == ShardAction.BEGIN ? ShardPhase.READY : action.getTargetPhase(ShardPhase.IDLE));
+      return new StepResult.Applied(
+          ShardReport.of(shardId, changeId, action.getTargetPhase(ShardPhase.IDLE)));
     }
     return changeId.isEmpty()
         ? new StepResult.Fenced(step.epoch())

@@ -33,6 +33,7 @@ public final class ChangeSimulation {
     simulation.checkFinalAnswers();
     simulation.checkCoordinatorOutage();
     simulation.checkNextChangeCommits();
+    simulation.checkStalledOperation();
     simulation.checkCleanup();
   }
 
@@ -97,6 +98,13 @@ public final class ChangeSimulation {
     }
   }
 
+  private void checkStalledOperation() {
+    if (scheduler.drawBoolean(0.05)) {
+      scheduler.runFor(NodeFaults.MAX_FAULT_MILLIS);
+      new StalledOperation(cluster, scheduler).checkTableIsolation();
+    }
+  }
+
   private void checkNextChangeCommits() {
     long previousVersion = cluster.checker.getReportedVersion();
     cluster.submitChange("final");
@@ -114,8 +122,12 @@ public final class ChangeSimulation {
       boolean settled =
           scheduler.runUntil(
               () ->
-                  shard.getData().schemaVersion() == cluster.checker.getReportedVersion()
-                      && shard.getData().getRunningChangeIds().isEmpty(),
+                  cluster.tableIds.stream()
+                          .allMatch(
+                              tableId ->
+                                  shard.getData().getTable(tableId).schemaVersion()
+                                      == cluster.checker.getReportedVersion(tableId))
+                      && shard.getData().getMarkedChangeIds().isEmpty(),
               CLEANUP_TIMEOUT_MILLIS);
       checkInvariant(
           settled, "P8: a shard kept a marker or an old schema", shard.getName(), shard.getData());

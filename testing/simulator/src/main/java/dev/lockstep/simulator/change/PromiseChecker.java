@@ -31,7 +31,11 @@ final class PromiseChecker {
   private final Map<String, List<Integer>> intentShardIds = new HashMap<>();
   private final Set<Long> allocatedVersions = new HashSet<>();
   private final Set<Long> committedVersions = new HashSet<>(Set.of(Table.INITIAL_VERSION));
-  private final Map<Integer, BigInteger> acknowledgedRows = new HashMap<>();
+  private final Map<Long, Long> reportedVersions = new HashMap<>();
+
+  /** By shard id and table id. */
+  private final Map<Integer, Map<Long, BigInteger>> acknowledgedRows = new HashMap<>();
+
   private MetadataSnapshot metadata = MetadataSnapshot.EMPTY;
   private long reportedVersion = Table.INITIAL_VERSION;
 
@@ -49,6 +53,14 @@ final class PromiseChecker {
     return reportedVersion;
   }
 
+  long getReportedVersion(long tableId) {
+    return reportedVersions.getOrDefault(tableId, Table.INITIAL_VERSION);
+  }
+
+  Change getChange(String changeId) {
+    return requireNonNull(knownChanges.get(changeId));
+  }
+
   void checkMetadata(MetadataSnapshot current) {
     checkInvariant(current.changes().size() >= knownChanges.size(), "P3: a change disappeared");
     for (Change change : current.changes()) {
@@ -64,12 +76,19 @@ final class PromiseChecker {
     }
     List<Change> running =
         current.changes().stream().filter(change -> change.state() == ChangeState.RUNNING).toList();
-    checkInvariant(running.size() <= 1, "P7: several changes are running on one table", running);
-    if (!running.isEmpty() && running.getFirst().phase() == ChangePhase.VOTING) {
+    checkInvariant(
+        running.stream().map(Change::tableId).distinct().count() == running.size(),
+        "P7: several changes are running on one table",
+        running);
+    for (Change change : running) {
       checkInvariant(
-          current.catalog().equals(metadata.catalog()),
+          change.phase() != ChangePhase.VOTING
+              || current
+                  .catalog()
+                  .findTable(change.tableId())
+                  .equals(metadata.catalog().findTable(change.tableId())),
           "P1: the partition set changed during the vote",
-          running);
+          change);
     }
     current
         .activeChanges()
@@ -100,6 +119,7 @@ final class PromiseChecker {
     }
     if (change.state() == ChangeState.COMMITTED) {
       reportedVersion = Math.max(reportedVersion, change.targetVersion());
+      reportedVersions.merge(change.tableId(), change.targetVersion(), Math::max);
     }
   }
 
@@ -113,7 +133,8 @@ final class PromiseChecker {
   }
 
   void checkAction(int shardId, ShardAction action, String changeId, ShardData before) {
-    Change change = requireNonNull(knownChanges.get(changeId));
+    Change change = getChange(changeId);
+    long schemaVersion = before.getTable(change.tableId()).schemaVersion();
     switch (action) {
       case BEGIN ->
           checkInvariant(
@@ -121,7 +142,13 @@ final class PromiseChecker {
               "P8: a shard was marked without a durable intent",
               shardId,
               changeId);
-      case DRAIN, PREPARE -> {}
+      case DRAIN, PREPARE, CLEAN_UP -> {}
+      case WITHDRAW ->
+          checkInvariant(
+              !change.hasOutcome(Outcome.COMMIT),
+              "P1: a shard withdrew a vote that was counted",
+              shardId,
+              change);
       case SWAP ->
           checkInvariant(
               change.hasOutcome(Outcome.COMMIT),
@@ -136,26 +163,34 @@ final class PromiseChecker {
               change);
     }
     checkInvariant(
-        change.hasOutcome(Outcome.ABORT) || before.schemaVersion() == change.sourceVersion(),
+        change.hasOutcome(Outcome.ABORT)
+            || action == ShardAction.CLEAN_UP
+            || schemaVersion == change.sourceVersion(),
         "P1: a shard ran a change on another source version",
         shardId,
         action,
-        before.schemaVersion(),
+        schemaVersion,
         change);
   }
 
-  void recordAcknowledgedWrite(int shardId, int rowId) {
-    acknowledgedRows.merge(shardId, BigInteger.ZERO.setBit(rowId), BigInteger::or);
+  void recordAcknowledgedWrite(int shardId, long tableId, int rowId) {
+    acknowledgedRows
+        .computeIfAbsent(shardId, _ -> new HashMap<>())
+        .merge(tableId, BigInteger.ZERO.setBit(rowId), BigInteger::or);
   }
 
   void checkShardData(int shardId, ShardData data) {
-    BigInteger lostRows =
-        acknowledgedRows.getOrDefault(shardId, BigInteger.ZERO).andNot(data.liveRows());
-    checkInvariant(
-        lostRows.signum() == 0,
-        "P5: a shard lost an acknowledged row",
-        shardId,
-        lostRows.getLowestSetBit());
+    acknowledgedRows
+        .getOrDefault(shardId, Map.of())
+        .forEach(
+            (tableId, rows) -> {
+              BigInteger lostRows = rows.andNot(data.getTable(tableId).liveRows());
+              checkInvariant(
+                  lostRows.signum() == 0,
+                  "P5: a shard lost an acknowledged row",
+                  shardId,
+                  lostRows.getLowestSetBit());
+            });
   }
 
   /** Checks the versions that one statement saw on its shards. */

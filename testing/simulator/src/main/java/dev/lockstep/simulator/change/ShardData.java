@@ -1,77 +1,123 @@
 package dev.lockstep.simulator.change;
 
+import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.core.participant.Operation;
 import dev.lockstep.core.participant.ShardAction;
 import java.math.BigInteger;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * An immutable model of a shard's PostgreSQL contents. A set of rows is a bit set of row ids.
  *
  * @param markers the state of each change that the shard has seen, by change id
  */
-record ShardData(
-    long storedEpoch, long schemaVersion, BigInteger liveRows, Map<String, Marker> markers) {
-  static final ShardData INITIAL =
-      new ShardData(0, Table.INITIAL_VERSION, BigInteger.ZERO, Map.of());
+record ShardData(long storedEpoch, Map<Long, TableData> tables, Map<String, Marker> markers) {
+  static final ShardData INITIAL = new ShardData(0, Map.of(), Map.of());
 
-  /** The marker of a running change, or the tombstone of an ended one. */
-  record Marker(ShardPhase phase, long targetVersion, BigInteger shadowRows) {
-    boolean isEnded() {
-      return phase == ShardPhase.COMMITTED || phase == ShardPhase.ABORTED;
+  /** A table, with the {@code partitions} that it has in {@code catalogVersion}. */
+  record TableData(
+      long schemaVersion, BigInteger liveRows, long catalogVersion, List<Partition> partitions) {
+    static final TableData EMPTY =
+        new TableData(Table.INITIAL_VERSION, BigInteger.ZERO, 0, List.of());
+
+    TableData withRows(long newSchemaVersion, BigInteger rows) {
+      return new TableData(newSchemaVersion, rows, catalogVersion, partitions);
     }
   }
 
+  /** The marker of a change or, unless {@code marked} is set, its tombstone. */
+  record Marker(
+      long tableId, ShardPhase phase, boolean marked, int voteAttempt, BigInteger shadowRows) {
+    static final Marker NONE = new Marker(0, ShardPhase.IDLE, false, 0, BigInteger.ZERO);
+  }
+
+  TableData getTable(long tableId) {
+    return tables.getOrDefault(tableId, TableData.EMPTY);
+  }
+
   Marker getMarker(String changeId) {
-    return markers.getOrDefault(changeId, new Marker(ShardPhase.IDLE, 0, BigInteger.ZERO));
+    return markers.getOrDefault(changeId, Marker.NONE);
   }
 
-  List<String> getRunningChangeIds() {
-    return markers.keySet().stream().filter(changeId -> !getMarker(changeId).isEnded()).toList();
+  List<String> getMarkedChangeIds() {
+    return markers.keySet().stream().filter(changeId -> getMarker(changeId).marked()).toList();
   }
 
-  Optional<String> findPreparedChangeId() {
-    return markers.keySet().stream()
-        .filter(changeId -> getMarker(changeId).phase() == ShardPhase.PREPARED)
+  Optional<String> findPreparedChangeId(long tableId) {
+    return markers.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getValue().phase() == ShardPhase.PREPARED
+                    && entry.getValue().tableId() == tableId)
+        .map(Map.Entry::getKey)
         .findFirst();
   }
 
   ShardData withEpoch(long epoch) {
-    return new ShardData(Math.max(epoch, storedEpoch), schemaVersion, liveRows, markers);
+    return new ShardData(Math.max(epoch, storedEpoch), tables, markers);
+  }
+
+  ShardData withPartitions(Table table, long catalogVersion) {
+    TableData data = getTable(table.tableId());
+    return withTable(
+        table.tableId(),
+        new TableData(data.schemaVersion(), data.liveRows(), catalogVersion, table.partitions()));
   }
 
   /** Inserts a row, and mirrors it to the shadow table of a prepared change. */
-  ShardData insertRow(int rowId) {
-    ShardData updated = new ShardData(storedEpoch, schemaVersion, liveRows.setBit(rowId), markers);
-    return findPreparedChangeId()
+  ShardData insertRow(long tableId, int rowId) {
+    TableData table = getTable(tableId);
+    ShardData updated =
+        withTable(tableId, table.withRows(table.schemaVersion(), table.liveRows().setBit(rowId)));
+    return findPreparedChangeId(tableId)
         .map(
             changeId -> {
               Marker marker = getMarker(changeId);
               return updated.withMarker(
                   changeId,
                   new Marker(
-                      marker.phase(), marker.targetVersion(), marker.shadowRows().setBit(rowId)));
+                      tableId,
+                      marker.phase(),
+                      true,
+                      marker.voteAttempt(),
+                      marker.shadowRows().setBit(rowId)));
             })
         .orElse(updated);
   }
 
-  ShardData applyAction(ShardAction action, String changeId, long targetVersion) {
-    BigInteger shadowRows = action == ShardAction.PREPARE ? liveRows : BigInteger.ZERO;
+  ShardData applyOperation(Operation operation, long targetVersion, int voteAttempt) {
+    ShardAction action = operation.action();
+    TableData table = getTable(operation.tableId());
+    Marker marker = getMarker(operation.changeId());
     ShardData base =
         action == ShardAction.SWAP
-            ? new ShardData(storedEpoch, targetVersion, getMarker(changeId).shadowRows(), markers)
+            ? withTable(operation.tableId(), table.withRows(targetVersion, marker.shadowRows()))
             : this;
     return base.withMarker(
-        changeId, new Marker(action.getTargetPhase(), targetVersion, shadowRows));
+        operation.changeId(),
+        new Marker(
+            operation.tableId(),
+            action.getTargetPhase(marker.phase()),
+            action == ShardAction.BEGIN || (marker.marked() && action != ShardAction.CLEAN_UP),
+            voteAttempt,
+            action == ShardAction.PREPARE ? table.liveRows() : BigInteger.ZERO));
+  }
+
+  private ShardData withTable(long tableId, TableData table) {
+    Map<Long, TableData> updated = new TreeMap<>(tables);
+    updated.put(tableId, table);
+    return new ShardData(storedEpoch, updated, markers);
   }
 
   private ShardData withMarker(String changeId, Marker marker) {
     Map<String, Marker> updated = new LinkedHashMap<>(markers);
     updated.put(changeId, marker);
-    return new ShardData(storedEpoch, schemaVersion, liveRows, updated);
+    return new ShardData(storedEpoch, tables, updated);
   }
 }

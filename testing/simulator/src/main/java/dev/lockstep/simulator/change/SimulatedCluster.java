@@ -20,7 +20,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The nodes of one simulation, with one managed table. */
+/** The nodes of one simulation, with two managed tables. */
 final class SimulatedCluster {
   final Scheduler scheduler;
   final FaultProfile profile;
@@ -31,6 +31,7 @@ final class SimulatedCluster {
   final List<SimulatedMonitor> monitors = new ArrayList<>();
   final List<SimulatedShard> shards = new ArrayList<>();
   final List<SimulatedGateway> gateways = new ArrayList<>();
+  final List<Long> tableIds;
 
   /** For a change that must abort, the shard with a row that violates its schema. */
   final Map<String, Integer> invalidRowShardIds = new HashMap<>();
@@ -45,16 +46,23 @@ final class SimulatedCluster {
     IntStream.range(0, profile == FaultProfile.NONE ? 0 : 3)
         .forEach(index -> monitors.add(new SimulatedMonitor(this, index)));
     IntStream.range(0, shardCount).forEach(index -> shards.add(new SimulatedShard(this, index)));
-    IntStream.range(0, profile == FaultProfile.NONE ? 0 : 2)
-        .forEach(index -> gateways.add(new SimulatedGateway(this, index)));
+
     metadata.applyCommand(
         new PlacementCommand.InitializeTopology(
             shards.stream().map(shard -> List.of(shard.getName())).toList()));
-    metadata.applyCommand(
-        new CatalogCommand.CreateTable(
-            "create-table",
-            new TableDefinition("events", "", Map.of(), "day", KeyType.DATE),
-            TableSchema.EMPTY));
+    for (String name : List.of("events", "orders")) {
+      metadata.applyCommand(
+          new CatalogCommand.CreateTable(
+              "create-" + name,
+              new TableDefinition(name, "", Map.of(), "day", KeyType.DATE),
+              TableSchema.EMPTY));
+    }
+    tableIds = checker.getMetadata().catalog().tables().stream().map(Table::tableId).toList();
+    IntStream.range(0, profile == FaultProfile.NONE ? 0 : 3)
+        .forEach(
+            index ->
+                gateways.add(
+                    new SimulatedGateway(this, index, tableIds.get(index % tableIds.size()))));
   }
 
   void recoverAllNodes() {
@@ -67,7 +75,11 @@ final class SimulatedCluster {
 
   /** Submits a change with the default options, without the network. */
   void submitChange(String changeId) {
-    Table table = checker.getMetadata().catalog().tables().getFirst();
+    submitChange(changeId, tableIds.getFirst());
+  }
+
+  void submitChange(String changeId, long tableId) {
+    Table table = checker.getMetadata().catalog().findTable(tableId).orElseThrow();
     metadata.applyCommand(
         new ChangeCommand.Submit(
             changeId,

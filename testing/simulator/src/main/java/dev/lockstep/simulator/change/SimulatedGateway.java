@@ -7,20 +7,23 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /**
- * One client connection through a gateway. It issues writes and cross-shard reads, one at a time,
- * with a cached schema version that it refreshes only after a refusal.
+ * One client connection through a gateway. It issues writes and cross-shard reads of one table, one
+ * at a time, with a cached schema version that it refreshes only after a refusal.
  */
 final class SimulatedGateway extends SimulatedNode {
   private static final long STATEMENT_TIMEOUT_MILLIS = 500;
 
   private final SimulatedCluster cluster;
+  private final long tableId;
+  private long cachedCatalogVersion;
   private long cachedVersion;
   private long lastSeenVersion;
   private long previousSeenVersion;
 
-  SimulatedGateway(SimulatedCluster cluster, int index) {
+  SimulatedGateway(SimulatedCluster cluster, int index, long tableId) {
     super(cluster.scheduler, "gateway-" + index);
     this.cluster = cluster;
+    this.tableId = tableId;
   }
 
   @Override
@@ -35,7 +38,11 @@ final class SimulatedGateway extends SimulatedNode {
         this,
         new Query.GetCatalog(),
         reply -> {
-          reply.ifPresent(catalog -> cachedVersion = catalog.tables().getFirst().schemaVersion());
+          reply.ifPresent(
+              catalog -> {
+                cachedVersion = catalog.findTable(tableId).orElseThrow().schemaVersion();
+                cachedCatalogVersion = catalog.version();
+              });
           scheduleStatement();
         });
   }
@@ -48,16 +55,17 @@ final class SimulatedGateway extends SimulatedNode {
     sendStatementOfIdleGateway();
     boolean write = scheduler.drawBoolean(0.5);
     int targetCount = write ? 1 : 3;
-    long reportedVersion = cluster.checker.getReportedVersion();
+    long reportedVersion = cluster.checker.getReportedVersion(tableId);
     List<OptionalLong> replies = new ArrayList<>();
-    long requestedVersion = cachedVersion;
+    var statement =
+        new SimulatedShard.Statement(tableId, cachedVersion, cachedCatalogVersion, write);
     for (int index = 0; index < targetCount; index++) {
       SimulatedShard shard = scheduler.drawElement(cluster.shards);
       cluster.network.<OptionalLong>call(
           this,
           shard,
           STATEMENT_TIMEOUT_MILLIS,
-          reply -> shard.executeStatement(requestedVersion, write, reply),
+          reply -> shard.executeStatement(statement, reply),
           reply -> {
             replies.add(reply.orElse(OptionalLong.empty()));
             if (replies.size() == targetCount) {
@@ -69,14 +77,14 @@ final class SimulatedGateway extends SimulatedNode {
 
   /** Models a new connection through a gateway that has not noticed the latest change. */
   private void sendStatementOfIdleGateway() {
-    long requestedVersion = previousSeenVersion;
-    long reportedVersion = cluster.checker.getReportedVersion();
+    var statement = new SimulatedShard.Statement(tableId, previousSeenVersion, 0, false);
+    long reportedVersion = cluster.checker.getReportedVersion(tableId);
     SimulatedShard shard = scheduler.drawElement(cluster.shards);
     cluster.network.<OptionalLong>call(
         this,
         shard,
         STATEMENT_TIMEOUT_MILLIS,
-        reply -> shard.executeStatement(requestedVersion, false, reply),
+        reply -> shard.executeStatement(statement, reply),
         reply ->
             reply
                 .orElse(OptionalLong.empty())

@@ -33,7 +33,9 @@ final class SimulatedOperator extends SimulatedNode {
             cluster.metadata.executeQuery(
                 this,
                 new Query.GetCatalog(),
-                reply -> reply.ifPresent(catalog -> sendRequest(catalog.tables().getFirst()))));
+                reply ->
+                    reply.ifPresent(
+                        catalog -> sendRequest(scheduler.drawElement(catalog.tables())))));
   }
 
   private void sendRequest(Table table) {

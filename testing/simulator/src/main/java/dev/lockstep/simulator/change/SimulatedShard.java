@@ -1,9 +1,7 @@
 package dev.lockstep.simulator.change;
 
 import dev.lockstep.core.metadata.Query;
-import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.metadata.ShardView;
-import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.ShardReport;
@@ -15,19 +13,16 @@ import dev.lockstep.core.participant.StepVerdict;
 import dev.lockstep.core.participant.VersionGate;
 import dev.lockstep.simulator.kernel.SimulatedNode;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * A shard agent. Every protocol decision comes from the production {@link Participant} and {@link
- * VersionGate}; PostgreSQL is modelled by {@link ShardStorage}. Validation and the transaction of a
- * step are separate events, so other steps and faults interleave with them.
+ * A shard agent. Every protocol decision comes from the production {@link Participant}, {@link
+ * OperationScheduler} and {@link VersionGate}; PostgreSQL is modelled by {@link ShardStorage}.
  */
 final class SimulatedShard extends SimulatedNode {
   private static final int VIEW_INTERVAL_MILLIS = 500;
@@ -35,29 +30,37 @@ final class SimulatedShard extends SimulatedNode {
   private final SimulatedCluster cluster;
   private final int shardId;
   private final ShardStorage storage;
-  private final Set<String> readyChangeIds = new HashSet<>();
   private final Map<String, Long> leaseExpiryMillis = new HashMap<>();
+  private SimulatedExecutor executor;
   private int nextRowId;
   private long metadataBlockedUntilMillis;
+
+  /** A statement as a gateway routed it. */
+  record Statement(long tableId, long schemaVersion, long catalogVersion, boolean write) {}
 
   SimulatedShard(SimulatedCluster cluster, int shardId) {
     super(cluster.scheduler, "shard-" + shardId);
     this.cluster = cluster;
     this.shardId = shardId;
     this.storage = new ShardStorage(scheduler);
+    this.executor = new SimulatedExecutor(cluster, this, shardId);
   }
 
   ShardData getData() {
     return storage.getData();
   }
 
+  SimulatedExecutor getExecutor() {
+    return executor;
+  }
+
   @Override
   protected void initializeProcess() {
     storage.recoverAfterCrash();
     cluster.checker.checkShardData(shardId, getData());
-    readyChangeIds.clear();
     leaseExpiryMillis.clear();
-    getData().getRunningChangeIds().forEach(this::startCopy);
+    executor = new SimulatedExecutor(cluster, this, shardId);
+    getData().getMarkedChangeIds().forEach(executor::startCopy);
     scheduleTimer(
         scheduler.drawInt(VIEW_INTERVAL_MILLIS),
         () -> schedulePeriodicTimer(VIEW_INTERVAL_MILLIS, () -> readView(List.of(), _ -> {})));
@@ -80,7 +83,7 @@ final class SimulatedShard extends SimulatedNode {
                   step,
                   view,
                   getData().storedEpoch(),
-                  changeId == null ? ShardPhase.IDLE : getPhase(changeId));
+                  changeId == null ? ShardPhase.IDLE : executor.getPhase(changeId));
           if (verdict instanceof StepVerdict.Reject(StepResult result)) {
             scheduler.recordEvent(
                 result instanceof StepResult.StaleEpoch ? "step fenced" : "step refused",
@@ -88,49 +91,69 @@ final class SimulatedShard extends SimulatedNode {
                 step);
             reply.accept(result);
           } else {
-            scheduleTimer(
-                cluster.drawLockWaitMillis(),
-                () -> runStepTransaction(step, verdict, view, epochAtArrival, reply));
+            cluster.checker.checkAppliedStep(
+                shardId, step, Math.max(epochAtArrival, getData().storedEpoch()));
+            admitStep(step, verdict, view, reply);
           }
         });
   }
 
+  private void admitStep(
+      Step step, StepVerdict verdict, ShardView view, Consumer<StepResult> reply) {
+    if (step.epoch() > getData().storedEpoch()) {
+      commitData(getData().withEpoch(step.epoch()));
+    }
+    if (!(step instanceof Step.ChangeStep changeStep)) {
+      reply.accept(new StepResult.Fenced(step.epoch()));
+      return;
+    }
+    Runnable sendReply =
+        () ->
+            sendReport(
+                changeStep.changeId(), report -> reply.accept(new StepResult.Applied(report)));
+    if (verdict instanceof StepVerdict.Perform(ShardAction action)) {
+      executor.acceptStep(changeStep, action, view, sendReply);
+    } else {
+      sendReply.run();
+    }
+  }
+
   void sendReport(String changeId, Consumer<ShardReport> reply) {
-    boolean failed = readyChangeIds.contains(changeId) && cluster.hasInvalidRow(changeId, shardId);
     ShardReport report =
         new ShardReport(
             shardId,
             changeId,
-            getPhase(changeId),
-            failed ? "a row violates the new schema" : null,
+            executor.getPhase(changeId),
+            executor.hasFailed(changeId) ? "a row violates the new schema" : null,
             null,
             List.of(),
-            false);
+            false,
+            getData().getMarker(changeId).voteAttempt());
     storage.confirmReplication(this, () -> reply.accept(report));
   }
 
   /** Runs a statement, and replies with the schema version that it saw, or empty for a refusal. */
-  void executeStatement(long requestedVersion, boolean write, Consumer<OptionalLong> reply) {
-    if (checkVersion(requestedVersion) == VersionGate.Verdict.CATCH_UP) {
-      readView(List.of(), _ -> executeIfAdmitted(requestedVersion, write, reply));
+  void executeStatement(Statement statement, Consumer<OptionalLong> reply) {
+    if (checkVersions(statement) == VersionGate.Verdict.CATCH_UP) {
+      readView(List.of(), _ -> executeIfAdmitted(statement, reply));
     } else {
-      executeIfAdmitted(requestedVersion, write, reply);
+      executeIfAdmitted(statement, reply);
     }
   }
 
-  private void executeIfAdmitted(
-      long requestedVersion, boolean write, Consumer<OptionalLong> reply) {
-    OptionalLong servedVersion = OptionalLong.of(getData().schemaVersion());
-    if (checkVersion(requestedVersion) != VersionGate.Verdict.SERVE) {
+  private void executeIfAdmitted(Statement statement, Consumer<OptionalLong> reply) {
+    OptionalLong servedVersion =
+        OptionalLong.of(getData().getTable(statement.tableId()).schemaVersion());
+    if (checkVersions(statement) != VersionGate.Verdict.SERVE) {
       scheduler.incrementCounter("statement refused");
       reply.accept(OptionalLong.empty());
-    } else if (write) {
+    } else if (statement.write()) {
       int rowId = nextRowId++;
-      commit(getData().insertRow(rowId));
+      commitData(getData().insertRow(statement.tableId(), rowId));
       storage.confirmReplication(
           this,
           () -> {
-            cluster.checker.recordAcknowledgedWrite(shardId, rowId);
+            cluster.checker.recordAcknowledgedWrite(shardId, statement.tableId(), rowId);
             reply.accept(servedVersion);
           });
     } else {
@@ -138,15 +161,24 @@ final class SimulatedShard extends SimulatedNode {
     }
   }
 
-  private VersionGate.Verdict checkVersion(long requestedVersion) {
-    Optional<String> prepared = getData().findPreparedChangeId();
+  VersionGate.Verdict checkVersions(Statement statement) {
+    ShardData.TableData table = getData().getTable(statement.tableId());
+    if (statement.catalogVersion() > table.catalogVersion()) {
+      return VersionGate.Verdict.CATCH_UP;
+    }
+    Optional<String> prepared = getData().findPreparedChangeId(statement.tableId());
     boolean leaseValid =
         prepared
             .map(leaseExpiryMillis::get)
             .filter(expiry -> getMonotonicMillis() < expiry)
             .isPresent();
     return VersionGate.checkVersion(
-        requestedVersion, getData().schemaVersion(), prepared.isPresent(), leaseValid);
+        statement.schemaVersion(), table.schemaVersion(), prepared.isPresent(), leaseValid);
+  }
+
+  void commitData(ShardData data) {
+    storage.commit(data);
+    cluster.checker.checkShardData(shardId, data);
   }
 
   private void readView(List<String> additionalIds, Consumer<ShardView> callback) {
@@ -154,11 +186,16 @@ final class SimulatedShard extends SimulatedNode {
       return;
     }
     long sentAtMillis = getMonotonicMillis();
-    List<String> runningIds = getData().getRunningChangeIds();
-    List<String> requestedIds = Stream.concat(runningIds.stream(), additionalIds.stream()).toList();
+    List<String> requestedIds =
+        Stream.concat(getData().getMarkedChangeIds().stream(), additionalIds.stream()).toList();
+    long catalogVersion =
+        cluster.tableIds.stream()
+            .mapToLong(tableId -> getData().getTable(tableId).catalogVersion())
+            .min()
+            .orElseThrow();
     cluster.metadata.executeQuery(
         this,
-        new Query.GetShardView(shardId, requestedIds),
+        new Query.GetShardView(shardId, requestedIds, catalogVersion),
         reply ->
             reply.ifPresent(
                 view -> {
@@ -170,82 +207,8 @@ final class SimulatedShard extends SimulatedNode {
                           Math::max);
                     }
                   }
-                  for (String changeId : runningIds) {
-                    Participant.followDecision(changeId, view, getPhase(changeId))
-                        .ifPresent(
-                            action ->
-                                scheduleTimer(
-                                    cluster.drawLockWaitMillis(),
-                                    () -> applyAction(action, changeId, view)));
-                  }
+                  executor.observeView(view, requestedIds);
                   callback.accept(view);
                 }));
-  }
-
-  private void runStepTransaction(
-      Step step,
-      StepVerdict verdict,
-      ShardView view,
-      long epochAtArrival,
-      Consumer<StepResult> reply) {
-    if (Participant.isFenced(step.epoch(), getData().storedEpoch())) {
-      scheduler.recordEvent("step fenced in transaction", shardId, step);
-      reply.accept(new StepResult.StaleEpoch(getData().storedEpoch()));
-      return;
-    }
-    cluster.checker.checkAppliedStep(
-        shardId, step, Math.max(epochAtArrival, getData().storedEpoch()));
-    commit(getData().withEpoch(step.epoch()));
-    if (!(step instanceof Step.ChangeStep changeStep)) {
-      reply.accept(new StepResult.Fenced(step.epoch()));
-      return;
-    }
-    if (verdict instanceof StepVerdict.Perform(ShardAction action)) {
-      if (action == ShardAction.BEGIN || action == ShardAction.PREPARE) {
-        applyDecisions(view);
-      }
-      applyAction(action, changeStep.changeId(), view);
-    }
-    sendReport(changeStep.changeId(), report -> reply.accept(new StepResult.Applied(report)));
-  }
-
-  /** As in the agent, earlier changes end before a later one begins or prepares. */
-  private void applyDecisions(ShardView view) {
-    for (ShardChange change : view.changes()) {
-      Participant.followDecision(change.changeId(), view, getPhase(change.changeId()))
-          .ifPresent(action -> applyAction(action, change.changeId(), view));
-    }
-  }
-
-  private void applyAction(ShardAction action, String changeId, ShardView view) {
-    if (!action.isLegalFrom(getData().getMarker(changeId).phase())) {
-      return;
-    }
-    scheduler.recordEvent(action.name(), shardId, changeId);
-    long targetVersion =
-        view.findChange(changeId).map(ShardChange::intent).map(Intent::targetVersion).orElse(0L);
-    cluster.checker.checkAction(shardId, action, changeId, getData());
-    commit(getData().applyAction(action, changeId, targetVersion));
-    if (action == ShardAction.BEGIN) {
-      startCopy(changeId);
-    }
-  }
-
-  private void commit(ShardData data) {
-    storage.commit(data);
-    cluster.checker.checkShardData(shardId, data);
-  }
-
-  private void startCopy(String changeId) {
-    scheduleTimer(cluster.drawCopyMillis(), () -> readyChangeIds.add(changeId));
-  }
-
-  private ShardPhase getPhase(String changeId) {
-    ShardPhase stored = getData().getMarker(changeId).phase();
-    return stored == ShardPhase.COPYING
-            && readyChangeIds.contains(changeId)
-            && !cluster.hasInvalidRow(changeId, shardId)
-        ? ShardPhase.READY
-        : stored;
   }
 }

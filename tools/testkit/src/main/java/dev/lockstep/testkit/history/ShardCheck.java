@@ -69,7 +69,15 @@ record ShardCheck(History history, List<Violation> violations) {
     Map<String, List<String>> stepsById = new HashMap<>();
     for (AppliedStep step : shard.steps()) {
       if (!step.name().equals("Fence")) {
-        stepsById.computeIfAbsent(step.changeId(), _ -> new ArrayList<>()).add(step.name());
+        List<String> steps = stepsById.computeIfAbsent(step.changeId(), _ -> new ArrayList<>());
+        // A withdrawal cancels the vote that directly precedes it.
+        if (step.name().equals("Withdraw")
+            && !steps.isEmpty()
+            && steps.getLast().equals("Prepare")) {
+          steps.removeLast();
+        } else {
+          steps.add(step.name());
+        }
       }
     }
     for (ChangeReply outcome : outcomes) {

@@ -1,0 +1,94 @@
+package dev.lockstep.core.participant;
+
+import dev.lockstep.core.metadata.ShardChange;
+import dev.lockstep.core.metadata.ShardView;
+import dev.lockstep.core.model.ShardPhase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the operations of one table on one shard, as a pure function of its stored state, the
+ * metadata and the accepted steps. Recovery is therefore the normal path.
+ *
+ * <pre>
+ * IDLE -BEGIN-&gt; COPYING -DRAIN-&gt; COPYING -PREPARE-&gt; PREPARED -SWAP-&gt; COMMITTED -CLEAN_UP
+ *               COPYING &lt;-WITHDRAW- PREPARED
+ * IDLE, COPYING or PREPARED -ROLL_BACK-&gt; ABORTED -CLEAN_UP
+ * </pre>
+ */
+final class TablePlanner {
+  private TablePlanner() {}
+
+  /**
+   * Returns the cleanups that are due, and at most one other operation.
+   *
+   * @param steps the accepted steps, by change id
+   */
+  static List<Operation> planOperations(
+      ObservedTable table,
+      List<ObservedChange> changes,
+      ShardView view,
+      Map<String, AcceptedStep> steps) {
+    List<Operation> operations = new ArrayList<>();
+    Operation transition = null;
+    for (ObservedChange change : changes) {
+      ShardAction action = planAction(table, changes, change, view, steps.get(change.changeId()));
+      if (action == ShardAction.CLEAN_UP) {
+        operations.add(new Operation(change.changeId(), change.tableId(), action));
+      } else if (action != null && (transition == null || change.isRunning())) {
+        transition = new Operation(change.changeId(), change.tableId(), action);
+      }
+    }
+    if (transition != null) {
+      operations.add(transition);
+    }
+    return operations;
+  }
+
+  private static @Nullable ShardAction planAction(
+      ObservedTable table,
+      List<ObservedChange> changes,
+      ObservedChange change,
+      ShardView view,
+      @Nullable AcceptedStep step) {
+    if (change.marked() && !change.isRunning()) {
+      return ShardAction.CLEAN_UP;
+    }
+    if (!change.coveredByView()) {
+      return null;
+    }
+    Optional<ShardAction> decided =
+        Participant.followDecision(change.changeId(), view, change.phase());
+    ShardChange record = view.findChange(change.changeId()).orElse(null);
+    if (decided.isPresent() || record == null) {
+      return decided.orElse(null);
+    }
+    if (change.phase() == ShardPhase.PREPARED && change.voteAttempt() < record.voteAttempt()) {
+      return ShardAction.WITHDRAW;
+    }
+    // Earlier changes must have ended, and the partitions must be those of the catalog.
+    if (table.schemaVersion() != change.sourceVersion()
+        || changes.stream().anyMatch(other -> other.isRunning() && !other.equals(change))) {
+      return null;
+    }
+    if (record.decision() != null) {
+      return table.catalogVersion() >= view.catalogVersion() ? planRebuild(change.phase()) : null;
+    }
+    return step != null && table.catalogVersion() >= step.catalogVersion() ? step.action() : null;
+  }
+
+  /**
+   * Repeats a committed change that an external server has lost in a failover to an asynchronous
+   * standby. The COMMIT is the only authority that these operations need.
+   */
+  private static @Nullable ShardAction planRebuild(ShardPhase phase) {
+    return switch (phase) {
+      case IDLE -> ShardAction.BEGIN;
+      case COPYING, READY -> ShardAction.PREPARE;
+      case PREPARED, COMMITTED, ABORTED -> null;
+    };
+  }
+}

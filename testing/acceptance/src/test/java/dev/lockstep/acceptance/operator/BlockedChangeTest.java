@@ -1,0 +1,200 @@
+package dev.lockstep.acceptance.operator;
+
+import static dev.lockstep.acceptance.operator.OperatorFixture.POLLING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.common.NodeConfig;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.Strategy;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.TableLayout;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Operations that fail, block or run long on a real agent, and what an operator sees of them. */
+class BlockedChangeTest {
+  private static final int ROW_COUNT = 150_000;
+
+  @AutoClose private static OperatorFixture fixture;
+  @AutoClose private static Connection gateway;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    fixture = OperatorFixture.startCluster(1);
+    gateway = fixture.cluster().connectToGateway();
+    createTable("unrelated");
+  }
+
+  @Test
+  void failingSwapIsReportedAndDelaysNoOtherTable() throws Exception {
+    createTable("failing");
+    Jdbc.execute(gateway, "CREATE TABLE unsharded (id int)");
+    fixture.submitCopy("failing", "ALTER TABLE failing ADD note text", "--postpone");
+    fixture.waitUntilBlockedOn("failing", "the cutover command");
+    String retiredNamespace = readLayout("failing").retiredNamespace();
+    try (Connection shard = fixture.cluster().connectToShard(0)) {
+      Jdbc.execute(shard, "CREATE SCHEMA " + retiredNamespace);
+      fixture.runCli(0, "cutover", "failing");
+      fixture.runCli(0, "wait", "failing");
+
+      changeUnrelatedTable("during_swap");
+      assertThat(Jdbc.update(gateway, "INSERT INTO unsharded VALUES (1)")).isEqualTo(1);
+      for (String command : List.of("status failing", "cluster status")) {
+        assertThat(fixture.runCli(0, command.split(" ", -1)).stdout())
+            .contains("shard 0 BLOCKED", "SWAP of failing", retiredNamespace, "already exists");
+      }
+      assertThat(readEndpoint("health"))
+          .contains("failing", "SWAP", "SQLSTATE 42P06")
+          .doesNotContain("already exists");
+      assertThat(readEndpoint("metrics"))
+          .containsPattern("lockstep_shard_blocked_seconds.change_id=.failing.*SWAP.*42P06");
+
+      Jdbc.execute(shard, "DROP SCHEMA " + retiredNamespace);
+    }
+    assertThat(queryNumber(gateway, "SELECT count(*) FROM failing WHERE note IS NULL"))
+        .isEqualTo(ROW_COUNT);
+    POLLING.untilAsserted(() -> assertThat(readEndpoint("health")).doesNotContain("failing"));
+  }
+
+  @Test
+  void beginOutlastsTheShardTimeoutAndATakeover() throws Exception {
+    createTable("slow");
+    try (Connection shard = fixture.cluster().connectToShard(0)) {
+      // Begin waits for this uncommitted row when it writes its own.
+      Jdbc.execute(
+          shard, "BEGIN; INSERT INTO lockstep.change_state VALUES ('slow', '', false, '{}')");
+      fixture.submitCopy("slow", "ALTER TABLE slow ADD note text", "--shard-timeout=5s");
+
+      changeUnrelatedTable("during_begin");
+      long epoch = fixture.forceTakeover();
+      POLLING
+          .during(Duration.ofSeconds(10))
+          .until(() -> fixture.readStatus("slow").state() == ChangeState.RUNNING);
+      assertThat(fixture.readStatus("slow").waitingFor()).contains("shard 0", "BEGIN");
+      Jdbc.execute(shard, "ROLLBACK");
+
+      fixture.runCli(0, "wait", "slow");
+      assertThat(
+              Jdbc.queryList(
+                  shard,
+                  "SELECT step_epoch FROM lockstep.step_audit WHERE applied AND change_id = 'slow'"
+                      + " AND step = 'Begin'",
+                  row -> row.getLong(1)))
+          .containsExactly(epoch);
+    }
+  }
+
+  @Test
+  void wraparoundVacuumDoesNotBlockTheSwap() throws Exception {
+    createTable("vacuumed");
+    try (Connection shard = fixture.cluster().connectToShard(0)) {
+      String partition =
+          Jdbc.queryOne(
+              shard,
+              "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relname ~ '^vacuumed_'",
+              row -> row.getString(1));
+      Jdbc.execute(
+          shard,
+          """
+          ALTER TABLE %s SET (autovacuum_enabled = false, autovacuum_freeze_max_age = 100000,
+            autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1)
+          """
+              .formatted(partition));
+      Jdbc.execute(
+          shard,
+          """
+          CREATE TEMPORARY TABLE consumed_ids () ON COMMIT DROP;
+          DO 'BEGIN FOR i IN 1..110000 LOOP
+            BEGIN INSERT INTO consumed_ids DEFAULT VALUES; EXCEPTION WHEN division_by_zero THEN END;
+          END LOOP; END'
+          """);
+      POLLING.until(
+          () ->
+              queryNumber(
+                      shard,
+                      "SELECT count(*) FROM pg_stat_activity WHERE query LIKE"
+                          + " 'autovacuum%vacuumed%wraparound)'")
+                  == 1);
+    }
+
+    fixture.runCli(0, "alter", "-c", "ALTER TABLE vacuumed ADD note text");
+
+    assertThat(queryNumber(gateway, "SELECT count(*) FROM vacuumed WHERE note IS NULL"))
+        .isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void validationIsPlannedAndReportedAsACopy() throws Exception {
+    createTable("validated");
+    Jdbc.execute(gateway, "ALTER TABLE validated ADD CONSTRAINT positive CHECK (id > 0) NOT VALID");
+    String sql = "ALTER TABLE validated VALIDATE CONSTRAINT positive";
+
+    assertThat(fixture.runCli(0, "alter", "--dry-run", "-c", sql).stdout())
+        .containsPattern("strategy +copy.*reads every row");
+    assertThat(fixture.runCli(2, "alter", "--dry-run", "--strategy=in-place", "-c", sql).stderr())
+        .contains("reads every row");
+    fixture.runCli(0, "alter", "--id=validation", "-c", sql);
+
+    assertThat(fixture.readStatus("validation").strategy()).isEqualTo(Strategy.COPY);
+  }
+
+  private static void createTable(String name) throws SQLException {
+    Jdbc.execute(
+        gateway,
+        "CREATE TABLE %s (day int, id int, PRIMARY KEY (day, id)) PARTITION BY RANGE (day)"
+            .formatted(name));
+    for (int day = 0; day < OperatorFixture.SHARD_COUNT; day++) {
+      Jdbc.execute(
+          gateway,
+          "CREATE TABLE %1$s_%2$d PARTITION OF %1$s FOR VALUES FROM (%2$d) TO (%3$d)"
+              .formatted(name, day, day + 1));
+    }
+    Jdbc.execute(
+        gateway,
+        "INSERT INTO %s SELECT i %% %d, i FROM generate_series(1, %d) i"
+            .formatted(name, OperatorFixture.SHARD_COUNT, ROW_COUNT));
+  }
+
+  private static void changeUnrelatedTable(String columnName) throws SQLException {
+    Jdbc.execute(gateway, "ALTER TABLE unrelated ADD " + columnName + " int");
+    assertThat(Jdbc.update(gateway, "UPDATE unrelated SET " + columnName + " = 1 WHERE id <= 3"))
+        .isEqualTo(3);
+  }
+
+  private static TableLayout readLayout(String changeId) {
+    Change change =
+        fixture
+            .cluster()
+            .getConnection()
+            .metadata()
+            .query(new Query.GetChange(changeId))
+            .findFirst()
+            .orElseThrow();
+    return TableLayout.ofManagedTable(change.tableId(), change.tableName(), change.targetVersion());
+  }
+
+  private static String readEndpoint(String path) throws IOException {
+    NodeConfig node = fixture.cluster().getNode("shard-0").config();
+    try (InputStream body =
+        URI.create("http://" + node.host() + ":" + node.getHttpPort() + "/" + path)
+            .toURL()
+            .openStream()) {
+      return new String(body.readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+
+  private static long queryNumber(Connection connection, String sql) throws SQLException {
+    return Jdbc.queryOne(connection, sql, row -> row.getLong(1));
+  }
+}
