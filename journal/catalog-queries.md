@@ -24,3 +24,10 @@ names, because `pg_get_expr` and `pg_get_indexdef` return NULL for an unknown OI
 Comparing whole results with a plain PostgreSQL, while a postponed change holds shadow tables, found
 both (`CatalogDifferentialTest`). Functions that are not rewritten, such as `has_table_privilege`,
 still return NULL for a virtual OID.
+
+**Second wrong guess.** "A partition's rows are its parent's" was false. The parent's `relreplident` and
+`relfilenode`, and `attnum` after a dropped column, were reported for partitions, and `age(relfrozenxid)`
+used the parent's invalid transaction id. `StoredColumns` now lists the columns that only the partition's
+shard knows, and a query that can read one gets it from there. Copying the stored id is not enough for `age`,
+because each shard has its own counter, so `RemoteCall` evaluates the whole call remotely. The cost is
+availability: JDBC's `getColumns` now needs every shard that has a partition.

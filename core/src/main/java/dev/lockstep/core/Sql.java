@@ -27,4 +27,11 @@ public final class Sql {
   public static String joinIdentifiers(Collection<String> names) {
     return names.stream().map(Sql::quoteIdentifier).collect(Collectors.joining(", "));
   }
+
+  /** Returns the text input of an array of {@code values}. */
+  public static String formatArray(Collection<String> values) {
+    return values.stream()
+        .map(value -> '"' + value.replace("\\", "\\\\").replace("\"", "\\\"") + '"')
+        .collect(Collectors.joining(",", "{", "}"));
+  }
 }

@@ -11,4 +11,15 @@ public interface CatalogContext extends EvaluationContext {
    * returns the first column of all rows in text format.
    */
   List<String> queryShards(Map<Integer, String> sqlByShardId);
+
+  /**
+   * Checks by a linearizable read that the router's catalog is the newest, and throws the exception
+   * that makes the caller plan again if it is not. Called when a statement can match keys outside
+   * the known partitions, for which another gateway may have created one.
+   *
+   * @return false if the metadata is unavailable; the statement then runs on all shards
+   */
+  boolean confirmCatalog();
+
+  int getShardCount();
 }

@@ -1,11 +1,10 @@
 package dev.lockstep.sql.catalog;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.query.Expressions;
-import dev.lockstep.sql.query.Words;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 record CatalogFunctions(String remoteRelations) {
   static final CatalogFunctions LOCAL = new CatalogFunctions("NULL::jsonb");
-  static final Set<String> SIZE_FUNCTIONS =
-      Words.parseSet("pg_relation_size pg_table_size pg_indexes_size pg_total_relation_size");
-
-  private static final Set<String> OID_COLUMNS =
-      Words.parseSet("oid inhrelid attrelid indexrelid indrelid conrelid adrelid");
 
   /** Returns the index after a cast to regclass that starts at {@code index}, or -1. */
   static int skipRegclassCast(TokenRange tokens, int index) {
@@ -39,12 +33,21 @@ record CatalogFunctions(String remoteRelations) {
       int end = isCall ? tokens.skipGroup(index + 1) : skipRegclassCast(tokens, index + 1);
       TokenRange expression = tokens.slice(start, end);
       String replacement = null;
-      if (isCall && name.startsWith("pg_") && end > index + 3) {
+      RemoteCall remoteCall = RemoteCall.parseCall(tokens, index);
+      if (remoteCall != null && !equals(LOCAL)) {
+        replacement =
+            "CASE WHEN %s IS NULL THEN %s ELSE %s::%s END"
+                .formatted(
+                    renderLookup(remoteCall.oid(), "name"),
+                    expression,
+                    renderLookup(remoteCall.oid(), remoteCall.expression()),
+                    remoteCall.resultType());
+      } else if (isCall && name.startsWith("pg_") && end > index + 3) {
         replacement =
             rewriteCall(name, expression, tokens.getGroupContent(index + 1).splitAtCommas());
       } else if (!isCall
           && end > 0
-          && OID_COLUMNS.contains(name)
+          && RemoteCall.OID_COLUMNS.contains(name)
           && isPrinted(tokens, start, end)) {
         replacement = rewriteRegclassCast(expression, tokens.slice(start, index + 1));
       }
@@ -70,9 +73,6 @@ record CatalogFunctions(String remoteRelations) {
 
   private @Nullable String rewriteCall(String name, TokenRange call, List<TokenRange> arguments) {
     TokenRange first = arguments.getFirst();
-    if (SIZE_FUNCTIONS.contains(name) && arguments.size() == 1) {
-      return "COALESCE(" + call + ", " + renderLookup(first, name) + "::int8)";
-    }
     return switch (name) {
       case "pg_get_indexdef" ->
           arguments.size() == 1 || arguments.get(1).getText().equals("0")
@@ -95,11 +95,18 @@ record CatalogFunctions(String remoteRelations) {
   private String renderCallOnParent(TokenRange call, TokenRange oid) {
     SqlEditor editor = new SqlEditor(call);
     editor.replaceTokens(
-        oid, "COALESCE(%s::regclass, (%s)::regclass)".formatted(renderLookup(oid, "parent"), oid));
+        oid,
+        "COALESCE(pg_catalog.to_regclass(%s), (%s)::regclass)"
+            .formatted(renderLookup(oid, "parent"), oid));
     return editor.renderText();
   }
 
   private String renderLookup(TokenRange oid, String property) {
-    return "(%s -> (%s)::regclass::oid::text ->> '%s')".formatted(remoteRelations, oid, property);
+    return renderLookup(oid.getText(), property);
+  }
+
+  private String renderLookup(String oid, String property) {
+    return "(%s -> (%s)::regclass::oid::text ->> %s)"
+        .formatted(remoteRelations, oid, Sql.quoteLiteral(property));
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.SqlException;
@@ -24,6 +25,7 @@ import java.util.NavigableSet;
  */
 public record CatalogRewriter(Catalog catalog, NameResolver names) {
   private static final int JSON_OID = 114;
+  private static final int TEXT_ARRAY_OID = 1009;
   private static final int JSONB_OID = 3802;
 
   /** The query to run on {@code shardId}. */
@@ -60,7 +62,8 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
   }
 
   public Result rewriteQuery(
-      TokenRange tokens, List<Parameter> clientParameters, CatalogContext context) {
+      TokenRange clientTokens, List<Parameter> clientParameters, CatalogContext context) {
+    TokenRange tokens = removeColumnSchemas(clientTokens);
     if (tokens.containsIndex(index -> tokens.get(index).isWord("pg_partition_tree"))) {
       throw SqlException.createUnsupported(
           "pg_partition_tree does not see the partitions of other shards", "Query pg_inherits.");
@@ -70,31 +73,91 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
     TokenRange resolved = arguments.rewriteArguments(tokens, parameters);
     CatalogScope scope = new CatalogScope(ParsedQuery.parseQuery(tokens), clientParameters, names);
     int shardId = selectShard(arguments.getShardIds(), scope);
-    String remoteRelations = null;
-    if (scope.needsRemotePartitions(shardId)) {
-      RemoteRelations relations = new RemoteRelations(catalog);
-      String json =
-          scope.needsRemoteDetails(shardId, catalog, context)
-              ? relations.readDetails(shardId, scope, context)
-              : relations.readNamesAndBounds(shardId, scope, context);
-      remoteRelations = addParameter(parameters, JSONB_OID, json);
+    if (scope.query().relations().stream()
+        .map(RelationReference::name)
+        .anyMatch(
+            name ->
+                CatalogTables.EXTENDED_TABLES.contains(name.name())
+                    || CatalogView.listsPartitions(name))) {
+      context.confirmCatalog();
     }
+    boolean computesNames = !ComputedNames.findNames(resolved).isEmpty();
+    if (computesNames) {
+      resolved =
+          ComputedNames.rewriteNames(
+              resolved,
+              addParameter(
+                  parameters, TEXT_ARRAY_OID, ComputedNames.formatNameArray(catalog, shardId)));
+    }
+    String remoteRelations =
+        computesNames || scope.needsRemotePartitions(shardId)
+            ? addParameter(parameters, JSONB_OID, readRemoteRelations(shardId, scope, context))
+            : null;
+    SequenceOptions sequences = new SequenceOptions(shardId, context.getShardCount());
     CatalogFunctions functions =
         remoteRelations == null ? CatalogFunctions.LOCAL : new CatalogFunctions(remoteRelations);
     ParsedQuery query = ParsedQuery.parseQuery(functions.rewriteCalls(resolved));
     SqlEditor editor = new SqlEditor(query.tokens());
     for (RelationReference reference : query.relations()) {
       if (isCatalogRelation(reference) && CatalogView.isCatalogView(reference.name())) {
-        CatalogView view = new CatalogView(reference, parameters);
+        CatalogView view = new CatalogView(reference, parameters, sequences);
         String remoteRows = view.readRemoteRows(catalog, shardId, context);
         reference.replaceSource(
             editor, view.renderSource(addParameter(parameters, JSON_OID, remoteRows)));
       } else if (isCatalogRelation(reference)) {
         reference.replaceSource(
-            editor, CatalogTables.renderSource(reference.name().name(), remoteRelations));
+            editor,
+            CatalogTables.renderSource(reference.name().name(), remoteRelations, sequences));
       }
     }
     return new Result(shardId, editor.renderText(), parameters);
+  }
+
+  /**
+   * A subquery replaces each system relation, and {@code pg_catalog.pg_class.relname} cannot refer
+   * to it.
+   */
+  private static TokenRange removeColumnSchemas(TokenRange tokens) {
+    SqlEditor editor = new SqlEditor(tokens);
+    for (int index = 0; index < tokens.size(); index++) {
+      Token schema = tokens.get(index);
+      if (schema.isIdentifier()
+          && (schema.value().equals("pg_catalog") || schema.value().equals("information_schema"))
+          && !tokens.get(index - 1).isSymbol(".")
+          && tokens.get(index + 1).isSymbol(".")
+          && tokens.get(index + 3).isSymbol(".")) {
+        editor.replaceTokens(tokens.slice(index, index + 2), " ");
+      }
+    }
+    return editor.renderTokens();
+  }
+
+  private String readRemoteRelations(int shardId, CatalogScope scope, CatalogContext context) {
+    if (catalog.tables().stream()
+        .allMatch(
+            table -> table.getPartitionsOnShard(shardId).size() == table.partitions().size())) {
+      return "{}";
+    }
+    TokenRange tokens = scope.query().tokens();
+    if (tokens.containsIndex(
+        index ->
+            tokens.get(index).isWord("relpartbound")
+                && !tokens.get(index - 1).isWord("as")
+                && !tokens
+                    .get(index - (tokens.get(index - 1).isSymbol(".") ? 4 : 2))
+                    .isWord("pg_get_expr"))) {
+      throw SqlException.createUnsupported(
+          "the relpartbound of another shard's partition is available only as text",
+          "Use pg_get_expr(relpartbound, oid) or relispartition.");
+    }
+    RemoteRelations relations = new RemoteRelations(catalog);
+    StoredColumns columns =
+        new StoredColumns(scope.query(), catalog.tables().stream().anyMatch(Table::isAdopted));
+    return RemoteCall.findExpressions(columns).isEmpty()
+            && columns.isEmpty()
+            && !scope.needsRemoteIndexes(shardId, catalog, context)
+        ? relations.readNamesAndBounds(shardId, scope, context)
+        : relations.readDetails(shardId, scope, columns, context);
   }
 
   /** A query about one partition runs on its shard, which has all of its catalog rows. */

@@ -26,6 +26,10 @@ record CatalogScope(ParsedQuery query, List<Parameter> parameters, NameResolver 
       Words.parseSet(
           "oid relname attrelid indrelid indexrelid conrelid adrelid prrelid inhrelid inhparent");
 
+  private static final Set<String> SHARED_OBJECT_TABLES =
+      Words.parseSet(
+          "pg_namespace pg_roles pg_authid pg_am pg_tablespace pg_collation pg_database");
+
   /** Returns the partition to which the main block restricts {@code relname}, or null. */
   @Nullable Partition findNamedPartition() {
     for (RelationReference reference : query.relations()) {
@@ -104,12 +108,9 @@ record CatalogScope(ParsedQuery query, List<Parameter> parameters, NameResolver 
         .anyMatch(token -> token.isIdentifier() && token.value().equals(name));
   }
 
-  /** Returns whether the query can see remote indexes, sizes or statistics. */
-  boolean needsRemoteDetails(int localShardId, Catalog catalog, CatalogContext context) {
-    List<Token> tokens = query.tokens().asList();
-    if (tokens.stream().anyMatch(CatalogScope::isStatistic)) {
-      return true;
-    } else if (isRestrictedToShard(localShardId)) {
+  /** Returns whether the query can see remote indexes or constraints. */
+  boolean needsRemoteIndexes(int localShardId, Catalog catalog, CatalogContext context) {
+    if (isRestrictedToShard(localShardId)) {
       return referencesTable("pg_index")
           || query.relations().stream()
               .flatMap(reference -> findRelationConditions(reference).stream())
@@ -132,12 +133,6 @@ record CatalogScope(ParsedQuery query, List<Parameter> parameters, NameResolver 
     return token.kind() == Token.Kind.STRING
         && token.value().equals("i")
         && !query.tokens().get(tokenIndex - 1).isWord("when");
-  }
-
-  private static boolean isStatistic(Token token) {
-    return token.isAnyWord(CatalogFunctions.SIZE_FUNCTIONS)
-        || token.isWord("reltuples")
-        || token.isWord("relpages");
   }
 
   private static boolean namesPartitionedIndex(
@@ -187,8 +182,26 @@ record CatalogScope(ParsedQuery query, List<Parameter> parameters, NameResolver 
 
   private List<NameCondition> findRelationConditions(RelationReference reference) {
     return NameCondition.findConditions(reference.getFilter(), parameters).stream()
-        .filter(condition -> RELATION_COLUMNS.contains(condition.getColumnName()))
+        .filter(
+            condition ->
+                RELATION_COLUMNS.contains(condition.getColumnName())
+                    && !isOidOfOtherObject(condition, reference))
         .toList();
+  }
+
+  /** The OID of a namespace or a role, for example, does not select one relation. */
+  private boolean isOidOfOtherObject(NameCondition condition, RelationReference reference) {
+    return query.relations().stream()
+        .anyMatch(
+            other ->
+                other.block().tokens().getStartOffset()
+                        == reference.block().tokens().getStartOffset()
+                    && SHARED_OBJECT_TABLES.contains(other.name().name())
+                    && condition.column().size() > 1
+                    && "oid"
+                        .equals(
+                            Expressions.findColumnName(
+                                condition.column(), other.getExposedName())));
   }
 
   private boolean isOnShard(String name, int shardId) {

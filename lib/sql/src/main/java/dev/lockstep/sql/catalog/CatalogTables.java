@@ -57,17 +57,20 @@ final class CatalogTables {
    *
    * @param remoteRelations an expression for the jsonb of {@link RemoteRelations}, or null
    */
-  static String renderSource(String table, @Nullable String remoteRelations) {
+  static String renderSource(
+      String table, @Nullable String remoteRelations, SequenceOptions sequences) {
     boolean isExtended = remoteRelations != null && EXTENDED_TABLES.contains(table);
     String remoteSource =
         """
-         FROM (SELECT key::oid AS oid, e.* FROM pg_catalog.jsonb_each(%s),
-           pg_catalog.jsonb_to_record(value) AS e (name name, kind "char", parent regclass,
-             partition oid, pages int4, tuples float4, constraints jsonb)) AS r
+         FROM (SELECT key::oid AS oid, pg_catalog.to_regclass(value ->> 'parent') AS parent, e.*
+           FROM pg_catalog.jsonb_each(%s),
+           pg_catalog.jsonb_to_record(value) AS e (name name, kind "char", partition oid, owner name,
+             method name, tablespace name, toast oid, class_row jsonb, index_row jsonb,
+             namespace text, attribute_rows jsonb, constraints jsonb) OFFSET 0) AS r
         """
             .formatted(remoteRelations);
     return "("
-        + renderLocalRows(table)
+        + renderLocalRows(table, sequences)
         + (isExtended ? " UNION ALL " + renderRemoteRows(table, remoteSource) : "")
         + ")";
   }
@@ -76,7 +79,7 @@ final class CatalogTables {
    * The columns of pg_constraint and pg_attribute differ between PostgreSQL versions, so the
    * replaced column is renamed by position and remains as an additional column.
    */
-  private static String renderLocalRows(String table) {
+  private static String renderLocalRows(String table, SequenceOptions sequences) {
     String filter =
         " WHERE NOT EXISTS (SELECT FROM pg_catalog.pg_class hidden WHERE hidden.oid = %s AND %s)"
             .formatted(RELATION_COLUMNS.get(table), IS_HIDDEN);
@@ -102,6 +105,9 @@ final class CatalogTables {
       case "pg_attribute" ->
           "SELECT lockstep_oid AS attrelid, * FROM pg_catalog.pg_attribute a (lockstep_oid)"
               + filter;
+      case "pg_sequence" ->
+          "SELECT s.* FROM (SELECT * FROM pg_catalog.pg_sequence%s) AS v, %s AS s"
+              .formatted(filter, sequences.renderRow(table, "v::pg_catalog.pg_sequence"));
       case "pg_trigger" ->
           "SELECT * FROM pg_catalog.pg_trigger" + filter + " AND tgname !~ '^lockstep_'";
       default -> "SELECT * FROM pg_catalog." + table + filter;
@@ -117,38 +123,47 @@ final class CatalogTables {
         .formatted(column);
   }
 
-  /** A remote partition or index has the definition of its parent, which every shard has. */
+  /**
+   * A remote row is that of its parent, which every shard has, with its own {@link StoredColumns}.
+   */
   private static String renderRemoteRows(String table, String remoteSource) {
     return switch (table) {
       case "pg_class" ->
           """
-          SELECT r.oid, r.name, 'public'::regnamespace::oid, 0::oid, reloftype, relowner,
-            CASE r.kind WHEN 'i' THEN relam
-              ELSE (SELECT oid FROM pg_catalog.pg_am WHERE amname = 'heap') END,
-            0::oid, reltablespace, COALESCE(r.pages, 0), COALESCE(r.tuples, -1), 0, 0::oid,
-            relhasindex, relisshared, relpersistence, r.kind, relnatts, relchecks, relhasrules,
-            false, false, relrowsecurity, relforcerowsecurity, relispopulated, relreplident, true,
-            relrewrite, relfrozenxid, relminmxid, relacl, reloptions, relpartbound
-          %s JOIN pg_catalog.pg_class c ON c.oid = r.parent
+          SELECT r.oid, r.name, pg_catalog.to_regnamespace(r.namespace)::oid,
+            CASE r.kind WHEN 'r' THEN r.oid ELSE 0 END, 0::oid,
+            COALESCE((SELECT oid FROM pg_catalog.pg_roles WHERE rolname = r.owner), p.relowner),
+            (SELECT oid FROM pg_catalog.pg_am WHERE amname = COALESCE(r.method, 'heap')), c.relfilenode,
+            COALESCE((SELECT oid FROM pg_catalog.pg_tablespace WHERE spcname = r.tablespace), 0),
+            c.relpages, c.reltuples, c.relallvisible, COALESCE(r.toast, 0), c.relhasindex, false,
+            COALESCE(c.relpersistence, 'p'), r.kind, c.relnatts, c.relchecks, c.relhasrules, c.relhastriggers,
+            false, c.relrowsecurity, c.relforcerowsecurity, true, c.relreplident, p.oid IS NOT NULL,
+            0::oid, c.relfrozenxid, c.relminmxid, c.relacl, c.reloptions, p.relpartbound
+          %s LEFT JOIN pg_catalog.pg_class p ON p.oid = r.parent,
+            pg_catalog.jsonb_populate_record(p, r.class_row) AS c
           """
               .formatted(remoteSource);
       case "pg_index" ->
           """
-          SELECT r.oid, r.partition, indnatts, indnkeyatts, indisunique, indnullsnotdistinct,
-            indisprimary, indisexclusion, indimmediate, indisclustered, indisvalid, indcheckxmin,
-            indisready, indislive, indisreplident, indkey, indcollation, indclass, indoption,
-            indexprs, indpred
-          %s JOIN pg_catalog.pg_index ON indexrelid = r.parent
+          SELECT i.* %s JOIN pg_catalog.pg_index p ON indexrelid = r.parent,
+            pg_catalog.jsonb_populate_record(p,
+              r.index_row || pg_catalog.jsonb_build_object('indexrelid', r.oid, 'indrelid', r.partition)) AS i
           """
               .formatted(remoteSource);
       case "pg_attribute" ->
-          "SELECT r.oid, a.*"
-              + remoteSource
-              + " JOIN pg_catalog.pg_attribute a ON attrelid = r.parent";
+          """
+          SELECT r.oid, a.* %s JOIN pg_catalog.pg_attribute p
+            ON attrelid = r.parent AND COALESCE(pg_catalog.jsonb_exists(r.attribute_rows, attname), true),
+            pg_catalog.jsonb_populate_record(p, r.attribute_rows -> p.attname::text) AS a
+          """
+              .formatted(remoteSource);
       case "pg_attrdef" ->
-          "SELECT d.oid, r.oid, adnum, adbin"
-              + remoteSource
-              + " JOIN pg_catalog.pg_attrdef d ON adrelid = r.parent";
+          """
+          SELECT d.oid, r.oid, COALESCE((r.attribute_rows -> attname::text ->> 'attnum')::int2, adnum), adbin
+          %s JOIN pg_catalog.pg_attrdef d ON adrelid = r.parent
+            JOIN pg_catalog.pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+          """
+              .formatted(remoteSource);
       case "pg_constraint" ->
           // The OID is that of the parent's constraint, for which pg_get_constraintdef works.
           """
@@ -159,7 +174,8 @@ final class CatalogTables {
           pg_catalog.jsonb_populate_record(p, document || jsonb_build_object('oid', p.oid)) AS k
           """
               .formatted(remoteSource);
-      default -> "SELECT r.oid, r.parent::oid, 1, false" + remoteSource;
+      default ->
+          "SELECT r.oid, r.parent::oid, 1, false" + remoteSource + " WHERE r.parent IS NOT NULL";
     };
   }
 }

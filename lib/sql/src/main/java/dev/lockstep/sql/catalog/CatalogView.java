@@ -8,6 +8,7 @@ import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.RelationReference;
 import dev.lockstep.sql.query.Words;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,11 +29,15 @@ final class CatalogView {
           """);
 
   private final String viewName;
+  private final String relationName;
+  private final SequenceOptions sequences;
   private final @Nullable String tableColumn;
   private final List<String> tableNames;
 
-  CatalogView(RelationReference reference, List<Parameter> parameters) {
+  CatalogView(RelationReference reference, List<Parameter> parameters, SequenceOptions sequences) {
     QualifiedName name = reference.name();
+    this.sequences = sequences;
+    this.relationName = name.name();
     String column = findTableColumn(name);
     this.viewName =
         Sql.qualifyName(name.schema() == null ? "pg_catalog" : name.schema(), name.name());
@@ -56,6 +61,10 @@ final class CatalogView {
         || (CatalogTables.isInPgCatalog(name) && OTHER_VIEWS.contains(name.name()));
   }
 
+  static boolean listsPartitions(QualifiedName name) {
+    return findTableColumn(name) != null;
+  }
+
   /** Returns the column that names a table, or null if the view has no rows for partitions. */
   private static @Nullable String findTableColumn(QualifiedName view) {
     if ("information_schema".equals(view.schema())) {
@@ -70,17 +79,20 @@ final class CatalogView {
 
   /** Returns, as a JSON array, the rows for the partitions that are not on {@code localShardId}. */
   String readRemoteRows(Catalog catalog, int localShardId, CatalogContext context) {
-    Map<Integer, String> queries =
+    Map<Integer, List<String>> namesByShardId =
         catalog.tables().stream()
             .flatMap(table -> table.partitions().stream())
             .filter(partition -> tableColumn != null && partition.shardId() != localShardId)
             .filter(partition -> tableNames.isEmpty() || tableNames.contains(partition.name()))
             .collect(
                 Collectors.groupingBy(
-                    Partition::shardId,
-                    Collectors.collectingAndThen(
-                        Collectors.mapping(Partition::name, Collectors.toList()),
-                        this::renderJsonQuery)));
+                    Partition::shardId, Collectors.mapping(Partition::name, Collectors.toList())));
+    Map<Integer, String> queries = new HashMap<>();
+    namesByShardId.forEach(
+        (shardId, names) ->
+            queries.put(
+                shardId,
+                renderJsonQuery(names, new SequenceOptions(shardId, sequences.shardCount()))));
     return "[" + String.join(",", context.queryShards(queries)) + "]";
   }
 
@@ -91,10 +103,10 @@ final class CatalogView {
        pg_catalog.json_populate_record(NULL::%2$s, document::json) AS v
      UNION ALL SELECT * FROM pg_catalog.json_populate_recordset(NULL::%2$s, %3$s))
     """
-        .formatted(renderJsonQuery(tableNames), viewName, remoteRows);
+        .formatted(renderJsonQuery(tableNames, sequences), viewName, remoteRows);
   }
 
-  private String renderJsonQuery(List<String> names) {
+  private String renderJsonQuery(List<String> names, SequenceOptions shardSequences) {
 
     String nameList = names.stream().map(Sql::quoteLiteral).collect(Collectors.joining(", "));
     return """
@@ -104,9 +116,10 @@ final class CatalogView {
         .formatted(
             CatalogTables.renameNamespaces(
 """
-pg_catalog.replace(pg_catalog.json_strip_nulls(pg_catalog.to_json(v))::text,
+pg_catalog.replace(pg_catalog.json_strip_nulls(pg_catalog.to_json(%s))::text,
   'owner":"lockstep_routine"', 'owner":"lockstep_app"')
-"""),
+"""
+                    .formatted(shardSequences.renderRow(relationName, "v"))),
             viewName,
             renderVisibilityFilter()
                 + (names.isEmpty() ? "" : " AND " + tableColumn + " IN (" + nameList + ")"));

@@ -22,22 +22,27 @@ import java.util.stream.Stream;
 record RemoteRelations(Catalog catalog) {
   static final long FIRST_VIRTUAL_OID = 3L << 30;
 
-  /** The offset 0 is the partition, and the others are its indexes in name order. */
+  /** The offset 0 is the partition, followed by its indexes in name order and its TOAST table. */
   private static final int OIDS_PER_PARTITION = 256;
 
   private record Entry(Table table, Partition partition) {
     long getVirtualOid() {
-      return FIRST_VIRTUAL_OID + partition.partitionId() * OIDS_PER_PARTITION;
+      return RemoteRelations.getVirtualOid(partition);
     }
 
     String renderRealOid() {
-      return Sql.quoteLiteral(new ManagedRelation(table, partition).getQualifiedName())
-          + "::regclass::oid";
+      // A concurrent drop must omit the partition rather than fail the query.
+      return "pg_catalog.to_regclass(%s)::oid"
+          .formatted(Sql.quoteLiteral(new ManagedRelation(table, partition).getQualifiedName()));
     }
   }
 
   /** An expression that identifies a relation on the shard that stores it. */
   record Location(int shardId, String expression) {}
+
+  static long getVirtualOid(Partition partition) {
+    return FIRST_VIRTUAL_OID + partition.partitionId() * OIDS_PER_PARTITION;
+  }
 
   static boolean isVirtualOid(String text) {
     return text.matches("[34][0-9]{9}");
@@ -64,6 +69,7 @@ record RemoteRelations(Catalog catalog) {
     %1$s || ARRAY(SELECT indexrelid FROM pg_catalog.pg_index
       JOIN pg_catalog.pg_class x ON x.oid = indexrelid
       WHERE indrelid = %1$s AND x.relname !~ '^lockstep_' ORDER BY x.relname)
+      || ARRAY(SELECT x.reltoastrelid FROM pg_catalog.pg_class x WHERE x.oid = %1$s AND x.reltoastrelid <> 0)
     """
         .formatted(partitionOid);
   }
@@ -85,19 +91,23 @@ record RemoteRelations(Catalog catalog) {
     String sql =
         """
         SELECT pg_catalog.json_object_agg(oid, pg_catalog.json_build_object('name', name,
-          'kind', 'r', 'parent', parent,
+          'kind', 'r', 'parent', parent, 'namespace', namespace,
           'pg_get_expr', 'FOR VALUES FROM (' || low || ') TO (' || high || ')'))
-        FROM (VALUES %s) AS partitions (oid, name, parent, low, high)
+        FROM (VALUES %s) AS partitions (oid, name, namespace, parent, low, high)
         """
             .formatted(rows);
     return rows.isEmpty() ? "{}" : context.queryShards(Map.of(localShardId, sql)).getFirst();
   }
 
   private static String renderRow(Entry entry) {
-    return "(%d,%s,%s,%s,%s)"
+    return "(%d,%s,%s,%s,%s,%s)"
         .formatted(
             entry.getVirtualOid(),
             Sql.quoteLiteral(entry.partition().name()),
+            Sql.quoteLiteral(
+                entry.table().isAdopted()
+                    ? Sql.quoteIdentifier(entry.table().getNamespace())
+                    : "public"),
             Sql.quoteLiteral(new ManagedRelation(entry.table(), null).getParentName()),
             renderBound(entry.table().keyType(), entry.partition().lowerBound()),
             renderBound(entry.table().keyType(), entry.partition().upperBound()));
@@ -113,26 +123,36 @@ record RemoteRelations(Catalog catalog) {
         : "quote_literal(" + KeyCodec.formatConstant(type, bound) + "::text)";
   }
 
-  /** Reads the partitions, their indexes, sizes and statistics from their shards. */
-  String readDetails(int localShardId, CatalogScope scope, CatalogContext context) {
-    String properties = renderOptionalProperties(scope);
+  /** Reads the partitions, their indexes, and the values that the query uses from their shards. */
+  String readDetails(
+      int localShardId, CatalogScope scope, StoredColumns columns, CatalogContext context) {
+    String properties = renderOptionalProperties(scope, columns);
+    boolean includesToast =
+        columns.readsColumn("pg_class", "reltoastrelid")
+            || columns.readsColumn("pg_class", "relfrozenxid");
     Map<Integer, String> queries =
         streamEntries(localShardId, scope.getPartitionFilter())
             .collect(
                 Collectors.groupingBy(
                     entry -> entry.partition().shardId(),
                     Collectors.collectingAndThen(
-                        Collectors.toList(), entries -> renderDetailQuery(entries, properties))));
+                        Collectors.toList(),
+                        entries ->
+                            renderDetailQuery(entries, properties)
+                                + (includesToast ? "" : " WHERE c.relkind <> 't'"))));
     return "{" + String.join(",", context.queryShards(queries)) + "}";
   }
 
   /** Returns the arguments of json_build_object for the costly properties that the query uses. */
-  private static String renderOptionalProperties(CatalogScope scope) {
+  private static String renderOptionalProperties(CatalogScope scope, StoredColumns columns) {
     String functions =
-        Stream.concat(CatalogFunctions.SIZE_FUNCTIONS.stream(), Stream.of("pg_get_indexdef"))
-            .filter(scope::containsIdentifier)
-            .map(name -> ", '" + name + "', " + name + "(c.oid)")
-            .collect(Collectors.joining());
+        RemoteCall.findExpressions(columns).stream()
+                .map(expression -> ", " + Sql.quoteLiteral(expression) + ", " + expression)
+                .collect(Collectors.joining())
+            + (scope.containsIdentifier("pg_get_indexdef")
+                ? ", 'pg_get_indexdef', pg_get_indexdef(c.oid)"
+                : "")
+            + renderStoredColumns(scope, columns);
     return !scope.containsIdentifier("pg_constraint")
         ? functions
         : functions
@@ -145,6 +165,33 @@ record RemoteRelations(Catalog catalog) {
                 .formatted(renderMemberArray("real_oid"));
   }
 
+  /** OIDs differ between shards, so roles, access methods and tablespaces are passed by name. */
+  private static String renderStoredColumns(CatalogScope scope, StoredColumns columns) {
+    String properties =
+        """
+        , 'owner', pg_get_userbyid(c.relowner), 'method', (SELECT amname FROM pg_am WHERE oid = c.relam),
+        'tablespace', (SELECT spcname FROM pg_tablespace WHERE oid = c.reltablespace),
+        'toast', virtual_oid - 1 + array_position(member_oids, c.reltoastrelid), 'class_row', %s,
+        'index_row', (SELECT %s FROM pg_index WHERE indexrelid = c.oid)
+        """
+            .formatted(
+                renderColumnObject(columns.getColumns("pg_class")),
+                renderColumnObject(columns.getColumns("pg_index")));
+    return !scope.containsIdentifier("pg_attribute")
+        ? properties
+        : properties
+            + """
+            , 'attribute_rows', (SELECT json_object_agg(attname, %s) FROM pg_attribute WHERE attrelid = c.oid)
+            """
+                .formatted(renderColumnObject(columns.getColumns("pg_attribute")));
+  }
+
+  private static String renderColumnObject(List<String> columns) {
+    return columns.stream()
+        .map(column -> "'%1$s', %1$s::text".formatted(column))
+        .collect(Collectors.joining(", ", "json_build_object(", ")"));
+  }
+
   private static String renderDetailQuery(List<Entry> entries, String optionalProperties) {
     String rows =
         entries.stream()
@@ -152,13 +199,18 @@ record RemoteRelations(Catalog catalog) {
             .collect(Collectors.joining(","));
     return """
     SELECT '"' || virtual_oid + position - 1 || '":' || pg_catalog.json_build_object(
-      'name', c.relname, 'kind', c.relkind, 'partition', virtual_oid,
+      'name', c.relname, 'kind', c.relkind, 'partition', virtual_oid, 'namespace', %4$s,
       'parent', (pg_catalog.pg_identify_object('pg_class'::regclass, inhparent, 0)).identity,
-      'pages', c.relpages, 'tuples', c.reltuples, 'pg_get_expr', pg_get_expr(c.relpartbound, c.oid)%3$s)
+      'pg_get_expr', pg_get_expr(c.relpartbound, c.oid)%3$s)
     FROM (VALUES %1$s) AS partitions (virtual_oid, real_oid),
-      pg_catalog.unnest(%2$s) WITH ORDINALITY AS members (oid, position)
-      JOIN pg_catalog.pg_class c USING (oid) JOIN pg_catalog.pg_inherits ON inhrelid = c.oid
+      LATERAL (SELECT %2$s OFFSET 0) AS arrays (member_oids),
+      pg_catalog.unnest(member_oids) WITH ORDINALITY AS members (oid, position)
+      JOIN pg_catalog.pg_class c USING (oid) LEFT JOIN pg_catalog.pg_inherits ON inhrelid = c.oid
     """
-        .formatted(rows, renderMemberArray("real_oid"), optionalProperties);
+        .formatted(
+            rows,
+            renderMemberArray("real_oid"),
+            optionalProperties,
+            CatalogTables.renameNamespaces("c.relnamespace::regnamespace::text"));
   }
 }

@@ -15,15 +15,6 @@ public interface RoutingContext extends CatalogContext {
   String getChangesQuery();
 
   /**
-   * Checks by a linearizable read that the router's catalog is the newest, and throws the exception
-   * that makes the caller plan again if it is not. Called when a statement can match keys outside
-   * the known partitions, for which another gateway may have created one.
-   *
-   * @return false if the metadata is unavailable; the statement then runs on all shards
-   */
-  boolean confirmCatalog();
-
-  /**
    * Like {@link #confirmCatalog}, but for an adopted {@code table} the catalog first receives the
    * partitions that direct clients have created.
    *
@@ -32,8 +23,6 @@ public interface RoutingContext extends CatalogContext {
   default boolean confirmPartitions(Table table) {
     return confirmCatalog();
   }
-
-  int getShardCount();
 
   /**
    * Has PostgreSQL analyze the INSERT {@code sql} without executing it, and throws its error.

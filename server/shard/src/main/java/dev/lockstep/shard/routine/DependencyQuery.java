@@ -2,6 +2,7 @@ package dev.lockstep.shard.routine;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.table.RoutineRole;
 import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.sql.Parameter;
@@ -15,10 +16,8 @@ import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds in PostgreSQL's catalog everything that a statement with given names can execute. */
@@ -177,7 +176,7 @@ final class DependencyQuery {
   static boolean hasUserTriggers(BackendConnection connection, List<String> shardedTables)
       throws IOException {
     return !queryRows(
-            connection, TRIGGER_TEMPLATE, List.of(Parameter.ofText(formatArray(shardedTables))))
+            connection, TRIGGER_TEMPLATE, List.of(Parameter.ofText(Sql.formatArray(shardedTables))))
         .isEmpty();
   }
 
@@ -199,7 +198,7 @@ final class DependencyQuery {
             names.getNames(ReferencedNames.Kind.OPERATOR),
             ReferencedNames.IMPLIED_OPERATORS,
             shardedTables)
-        .forEach(values -> parameters.add(Parameter.ofText(formatArray(values))));
+        .forEach(values -> parameters.add(Parameter.ofText(Sql.formatArray(values))));
     parameters.add(Parameter.ofText(Boolean.toString(names.mayWrite())));
     return queryRows(connection, TEMPLATE, parameters).stream()
         .map(
@@ -221,11 +220,5 @@ final class DependencyQuery {
     List<Message> rows = new ArrayList<>();
     connection.readResponse(rows::add);
     return rows;
-  }
-
-  private static String formatArray(Collection<String> values) {
-    return values.stream()
-        .map(value -> '"' + value.replace("\\", "\\\\").replace("\"", "\\\"") + '"')
-        .collect(Collectors.joining(",", "{", "}"));
   }
 }

@@ -114,6 +114,40 @@ class TableCreationTest {
     await().until(() -> Jdbc.queryOne(client, query, row -> row.getInt(1)) == 12);
   }
 
+  @Test
+  void runsTransactionsAndCatalogQueriesDuringDdlOnAnotherTable() throws Exception {
+    createTable("steady");
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection writer = cluster.connectToGateway()) {
+      Jdbc.execute(writer, "INSERT INTO steady VALUES (0), (1)");
+      Future<?> ddl =
+          executor.submit(
+              () -> {
+                for (int round = 0; round < 10; round++) {
+                  createTable("unrelated");
+                  Jdbc.execute(client, "DROP TABLE unrelated_1");
+                  Jdbc.execute(client, "DROP TABLE unrelated");
+                }
+                return true;
+              });
+      while (!ddl.isDone()) {
+        Jdbc.execute(writer, "BEGIN");
+        for (int index = 0; index < 5; index++) {
+          assertThat(Jdbc.update(writer, "DELETE FROM steady")).isEqualTo(index == 0 ? 2 : 0);
+        }
+        Jdbc.execute(writer, "ROLLBACK");
+        assertThat(
+                Jdbc.<String>queryList(
+                    writer,
+                    "SELECT conname FROM pg_constraint JOIN pg_class c ON c.oid = conrelid WHERE"
+                        + " relname IN ('steady', 'steady_1') AND contype = 'p'",
+                    row -> row.getString(1)))
+            .containsExactlyInAnyOrder("steady_pkey", "steady_1_pkey");
+      }
+      ddl.get();
+    }
+  }
+
   private static void createTable(String name) throws SQLException {
     Jdbc.execute(
         client,

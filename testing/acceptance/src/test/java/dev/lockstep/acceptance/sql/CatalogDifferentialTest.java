@@ -21,6 +21,7 @@ class CatalogDifferentialTest {
   static void createTables() throws Exception {
     try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
       session.compareScript("schema.sql");
+      session.compareScript("catalog-schema.sql");
       assertThat(session.compareSql("CREATE INDEX events_by_n ON events (n DESC) WHERE flag"))
           .isTrue();
     }

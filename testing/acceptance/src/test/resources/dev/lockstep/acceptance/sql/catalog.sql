@@ -26,3 +26,22 @@ SELECT pg_relation_size('events_2')
 SELECT pg_get_serial_sequence('public.counters', 'id')::regclass::text
 SELECT * FROM pg_partition_tree('events') -- unsupported
 SELECT to_regclass('kinds'), to_regclass('events_2') -- unsupported
+SELECT relname, relreplident, relfilenode <> 0, reltoastrelid <> 0, reltype <> 0, relnatts, relhasindex, reloptions FROM pg_class WHERE relname LIKE 'tickets%'
+SELECT relname, to_json(c) ->> 'relreplident' FROM pg_class c WHERE relname LIKE 'tickets%' AND relkind = 'r'
+SELECT relname, age(relfrozenxid) BETWEEN 0 AND 1000000, mxid_age(c.relminmxid) < 1000000 FROM pg_class c WHERE relname LIKE 'tickets%'
+SELECT c.relname, age(t.relfrozenxid) BETWEEN 0 AND 1000000 FROM pg_class c LEFT JOIN pg_class t ON c.reltoastrelid = t.oid WHERE c.relname LIKE 'tickets%'
+SELECT age(frozen) FROM (SELECT relfrozenxid AS frozen FROM pg_class) AS classes -- unsupported
+SELECT relname FROM pg_class WHERE relpartbound IS NOT NULL -- unsupported
+SELECT relname, attname, attnum, attislocal, attinhcount, attidentity FROM pg_class c JOIN pg_attribute ON attrelid = c.oid WHERE relname LIKE 'tickets%' AND relkind = 'r' AND NOT attisdropped
+SELECT relname, attname, pg_get_expr(adbin, adrelid) FROM pg_class c JOIN pg_attribute ON attrelid = c.oid JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE relname LIKE 'tickets%'
+SELECT relname, indkey::text FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE relname LIKE 'tickets%'
+SELECT relname, has_table_privilege(oid, 'SELECT'), pg_relation_filenode(oid) = relfilenode, pg_relation_size(oid, 'main') FROM pg_class WHERE relname LIKE 'tickets%' AND relkind = 'r'
+SELECT c.relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE n.oid = 2200 AND relkind = 'r'
+SELECT table_name, identity_start, identity_increment FROM information_schema.columns WHERE table_name LIKE 'tickets%' AND column_name = 'id'
+SELECT sequence_name, start_value, increment FROM information_schema.sequences
+SELECT sequencename, start_value, increment_by FROM pg_sequences
+SELECT seqstart, seqincrement FROM pg_sequence
+SELECT pg_catalog.pg_class.relname FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace ON pg_catalog.pg_namespace.oid = pg_catalog.pg_class.relnamespace WHERE pg_catalog.pg_namespace.nspname = 'public'
+SELECT tablename, pg_total_relation_size(schemaname || '.' || tablename) FROM pg_tables WHERE tablename LIKE 'tickets%'
+SELECT table_name, obj_description(('"' || table_schema || '"."' || table_name || '"')::regclass, 'pg_class') FROM information_schema.tables WHERE table_schema = 'public'
+SELECT tablename, count(*) FROM pg_tables JOIN pg_attribute ON attrelid = format('%I.%I', schemaname, tablename)::regclass WHERE schemaname = 'public' AND attnum > 0 AND NOT attisdropped GROUP BY 1

@@ -1,0 +1,94 @@
+package dev.lockstep.sql.catalog;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.sql.SqlEditor;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.query.Expressions;
+import dev.lockstep.sql.query.Words;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Resolves relation names that a query computes, as in {@code (schemaname || '.' ||
+ * tablename)::regclass}. A sharded table is in an internal namespace, and a partition can be on
+ * another shard.
+ */
+final class ComputedNames {
+  private static final Set<String> TEXT_FUNCTIONS =
+      Words.parseSet("format concat concat_ws quote_ident");
+  private static final Pattern NAME_FUNCTION =
+      Pattern.compile("pg_(relation|table|indexes|total_relation)_size");
+
+  private ComputedNames() {}
+
+  /** Returns the text expressions that are converted to regclass, unless the result is printed. */
+  static List<TokenRange> findNames(TokenRange tokens) {
+    List<TokenRange> names = new ArrayList<>();
+    for (int index = 0; index < tokens.size(); index++) {
+      boolean isCall = Expressions.isCall(tokens, index);
+      int end = tokens.skipGroup(isCall ? index + 1 : index);
+      if (isCall && end > index + 3 && NAME_FUNCTION.matcher(tokens.get(index).value()).matches()) {
+        names.add(tokens.getGroupContent(index + 1).splitAtCommas().getFirst());
+      } else if (tokens.get(index - 1).isSymbol("=") || Expressions.isCall(tokens, index - 2)) {
+        int castEnd = CatalogFunctions.skipRegclassCast(tokens, end);
+        if (castEnd > 0
+            && (!tokens.get(castEnd).isSymbol("::") || tokens.get(castEnd + 1).isWord("oid"))) {
+          names.add(tokens.slice(index, end));
+        }
+      }
+    }
+    return names.stream().filter(name -> isComputedText(name.stripParentheses())).toList();
+  }
+
+  private static boolean isComputedText(TokenRange expression) {
+    return expression.findTopLevel(index -> expression.get(index).isSymbol("||"))
+            < expression.size()
+        || (expression.get(0).isAnyWord(TEXT_FUNCTIONS)
+            && Expressions.isCall(expression, 0)
+            && expression.skipGroup(1) == expression.size());
+  }
+
+  /** {@code nameArray} is an expression for the text array of {@link #formatNameArray}. */
+  static TokenRange rewriteNames(TokenRange tokens, String nameArray) {
+    SqlEditor editor = new SqlEditor(tokens);
+    for (TokenRange name : findNames(tokens)) {
+      editor.replaceTokens(
+          name,
+          """
+          COALESCE(pg_catalog.regclassin(pg_catalog.textout((SELECT pg_catalog.jsonb_object(%s))
+            ->> pg_catalog.array_to_string(pg_catalog.parse_ident(%2$s), '.'))), (%2$s)::regclass)
+          """
+              .formatted(nameArray, name));
+    }
+    return editor.renderTokens();
+  }
+
+  /** Returns an array in which each client name is followed by its regclass input on the shard. */
+  static String formatNameArray(Catalog catalog, int localShardId) {
+    List<String> elements = new ArrayList<>();
+    for (Table table : catalog.tables()) {
+      String schema = table.isAdopted() ? table.getNamespace() : "public";
+      Map<String, String> inputs = new HashMap<>();
+      inputs.put(table.name(), Sql.qualifyName(table.getNamespace(), table.name()));
+      for (Partition partition : table.partitions()) {
+        inputs.put(
+            partition.name(),
+            partition.shardId() == localShardId
+                ? Sql.qualifyName(table.getNamespace(), partition.name())
+                : Long.toString(RemoteRelations.getVirtualOid(partition)));
+      }
+      for (String prefix :
+          schema.equals("public") ? List.of("", "public.") : List.of(schema + ".")) {
+        inputs.forEach((name, input) -> elements.addAll(List.of(prefix + name, input)));
+      }
+    }
+    return Sql.formatArray(elements);
+  }
+}
