@@ -42,7 +42,7 @@ final class VerifyCommand implements Callable<Integer> {
     if (tableName != null && results.isEmpty()) {
       throw new IllegalArgumentException("no managed table is named \"" + tableName + "\"");
     }
-    boolean ok = results.stream().allMatch(result -> result.problems().isEmpty());
+    boolean ok = results.stream().allMatch(Verification::hasPassed);
     output.printReport(new Report(ok, results), _ -> results.forEach(VerifyCommand::printText));
     return ok ? 0 : 1;
   }
@@ -51,12 +51,25 @@ final class VerifyCommand implements Callable<Integer> {
     System.out.printf(
         "%s: %s (version %d, %d partitions, %d rows, checksum %s, %d standbys match)%n",
         result.table(),
-        result.problems().isEmpty() ? "OK" : "FAILED",
+        formatOutcome(result),
         result.schemaVersion(),
         result.partitionCount(),
         result.rowCount(),
         result.checksum(),
         result.matchingStandbyCount());
     result.problems().forEach(problem -> System.out.println("  " + problem));
+    result.unreadStandbys().forEach(reason -> System.out.println("  " + reason));
+    if (result.busyPartitionCount() > 0) {
+      System.out.printf(
+          "  %d partitions were being written: their standbys were read but not compared%n",
+          result.busyPartitionCount());
+    }
+  }
+
+  private static String formatOutcome(Verification result) {
+    if (!result.problems().isEmpty()) {
+      return "FAILED";
+    }
+    return result.hasPassed() ? "OK" : "INCOMPLETE";
   }
 }

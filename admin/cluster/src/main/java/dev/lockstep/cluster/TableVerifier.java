@@ -1,27 +1,29 @@
 package dev.lockstep.cluster;
 
-import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.common.Polling;
+import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
-import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.plan.ChangePlanner;
+import dev.lockstep.postgres.definition.RelationDescription;
 import dev.lockstep.postgres.table.TableDdl;
 import dev.lockstep.postgres.table.TableInspector;
 import dev.lockstep.postgres.table.TableInspector.Contents;
-import dev.lockstep.postgres.table.TableInspector.Relation;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -30,8 +32,11 @@ public final class TableVerifier {
   /**
    * The result for one table.
    *
-   * @param matchingStandbyCount standbys whose contents equal their primary's; one that is down, or
-   *     whose primary is being written, is not compared
+   * @param matchingStandbyCount standbys whose contents equal their primary's in every partition
+   * @param busyPartitionCount partitions that all replicas could read, but whose contents could not
+   *     be compared because clients wrote to them
+   * @param problems the differences and corruptions that were found
+   * @param unreadStandbys the standbys that were unavailable, each with the reason
    */
   public record Verification(
       String table,
@@ -40,18 +45,28 @@ public final class TableVerifier {
       long rowCount,
       String checksum,
       int matchingStandbyCount,
-      List<String> problems) {}
+      int busyPartitionCount,
+      List<String> problems,
+      List<String> unreadStandbys) {
+    /** Returns whether every replica was read and no problem was found. */
+    public boolean hasPassed() {
+      return problems.isEmpty() && unreadStandbys.isEmpty();
+    }
+  }
 
-  private record ShardResult(List<Relation> relations, Contents contents) {}
+  private record ShardResult(
+      int shardId,
+      List<RelationDescription> relations,
+      Contents contents,
+      StandbyComparison.Result standbys) {}
 
-  /** Cleanup and replay on standbys both follow the report of a decision. */
+  /** The cleanup follows the report of a decision. */
   private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(20);
 
   private final ClusterConnection cluster;
   private final Table table;
   private final TableDdl location;
   private final Queue<String> problems = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger matchingStandbyCount = new AtomicInteger();
 
   public TableVerifier(ClusterConnection cluster, Table table) {
     this.cluster = cluster;
@@ -62,11 +77,14 @@ public final class TableVerifier {
   public Verification verifyTable() throws IOException, InterruptedException {
     List<ShardResult> shards =
         Parallel.map(
-            IntStream.range(0, cluster.config().shardCount()).boxed().toList(), this::verifyShard);
-    shards.stream()
-        .flatMap(shard -> shard.relations().stream())
-        .findFirst()
-        .ifPresent(reference -> compareDefinitions(shards, reference));
+                IntStream.range(0, cluster.config().shardCount()).boxed().toList(),
+                this::verifyShard)
+            .stream()
+            .flatMap(Optional::stream)
+            .toList();
+    compareDefinitions(shards);
+    List<StandbyComparison.Result> standbys = shards.stream().map(ShardResult::standbys).toList();
+    standbys.forEach(result -> problems.addAll(result.problems()));
     Contents total =
         shards.stream().map(ShardResult::contents).reduce(new Contents(0, 0), Contents::add);
     return new Verification(
@@ -75,99 +93,83 @@ public final class TableVerifier {
         table.partitions().size(),
         total.rowCount(),
         HexFormat.of().toHexDigits(total.checksum()),
-        matchingStandbyCount.get(),
-        problems.stream().sorted().toList());
+        standbys.stream().mapToInt(StandbyComparison.Result::matchingCount).sum(),
+        standbys.stream().mapToInt(StandbyComparison.Result::busyPartitionCount).sum(),
+        problems.stream().distinct().sorted().toList(),
+        standbys.stream().flatMap(result -> result.unreadStandbys().stream()).toList());
   }
 
-  private void compareDefinitions(List<ShardResult> shards, Relation reference) {
-    for (int shardId = 0; shardId < shards.size(); shardId++) {
-      for (Relation relation : shards.get(shardId).relations()) {
-        compareLists(
-            "shard " + shardId + ", " + relation.name(),
-            reference.definition(),
-            relation.definition());
+  private void compareDefinitions(List<ShardResult> shards) {
+    if (shards.isEmpty()) {
+      return;
+    }
+    ShardResult reference = shards.getFirst();
+    List<String> structure = reference.relations().getFirst().listStructure();
+    for (ShardResult shard : shards) {
+      String subject = "shard " + shard.shardId() + ", ";
+      for (RelationDescription relation : shard.relations()) {
+        compareLists(subject + relation.name(), structure, relation.listStructure());
+      }
+      // The owners of adopted servers may set local properties differently on each.
+      if (!table.isAdopted() && structure.equals(shard.relations().getFirst().listStructure())) {
+        describeParent(reference)
+            .findDifferences(describeParent(shard))
+            .forEach(difference -> problems.add(subject + table.name() + ": " + difference));
       }
     }
   }
 
-  private ShardResult verifyShard(int shardId) throws InterruptedException {
+  /** Each shard's sequences start with another value. */
+  private static RelationDescription describeParent(ShardResult shard) {
+    return shard.relations().getFirst().withoutProperties(Set.of("seqstart"));
+  }
+
+  private Optional<ShardResult> verifyShard(int shardId) throws InterruptedException {
     try {
-      return cluster.readFromPrimary(shardId, primary -> verifyPrimary(shardId, primary));
+      return Optional.of(
+          cluster.readFromPrimary(shardId, primary -> verifyPrimary(shardId, primary)));
     } catch (SQLException | IllegalStateException failure) {
       problems.add("shard " + shardId + " cannot be read: " + failure.getMessage());
-      return new ShardResult(List.of(), new Contents(0, 0));
+      return Optional.empty();
     }
   }
 
   private ShardResult verifyPrimary(int shardId, Connection primary)
       throws SQLException, InterruptedException {
     String subject = "shard " + shardId;
-    waitUntil(primary, connection -> findLeftovers(connection).isEmpty());
+    Polling.waitUntil(
+        SETTLE_TIMEOUT, Duration.ofMillis(250), () -> findLeftovers(primary).isEmpty());
     compareLists(subject, List.of(), findLeftovers(primary));
-    List<Relation> relations = TableInspector.readRelations(primary, location);
+    List<RelationDescription> relations = TableInspector.readDescriptions(primary, location);
+    if (relations.isEmpty()) {
+      throw new SQLException("partitioned table " + location.getTable() + " does not exist");
+    }
+    List<String> partitionNames =
+        relations.stream().skip(1).map(RelationDescription::name).toList();
     compareLists(
         subject + ", partitions",
         table.getPartitionsOnShard(shardId).stream().map(Partition::name).toList(),
-        relations.stream().skip(1).map(Relation::name).toList());
+        partitionNames);
     compareLists(
         subject + ", committed schema",
         describeSchema(table.schema()),
         describeSchema(ChangePlanner.readSchema(primary, location.getTable())));
-    Contents contents = TableInspector.readContents(primary, location);
-    if (!table.isAdopted()) {
-      compareStandbys(shardId, primary, contents);
+    Map<String, Contents> contents = new LinkedHashMap<>();
+    for (String name : partitionNames) {
+      String partition = Sql.qualifyName(location.namespace(), name);
+      contents.put(partition, TableInspector.readContents(primary, partition));
     }
-    return new ShardResult(relations, contents);
+    return new ShardResult(
+        shardId,
+        relations,
+        contents.values().stream().reduce(new Contents(0, 0), Contents::add),
+        table.isAdopted()
+            ? StandbyComparison.Result.NONE
+            : new StandbyComparison(cluster, shardId, primary, contents).compareStandbys());
   }
 
   private List<String> findLeftovers(Connection connection) throws SQLException {
     return TableInspector.findLeftovers(connection, table.tableId(), location);
-  }
-
-  private void compareStandbys(int shardId, Connection primary, Contents expected)
-      throws SQLException, InterruptedException {
-    String position =
-        Jdbc.queryOne(primary, "SELECT pg_current_wal_lsn()", row -> row.getString(1));
-    for (NodeConfig node : cluster.config().getReplicas(shardId)) {
-      Contents actual =
-          readStandby(cluster.getReplicaEndpoint(node.name(), shardId), position).orElse(null);
-      if (expected.equals(actual)) {
-        matchingStandbyCount.incrementAndGet();
-      } else if (actual != null
-          && expected.equals(TableInspector.readContents(primary, location))) {
-        problems.add(
-            "shard %d: the standby on %s has %s; the primary has %s"
-                .formatted(shardId, node.name(), actual, expected));
-      }
-    }
-  }
-
-  /** Returns the contents of a replica that is a standby and has replayed {@code position}. */
-  private Optional<Contents> readStandby(SqlEndpoint replica, String position)
-      throws InterruptedException {
-    try (Connection standby = replica.openConnection()) {
-      boolean current =
-          Jdbc.queryOne(standby, "SELECT pg_is_in_recovery()", row -> row.getBoolean(1))
-              && waitUntil(
-                  standby,
-                  connection ->
-                      Jdbc.queryOne(
-                          connection,
-                          "SELECT pg_last_wal_replay_lsn() >= ?::pg_lsn",
-                          row -> row.getBoolean(1),
-                          position));
-      return current
-          ? Optional.of(TableInspector.readContents(standby, location))
-          : Optional.empty();
-    } catch (SQLException _) {
-      return Optional.empty();
-    }
-  }
-
-  private static boolean waitUntil(Connection connection, Jdbc.TransactionBody<Boolean> condition)
-      throws SQLException, InterruptedException {
-    return Polling.waitUntil(
-        SETTLE_TIMEOUT, Duration.ofMillis(250), () -> condition.call(connection));
   }
 
   private static List<String> describeSchema(TableSchema schema) {
@@ -179,11 +181,12 @@ public final class TableVerifier {
   }
 
   private void compareLists(String subject, List<String> expected, List<String> actual) {
-    expected.stream()
-        .filter(item -> !actual.contains(item))
-        .forEach(item -> problems.add(subject + ": missing " + item));
-    actual.stream()
-        .filter(item -> !expected.contains(item))
-        .forEach(item -> problems.add(subject + ": unexpected " + item));
+    List<String> unmatched = new ArrayList<>(actual);
+    for (String item : expected) {
+      if (!unmatched.remove(item)) {
+        problems.add(subject + ": missing " + item);
+      }
+    }
+    unmatched.forEach(item -> problems.add(subject + ": unexpected " + item));
   }
 }

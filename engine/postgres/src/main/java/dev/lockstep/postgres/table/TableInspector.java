@@ -3,6 +3,7 @@ package dev.lockstep.postgres.table;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.definition.RelationDescription;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -12,7 +13,7 @@ public final class TableInspector {
   /**
    * The parent or a partition.
    *
-   * @param definition its columns in order, then its constraints and indexes without their names
+   * @param definition the result of {@link RelationDescription#listStructure}
    */
   public record Relation(String name, List<String> definition) {}
 
@@ -22,25 +23,6 @@ public final class TableInspector {
       return new Contents(rowCount + other.rowCount, checksum ^ other.checksum);
     }
   }
-
-  private static final String QUERY_RELATIONS =
-      """
-      SELECT c.relname,
-        ARRAY(SELECT concat_ws(' ', 'column', quote_ident(attname), format_type(atttypid, atttypmod),
-                'COLLATE ' || nullif(nullif(attcollation, 0), 100)::regcollation,
-                CASE WHEN attnotnull THEN 'NOT NULL' END,
-                CASE attgenerated WHEN '' THEN 'DEFAULT ' ELSE 'GENERATED ' END || pg_get_expr(adbin, adrelid))
-              FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
-              WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)
-        || ARRAY(SELECT 'constraint ' || pg_get_constraintdef(oid) FROM pg_constraint
-                 WHERE conrelid = c.oid AND contype <> 'n' ORDER BY 1)
-        || ARRAY(SELECT concat(CASE WHEN NOT indisvalid THEN 'invalid ' END,
-                   CASE WHEN indisunique THEN 'unique ' END,
-                   'index', substring(pg_get_indexdef(indexrelid) FROM ' USING .*'))
-                 FROM pg_index JOIN pg_class i ON i.oid = indexrelid
-                 WHERE indrelid = c.oid AND i.relname !~ ? ORDER BY 1)
-      FROM pg_partition_tree(to_regclass(?)) JOIN pg_class c ON c.oid = relid ORDER BY level, 1
-      """;
 
   private static final String QUERY_LEFTOVERS =
       """
@@ -58,21 +40,25 @@ public final class TableInspector {
   /** Returns the parent and then its partitions, or nothing if the table does not exist. */
   public static List<Relation> readRelations(Connection connection, TableDdl table)
       throws SQLException {
-    return Jdbc.queryList(
-        connection,
-        QUERY_RELATIONS,
-        row -> new Relation(row.getString(1), List.of((String[]) row.getArray(2).getArray())),
-        TableLayout.TEMPORARY_NAME_PATTERN,
-        table.getTable());
+    return readDescriptions(connection, table).stream()
+        .map(relation -> new Relation(relation.name(), relation.listStructure()))
+        .toList();
   }
 
-  /** Scans the table. */
-  public static Contents readContents(Connection connection, TableDdl table) throws SQLException {
+  /** Like {@link #readRelations}, with all properties. Sets the session's time zone to UTC. */
+  public static List<RelationDescription> readDescriptions(Connection connection, TableDdl table)
+      throws SQLException {
+    Jdbc.execute(connection, "SET TimeZone = 'UTC'; SET jit = off");
+    return RelationDescription.readHierarchy(connection, table.getTable());
+  }
+
+  /** Scans {@code relation}, the quoted and qualified name of a table or a partition. */
+  public static Contents readContents(Connection connection, String relation) throws SQLException {
     Jdbc.execute(connection, "SET TimeZone = 'UTC'");
     return Jdbc.queryOne(
         connection,
         "SELECT count(*), coalesce(bit_xor(hashtextextended((t.*)::text, 0)), 0) FROM %s t"
-            .formatted(table.getTable()),
+            .formatted(relation),
         row -> new Contents(row.getLong(1), row.getLong(2)));
   }
 

@@ -9,10 +9,16 @@ import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.server.PostgresRole;
 import dev.lockstep.testkit.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,6 +39,8 @@ class VerificationTest {
           extra_column  | ALTER TABLE %1$s.%2$s ADD extra int           | unexpected column extra
           extra_index   | CREATE INDEX ON %1$s.%2$s_20270101 (location) | unexpected index
           dropped_range | DROP TABLE %1$s.%2$s_20270101                 | missing dropped_range_20270101
+          identity_mode | ALTER TABLE %1$s.%2$s REPLICA IDENTITY FULL   | table has relreplident
+          unlogged_rows | ALTER TABLE %1$s.%2$s_20270101 SET UNLOGGED   | relpersistence=u
           leftover      | CREATE SCHEMA %1$s_v9                         | unexpected namespace
           """)
   void verifyReportsDrift(String name, String corruption, String expectedProblem) throws Exception {
@@ -73,6 +81,60 @@ class VerificationTest {
 
       assertThat(load.findViolations(cluster.getConnection()))
           .anyMatch(violation -> violation.contains(expectedViolation));
+    }
+  }
+
+  @Test
+  void verifyDoesNotPassAStandbyThatItCannotRead() throws Exception {
+    try (TestCluster replicated = TestCluster.startReplicated(1)) {
+      var connection = replicated.getConnection();
+      new EventTable("events", 1, 10).createAndLoad(connection.getOperatorEndpoints());
+      replicated.awaitReplicasCaughtUp(Duration.ofMinutes(1));
+      assertThat(replicated.runCli("verify").stdout()).contains("OK", "2 standbys match");
+
+      var shard = connection.metadata().query(new Query.GetTopology()).getShard(0);
+      String standby =
+          shard.replicas().stream()
+              .filter(name -> !name.equals(shard.primary()))
+              .findFirst()
+              .orElseThrow();
+      Path heapFile = null;
+      // The restartpoint keeps the standby from repairing the page by replay.
+      for (String node : List.of(shard.primary(), standby)) {
+        assertThat(replicated.runCli("verify").exitCode()).isZero();
+        try (var admin =
+            connection
+                .getReplicaEndpoint(node, 0)
+                .openConnection(
+                    Map.of(
+                        "user",
+                        PostgresRole.ADMIN.getRoleName(),
+                        "password",
+                        connection.credentials().getPasswords().postgresSuperuser()))) {
+          Jdbc.execute(admin, "CHECKPOINT");
+          heapFile =
+              Jdbc.queryOne(
+                  admin,
+                  """
+                  SELECT current_setting('data_directory'), pg_relation_filepath(oid) FROM pg_class
+                  WHERE relname = 'events_20270101'
+                  """,
+                  row -> Path.of(row.getString(1), row.getString(2)));
+        }
+      }
+      replicated.getNode(standby).kill();
+      var incomplete = replicated.runCli("verify");
+      assertThat(incomplete.exitCode()).isEqualTo(1);
+      assertThat(incomplete.stdout()).contains("INCOMPLETE", standby + " cannot be read");
+
+      byte[] content = Files.readAllBytes(heapFile);
+      content[8180]++;
+      Files.write(heapFile, content);
+      replicated.startNodes(standby);
+      replicated.awaitReplicasCaughtUp(Duration.ofMinutes(1));
+      var corrupt = replicated.runCli("verify");
+      assertThat(corrupt.exitCode()).isEqualTo(1);
+      assertThat(corrupt.stdout()).contains("FAILED", "invalid page");
     }
   }
 

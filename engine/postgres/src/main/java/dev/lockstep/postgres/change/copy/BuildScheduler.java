@@ -65,6 +65,7 @@ final class BuildScheduler {
 
   /** The start of the oldest round that has not succeeded yet. */
   private volatile @Nullable Long roundStartNanos;
+  private volatile boolean parentAnalyzed;
 
   // Guarded by roundLock.
   private final Map<PartitionBuild, Thread> threads = new HashMap<>();
@@ -72,6 +73,7 @@ final class BuildScheduler {
   private final Map<Long, Long> recentWriteCounts = new HashMap<>();
   private boolean partitionsChanged = true;
   private boolean initialized;
+  private @Nullable Thread parentAnalysis;
   private long lastSizeSampleNanos;
   private long lastBacklog;
   private long lastReplayNanos = System.nanoTime() - MAX_REPLAY_INTERVAL.toNanos();
@@ -94,6 +96,10 @@ final class BuildScheduler {
   }
 
   boolean isReady() {
+    return parentAnalyzed && arePartitionsReady();
+  }
+
+  private boolean arePartitionsReady() {
     return loaded && builds.values().stream().allMatch(PartitionBuild::isReady);
   }
 
@@ -153,6 +159,9 @@ final class BuildScheduler {
     roundLock.lock();
     try {
       stopBuilds(List.copyOf(threads.keySet()));
+      if (parentAnalysis != null) {
+        ParallelTasks.stopThreads(List.of(parentAnalysis));
+      }
     } finally {
       roundLock.unlock();
     }
@@ -265,6 +274,12 @@ final class BuildScheduler {
       replayIntervalNanos = Math.min(replayIntervalNanos, MAX_REPLAY_INTERVAL.toNanos() / 4);
     }
     startBuilds();
+    if (!parentAnalyzed && parentAnalysis == null && arePartitionsReady()) {
+      parentAnalysis =
+          Thread.ofVirtual()
+              .name("analyze-parent")
+              .start(() -> failures.runWithRetries(this::analyzeParent));
+    }
     long elapsedNanos = System.nanoTime() - lastReplayNanos;
     if (elapsedNanos >= replayIntervalNanos) {
       lastReplayNanos += elapsedNanos;
@@ -276,11 +291,17 @@ final class BuildScheduler {
     }
   }
 
+  private void analyzeParent() throws SQLException, InterruptedException {
+    new ShadowMaintenance(context).analyzeParent();
+    parentAnalyzed = true;
+  }
+
   private void loadPartitions() throws SQLException, InterruptedException {
     List<PartitionCheckpoint> checkpoints =
         context.connections().callWithConnection(context.checkpoints()::readPartitions);
     sampleSizes();
     if (!loaded) {
+      parentAnalyzed = !new ShadowMaintenance(context).requiresParentAnalysis();
       context
           .throttle()
           .checkFreeDisk(

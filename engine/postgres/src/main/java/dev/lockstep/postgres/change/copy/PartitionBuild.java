@@ -184,6 +184,7 @@ final class PartitionBuild {
             ShadowIndexes.buildLocatorIndex(partition, context.mapping()).stream().toList());
     statements.add("DELETE FROM " + partition.getLogTable());
     statements.add(context.mapping().buildInsert(partition.getShadowTable(), rows));
+    statements.add(ShadowMaintenance.buildAnalyzeStatement(partition));
     context.throttle().awaitRowBudget(checkpoint.rowCount());
     try {
       context
@@ -210,6 +211,7 @@ final class PartitionBuild {
     } catch (SQLException failure) {
       throw new RejectedRowLocator(context, partition).addRowKey(failure, List.of(), rows);
     }
+    new ShadowMaintenance(context).vacuumPartition(partition);
   }
 
   private void catchUpAndVerify(PartitionCheckpoint checkpoint)

@@ -73,6 +73,7 @@ final class ShadowHierarchy {
       ShardEnvironment environment)
       throws SQLException {
     live.createShadow(connection);
+    CloneCheck.checkClone(connection, live);
     SequenceTransfer sequences =
         SequenceTransfer.matchSequences(connection, layout, live.sequences());
     ShadowDdl.Result result =

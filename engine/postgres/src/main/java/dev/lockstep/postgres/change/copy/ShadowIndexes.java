@@ -116,7 +116,8 @@ final class ShadowIndexes {
                       .sorted(IndexDefinition.CREATION_ORDER)
                       .toList();
               List<String> build = buildIndexScripts(indexes, namespace);
-              List<String> attach = new ArrayList<>();
+              List<String> attach =
+                  new ArrayList<>(List.of(IndexDefinition.CLEAR_DEFAULT_TABLESPACE));
               for (IndexDefinition index : indexes) {
                 detach.add(index.buildDropStatement(namespace));
                 attach.addAll(index.buildFinishStatements(namespace));
@@ -136,13 +137,20 @@ final class ShadowIndexes {
             });
   }
 
-  /** Builds the missing indexes in parallel, attaches the partition and ends the INDEXING phase. */
+  /**
+   * Builds the missing indexes in parallel, vacuums, analyzes and attaches the partition, and ends
+   * the INDEXING phase.
+   */
   void buildAndAttach(PartitionCheckpoint checkpoint) throws SQLException, InterruptedException {
     List<String> statements = checkpoint.indexStatements();
     int usableWorkerCount = context.throttle().getMaxWorkerCount() / Math.max(1, statements.size());
+    ShadowMaintenance maintenance = new ShadowMaintenance(context);
+    String horizon = maintenance.readHorizon();
     try {
       ParallelTasks.runTasks(
           statements.size(), index -> buildIndex(statements.get(index), usableWorkerCount));
+      maintenance.awaitHorizon(horizon);
+      maintenance.vacuumPartition(partition);
       context
           .throttle()
           .runTask(
@@ -161,7 +169,7 @@ final class ShadowIndexes {
                                     PartitionPhase.INDEXING,
                                     PartitionPhase.CATCHING_UP);
                             Jdbc.execute(
-                                connection, buildAnalyzeScript(partition, context.mapping()));
+                                connection, ShadowMaintenance.buildAnalyzeStatement(partition));
                             VerbatimSql.executeAll(connection, checkpoint.attachStatements());
                             return true;
                           }));
@@ -176,15 +184,6 @@ final class ShadowIndexes {
       throw new RejectedRowLocator(context, partition)
           .addRowKey(failure, setup, "SELECT * FROM " + partition.getLiveTable());
     }
-  }
-
-  /**
-   * Returns a script that collects coarse statistics for the first queries after the swap. ANALYZE
-   * with a column list does not reset the modification counter, so autovacuum still refines them.
-   */
-  private static String buildAnalyzeScript(PartitionTables partition, RowMapping mapping) {
-    return "SET LOCAL default_statistics_target = 10; ANALYZE %s (%s)"
-        .formatted(partition.getShadowTable(), Sql.joinIdentifiers(mapping.row().columns()));
   }
 
   private void buildIndex(String statement, int usableWorkerCount)
@@ -207,6 +206,7 @@ final class ShadowIndexes {
                                   "SET LOCAL maintenance_work_mem = '"
                                       + (workerCount * SORT_MEMORY_MIB_PER_WORKER)
                                       + "MB'",
+                                  IndexDefinition.CLEAR_DEFAULT_TABLESPACE,
                                   statement));
                           return true;
                         }));

@@ -128,7 +128,7 @@ public final class ChangePlanner {
                                 index.unique() ? "UNIQUE " : "",
                                 quoteIdentifier(index.name()),
                                 quoteIdentifier(index.tableName()),
-                                index.method())))
+                                index.portableMethod())))
             .toList());
   }
 

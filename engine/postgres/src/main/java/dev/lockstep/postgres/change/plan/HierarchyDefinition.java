@@ -37,6 +37,14 @@ public record HierarchyDefinition(
           + Privileges.buildGrantArray("nspacl", "nspowner", "format('ON SCHEMA %I', ?::text)")
           + " AS grants FROM pg_namespace WHERE nspname = ?";
 
+  private static final String QUERY_INHERITED_COMMENTS =
+      """
+      SELECT format('COMMENT ON CONSTRAINT %I ON %I.%I IS %L', conname, ?::text,
+        (SELECT relname FROM pg_class WHERE oid = conrelid), description)
+      FROM pg_constraint k JOIN pg_description ON objoid = k.oid AND classoid = k.tableoid
+      WHERE conrelid = ANY (?::oid[]) AND contype = 'c' AND coninhcount > 0
+      """;
+
   /** Reads the live hierarchy of {@code layout}. */
   public static HierarchyDefinition readHierarchy(Connection connection, TableLayout layout)
       throws SQLException {
@@ -89,6 +97,7 @@ public record HierarchyDefinition(
   /** Creates the shadow namespace and in it an empty hierarchy with the same names. */
   public void createShadow(Connection connection) throws SQLException {
     List<String> statements = new ArrayList<>();
+    statements.add(IndexDefinition.CLEAR_DEFAULT_TABLESPACE);
     statements.add("CREATE SCHEMA " + quoteIdentifier(layout.shadowNamespace()));
     statements.addAll(
         Jdbc.queryOne(
@@ -121,6 +130,14 @@ public record HierarchyDefinition(
         .forEach(partition -> statements.addAll(buildDependentStatements(partition, ordered)));
     statements.addAll(buildDependentStatements(relations.getFirst(), ordered));
     sequences.forEach(sequence -> statements.addAll(sequence.buildCreateStatements(layout)));
+    statements.addAll(
+        Jdbc.queryList(
+            connection,
+            QUERY_INHERITED_COMMENTS,
+            row -> row.getString(1),
+            layout.shadowNamespace(),
+            getPartitions().stream().mapToLong(RelationDefinition::oid).toArray()));
+    statements.add("SET LOCAL default_tablespace TO DEFAULT");
     statements.removeIf(SET_ATTRIBUTE_VERSION.asMatchPredicate());
     VerbatimSql.executeAll(connection, statements);
   }

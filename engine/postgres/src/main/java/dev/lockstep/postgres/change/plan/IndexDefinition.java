@@ -6,6 +6,7 @@ import static dev.lockstep.core.Sql.quoteLiteral;
 
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * An index and the constraint that it implements, in a form that can be created on another table.
  *
  * @param method the text of CREATE INDEX from the USING keyword on
+ * @param portableMethod that text without the TABLESPACE clause
+ * @param statisticsTargets the ALTER COLUMN clauses that set the targets of expressions
  * @param constraintType the value of pg_constraint.contype, or empty
  * @param constraint the text of the constraint with its storage parameters, or empty
  * @param deferral the DEFERRABLE and INITIALLY clauses of the constraint
@@ -30,6 +33,8 @@ public record IndexDefinition(
     String name,
     boolean unique,
     String method,
+    String portableMethod,
+    List<String> statisticsTargets,
     String constraintType,
     String constraint,
     String deferral,
@@ -48,16 +53,21 @@ public record IndexDefinition(
   public static final Comparator<IndexDefinition> CREATION_ORDER =
       Comparator.comparingLong(IndexDefinition::creationRank);
 
+  /** Makes a statement without a TABLESPACE clause use the database's, as its source does. */
+  public static final String CLEAR_DEFAULT_TABLESPACE = "SET LOCAL default_tablespace = ''";
+
+  /** PostgreSQL deparses no TABLESPACE clause. Its position is before the predicate. */
   private static final String QUERY =
       """
       SELECT t.relname AS table_name, c.relname, i.indisunique, c.relkind = 'I' AS partitioned,
-        substr(pg_get_indexdef(c.oid), 1 + length(format('CREATE %sINDEX %I ON %s%s.%I ',
-          CASE WHEN i.indisunique THEN 'UNIQUE ' END, c.relname,
-          CASE c.relkind WHEN 'I' THEN 'ONLY ' END, t.relnamespace::regnamespace, t.relname))) AS method,
+        portable_method, overlay(portable_method PLACING coalesce(tablespace_clause, '')
+          FROM 1 + length(portable_method) - coalesce(length(' WHERE ' || predicate), 0) FOR 0) AS method,
+        ARRAY(SELECT format('ALTER COLUMN %s SET STATISTICS %s', attnum, attstattarget) FROM pg_attribute
+              WHERE i.indexprs IS NOT NULL AND attrelid = c.oid AND attstattarget >= 0
+              ORDER BY attnum) AS statistics_targets,
         coalesce(k.contype::text, '') AS constraint_type,
-        coalesce(regexp_replace(pg_get_constraintdef(k.oid), ' DEFERRABLE( INITIALLY DEFERRED)?$', '')
-          || CASE WHEN k.contype <> 'x' AND c.reloptions IS NOT NULL
-                  THEN ' WITH (' || array_to_string(c.reloptions, ', ') || ')' ELSE '' END, '') AS definition,
+        coalesce(overlay(constraint_text PLACING coalesce(' USING INDEX' || tablespace_clause, '')
+          FROM 1 + length(constraint_text) - coalesce(length(' WHERE ()' || predicate), 0) FOR 0), '') AS definition,
         concat(CASE WHEN k.condeferrable THEN ' DEFERRABLE' END,
                CASE WHEN k.condeferred THEN ' INITIALLY DEFERRED' END) AS deferral,
         i.indisreplident, i.indisclustered,
@@ -72,7 +82,17 @@ public record IndexDefinition(
         JOIN pg_class t ON t.oid = i.indrelid
         LEFT JOIN LATERAL (SELECT inhparent FROM pg_inherits WHERE inhrelid = c.oid OFFSET 0) parent ON true
       LEFT JOIN pg_constraint k
-          ON k.conrelid = i.indrelid AND k.conindid = i.indexrelid AND k.contype IN ('p', 'u', 'x')
+          ON k.conrelid = i.indrelid AND k.conindid = i.indexrelid AND k.contype IN ('p', 'u', 'x'),
+        LATERAL (SELECT
+          substr(pg_get_indexdef(c.oid), 1 + length(format('CREATE %sINDEX %I ON %s%s.%I ',
+            CASE WHEN i.indisunique THEN 'UNIQUE ' END, c.relname,
+            CASE c.relkind WHEN 'I' THEN 'ONLY ' END, t.relnamespace::regnamespace, t.relname))),
+          regexp_replace(pg_get_constraintdef(k.oid), ' DEFERRABLE( INITIALLY DEFERRED)?$', '')
+            || CASE WHEN k.contype <> 'x' AND c.reloptions IS NOT NULL
+                    THEN ' WITH (' || array_to_string(c.reloptions, ', ') || ')' ELSE '' END,
+          (SELECT format(' TABLESPACE %I', spcname) FROM pg_tablespace WHERE oid = c.reltablespace),
+          pg_get_expr(i.indpred, i.indrelid)
+          OFFSET 0) deparsed(portable_method, constraint_text, tablespace_clause, predicate)
       WHERE i.indrelid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass)))
         AND (i.indisvalid OR c.relkind = 'I') AND c.relname !~ ?
       ORDER BY c.oid
@@ -90,6 +110,8 @@ public record IndexDefinition(
                 row.getString("relname"),
                 row.getBoolean("indisunique"),
                 row.getString("method"),
+                row.getString("portable_method"),
+                VerbatimSql.getStrings(row, "statistics_targets"),
                 row.getString("constraint_type"),
                 row.getString("definition"),
                 row.getString("deferral"),
@@ -133,6 +155,8 @@ public record IndexDefinition(
       statements.add(
           "ALTER TABLE " + table + " ADD CONSTRAINT " + index + " " + definition + deferral);
     }
+    statisticsTargets.forEach(
+        clause -> statements.add("ALTER INDEX " + qualifyName(namespace, name) + " " + clause));
     if (replicaIdentity) {
       statements.add("ALTER TABLE " + table + " REPLICA IDENTITY USING INDEX " + index);
     }
@@ -169,6 +193,7 @@ public record IndexDefinition(
     return tableName.equals(other.tableName)
         && unique == other.unique
         && method.equals(other.method)
+        && statisticsTargets.equals(other.statisticsTargets)
         && constraint.equals(other.constraint)
         && deferral.equals(other.deferral);
   }

@@ -1,0 +1,132 @@
+package dev.lockstep.postgres.change.copy;
+
+import dev.lockstep.common.Polling;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.copy.Checkpoints.Stage;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Vacuums and analyzes the shadow. Autovacuum cannot be left to do that: a failover or a crash
+ * discards its counters, and it never analyzes a parent. Each step precedes its checkpoint in the
+ * WAL, so a promoted standby has either the result or the obligation to repeat the step.
+ */
+record ShadowMaintenance(BuildContext context) {
+  private static final Duration HORIZON_TIMEOUT = Duration.ofSeconds(2);
+
+  /** With the default page costs, this limits a vacuum to dirtying about 80 MB/s. */
+  private static final String SET_COST_LIMIT =
+      "SET vacuum_cost_delay = '1ms'; SET vacuum_cost_limit = 200";
+
+  private static final String QUERY_HAS_OLDER_SNAPSHOT =
+      """
+      SELECT EXISTS (SELECT FROM pg_stat_activity
+        WHERE application_name = current_setting('application_name') AND pid <> pg_backend_pid()
+          AND NOT starts_with(query, 'VACUUM')
+          AND greatest(age(backend_xmin), age(backend_xid)) > age(?::xid8::xid))
+      """;
+
+  private static final String QUERY_HAS_STATISTICS =
+      "SELECT EXISTS (SELECT FROM pg_stats WHERE schemaname = ?::name AND tablename = ?::name)";
+
+  /** Returns the statement for the transaction that records the partition's indexes as built. */
+  static String buildAnalyzeStatement(PartitionTables partition) {
+    return "ANALYZE " + partition.getShadowTable();
+  }
+
+  /** Returns a transaction id above those of all rows that are copied by now. */
+  String readHorizon() throws SQLException, InterruptedException {
+    return context
+        .connections()
+        .callWithConnection(
+            connection ->
+                Jdbc.queryOne(
+                    connection,
+                    "SELECT pg_snapshot_xmax(pg_current_snapshot())",
+                    row -> row.getString(1)));
+  }
+
+  /**
+   * Waits briefly for the work on other partitions that keeps rows below {@code horizon} unfrozen.
+   */
+  void awaitHorizon(String horizon) throws SQLException, InterruptedException {
+    context
+        .connections()
+        .callWithConnection(
+            connection ->
+                Polling.waitUntil(
+                    HORIZON_TIMEOUT,
+                    Duration.ofMillis(20),
+                    () -> !testCondition(connection, QUERY_HAS_OLDER_SNAPSHOT, horizon)));
+  }
+
+  /**
+   * Freezes the rows of {@code partition} that every snapshot sees, and sets its visibility map.
+   */
+  void vacuumPartition(PartitionTables partition) throws SQLException, InterruptedException {
+    // A row is all-visible only once its commit is flushed, and the copy commits asynchronously.
+    context
+        .connections()
+        .runInTransaction(
+            Durability.LOCAL,
+            connection -> context.checkpoints().lockStage(connection, Set.of(Stage.BUILDING)));
+    runThrottled(
+        connection -> {
+          Jdbc.execute(connection, SET_COST_LIMIT);
+          Jdbc.execute(
+              connection,
+              "VACUUM (FREEZE, TRUNCATE false, PARALLEL 0) " + partition.getShadowTable());
+          Jdbc.execute(connection, "RESET vacuum_cost_delay");
+        });
+  }
+
+  /** Returns whether the build is unfinished and only the live parent has statistics. */
+  boolean requiresParentAnalysis() throws SQLException, InterruptedException {
+    return context
+        .connections()
+        .callWithConnection(
+            connection ->
+                hasParentStatistics(connection, context.layout().liveNamespace())
+                    && !hasParentStatistics(connection, context.layout().shadowNamespace())
+                    && context
+                        .checkpoints()
+                        .findStage(connection)
+                        .equals(Optional.of(Stage.BUILDING)));
+  }
+
+  /** Requires that all partitions are attached. Before version 18 it analyzes them again. */
+  void analyzeParent() throws SQLException, InterruptedException {
+    runThrottled(
+        connection ->
+            Jdbc.execute(
+                connection,
+                (connection.getMetaData().getDatabaseMajorVersion() >= 18
+                        ? "ANALYZE ONLY "
+                        : "ANALYZE ")
+                    + context.layout().getShadowTable()));
+  }
+
+  private boolean hasParentStatistics(Connection connection, String namespace) throws SQLException {
+    return testCondition(connection, QUERY_HAS_STATISTICS, namespace, context.layout().tableName());
+  }
+
+  private static boolean testCondition(Connection connection, String query, Object... parameters)
+      throws SQLException {
+    return Jdbc.queryOne(connection, query, row -> row.getBoolean(1), parameters);
+  }
+
+  private void runThrottled(ChangeConnections.Action action)
+      throws SQLException, InterruptedException {
+    ChangeConnections.Query<Boolean> query =
+        connection -> {
+          action.run(connection);
+          return true;
+        };
+    context.throttle().runTask(1, _ -> context.connections().callWithConnection(query));
+  }
+}

@@ -1,0 +1,136 @@
+package dev.lockstep.postgres.change;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.server.TemporaryPostgres;
+import dev.lockstep.postgres.table.TableDdl;
+import dev.lockstep.postgres.table.TableInspector;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A copy keeps each property of a table, or fails. Autovacuum is off, so it repairs nothing. */
+class PropertyPreservationTest {
+  @RegisterExtension
+  static final TemporaryPostgres POSTGRES = new TemporaryPostgres(Map.of("autovacuum", "off"));
+
+  private static final String REWRITE = "ALTER TABLE t ALTER n TYPE bigint";
+
+  /** Partitions of this table are copied in one transaction, with their indexes. */
+  private static final int SMALL_ROW_COUNT = 3_000;
+
+  private static final int LARGE_ROW_COUNT = 90_000;
+
+  @BeforeAll
+  static void createTablespace() throws SQLException {
+    try (Connection admin = POSTGRES.getAdminLogin().openConnection()) {
+      Jdbc.execute(admin, "SET allow_in_place_tablespaces = on");
+      Jdbc.execute(admin, "CREATE TABLESPACE archive OWNER lockstep_agent LOCATION ''");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {SMALL_ROW_COUNT, LARGE_ROW_COUNT})
+  void keepsIndexTablespacesTargetsAndInheritedComments(int rowCount) throws Exception {
+    try (TableFixture table = TableFixture.createAdoptedTable(POSTGRES, rowCount)) {
+      table.executeOnBoth(
+          """
+          ALTER INDEX p1_pkey SET TABLESPACE archive;
+          ALTER TABLE t ADD UNIQUE (id, day) WITH (fillfactor = 80) USING INDEX TABLESPACE archive;
+          ALTER TABLE p2 ADD EXCLUDE (id WITH =) USING INDEX TABLESPACE archive WHERE (id < 9) DEFERRABLE;
+          CREATE INDEX lowered ON t (lower(v)) TABLESPACE archive WHERE v <> ' WHERE ';
+          ALTER INDEX lowered ALTER 1 SET STATISTICS 300;
+          ALTER INDEX p0_lower_idx SET TABLESPACE pg_default;
+          ALTER TABLE t ADD CONSTRAINT positive CHECK (id > 0);
+          COMMENT ON CONSTRAINT positive ON p0 IS 'inherited'
+          """);
+      table.commitAndCompare(
+          table.beginChange(REWRITE + "; CREATE INDEX added ON t (v) TABLESPACE archive"));
+    }
+  }
+
+  @Test
+  void failsIfTheCloneLacksAProperty() throws Exception {
+    try (TableFixture table =
+        new TableFixture(
+            POSTGRES,
+            "t",
+            """
+            CREATE TYPE event AS (day int, n int);
+            CREATE TABLE t (day int PRIMARY KEY, n int) PARTITION BY RANGE (day);
+            CREATE TABLE p0 PARTITION OF t FOR VALUES FROM (0) TO (1);
+            ALTER TABLE t OF event
+            """,
+            true)) {
+      assertThatThrownBy(() -> table.beginChange("CREATE INDEX ON t (n)"))
+          .hasMessageContaining("in the copy of \"t\", table has reloftype (default) instead of");
+      table.assertEqualToControl();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {SMALL_ROW_COUNT, LARGE_ROW_COUNT})
+  void hasStatisticsAndAVisibilityMapDespiteACrash(int rowCount) throws Exception {
+    try (TableFixture table = TableFixture.createStandardTable(POSTGRES, rowCount)) {
+      table.executeOnBoth("CREATE INDEX ON t (lower(v)); ANALYZE t");
+      table.commitAndCompare(table.beginChange(REWRITE));
+      POSTGRES.crashAndRestart();
+      Connection session = table.openSession(POSTGRES.getAdminLogin());
+      assertThat(
+              Jdbc.queryList(
+                  session,
+                  """
+                  SELECT tablename FROM pg_stats WHERE schemaname = ? AND attname IN ('v', 'lower')
+                    AND array_length(histogram_bounds, 1) = 101
+                  """,
+                  row -> row.getString(1),
+                  table.getLiveNamespace()))
+          .containsExactlyInAnyOrder(
+              "t", "p0", "p1", "p2", "p0_lower_idx", "p1_lower_idx", "p2_lower_idx");
+      assertThat(
+              Jdbc.queryList(
+                  session,
+                  """
+                  SELECT relallvisible::float / relpages
+                  FROM pg_partition_tree('t') JOIN pg_class ON oid = relid WHERE isleaf
+                  """,
+                  row -> row.getDouble(1)))
+          .containsExactly(1.0, 1.0, 1.0);
+    }
+  }
+
+  @Test
+  void aPartitionThatIsNewerThanAnUnvalidatedConstraintHasTheSameStructure() throws Exception {
+    try (TableFixture table = TableFixture.createAdoptedTable(POSTGRES, 3)) {
+      table.executeOnBoth(
+          """
+          ALTER TABLE t ADD CHECK (n > 0) NOT VALID, DROP v;
+          CREATE TABLE "p USING 3" PARTITION OF t FOR VALUES FROM (3) TO (4)
+          """);
+      var relations =
+          TableInspector.readRelations(
+              table.openSession(POSTGRES.getAgentLogin()),
+              new TableDdl(table.getLiveNamespace(), "t"));
+      assertThat(relations)
+          .hasSize(5)
+          .allSatisfy(
+              relation ->
+                  assertThat(relation.definition())
+                      .containsExactly(
+                          "column day integer NOT NULL",
+                          "column id integer NOT NULL",
+                          "column n integer DEFAULT 0",
+                          "constraint CHECK ((n > 0)) NOT VALID",
+                          "constraint PRIMARY KEY (day, id)",
+                          "unique index USING btree (day, id)"));
+      table.commitChange(table.beginChange(REWRITE));
+    }
+  }
+}
