@@ -2,19 +2,17 @@ package dev.lockstep.cluster.backup;
 
 import dev.lockstep.common.DurableFiles;
 import dev.lockstep.common.Json;
+import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Table;
-import dev.lockstep.postgres.table.TableDdl;
-import dev.lockstep.postgres.table.TableInspector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The description of a backup. It is written last, so a directory without it is incomplete.
@@ -29,20 +27,20 @@ public record BackupManifest(
     List<TableEntry> tables,
     BackupFile unshardedObjects,
     Map<Long, PartitionFile> partitionFiles) {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   private static final String FILE_NAME = "manifest.json";
 
   /**
    * A sharded table.
    *
    * @param definition the columns, constraints and indexes that a restore must reproduce
-   * @param unvalidatedConstraints the definitions of the NOT VALID constraints, by name
+   * @param script null in format version 1
    * @param sequencePositions the most advanced value that any shard has drawn, by sequence name
    */
   public record TableEntry(
       Table table,
       List<String> definition,
-      Map<String, String> unvalidatedConstraints,
+      @OptionalField @Nullable TableScript script,
       Map<String, Long> sequencePositions) {}
 
   /** Rows in the text format of COPY, compressed with gzip. */
@@ -67,16 +65,6 @@ public record BackupManifest(
         .collect(Collectors.joining(", ", "(", ")"));
   }
 
-  /** Reads {@link TableEntry#definition}, without the namespace, which depends on the cluster. */
-  static List<String> readDefinition(Connection shard, Table table) throws SQLException {
-    return TableInspector.readRelations(shard, new TableDdl(table.getNamespace(), table.name()))
-        .getFirst()
-        .definition()
-        .stream()
-        .map(line -> line.replace(table.getNamespace() + ".", ""))
-        .toList();
-  }
-
   void writeFile(Path directory) throws IOException {
     DurableFiles.writeAtomically(
         directory.resolve(FILE_NAME),
@@ -90,9 +78,9 @@ public record BackupManifest(
     }
     byte[] content = Files.readAllBytes(file);
     int version = Json.MAPPER.readTree(content).path("formatVersion").asInt();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new IOException(
-          "%s has format version %d; expected %d".formatted(file, version, FORMAT_VERSION));
+          "%s has format version %d; expected 1 to %d".formatted(file, version, FORMAT_VERSION));
     }
     return Json.fromBytes(content, BackupManifest.class);
   }

@@ -9,6 +9,7 @@ import dev.lockstep.postgres.server.PostgresInstallation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -35,17 +36,47 @@ public record BackupRestorer(Path directory, BackupManifest manifest) {
     progress.accept("restoring unsharded objects");
     new UnshardedObjects(PostgresInstallation.findInstallation(), directory)
         .restoreObjects(cluster.getOperatorEndpoints().getFirst());
-    for (TableEntry entry : manifest.tables()) {
-      String name = entry.table().name();
-      progress.accept("restoring table " + name);
-      try {
-        new TableRestorer(cluster, this, entry).restoreTable();
-      } catch (SQLException | IOException failure) {
-        throw new IOException(
-            "the restore is incomplete at table \"%s\"; repeat it on an empty cluster: %s"
-                .formatted(name, failure.getMessage()),
-            failure);
+    List<String> differences = restoreTables(cluster, progress);
+    if (!differences.isEmpty()) {
+      throw new IOException(
+          "all rows were restored, but definitions differ from the backup: "
+              + String.join("; ", differences));
+    }
+  }
+
+  /**
+   * Creates all parents first, so that no partition's generated index name displaces a given one.
+   */
+  private List<String> restoreTables(ClusterConnection cluster, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    String name = "";
+    try {
+      List<TableRestorer> restorers = new ArrayList<>();
+      for (TableEntry entry : manifest.tables()) {
+        name = entry.table().name();
+        TableScript script =
+            entry.script() != null
+                ? entry.script()
+                : Version1Converter.deriveScript(cluster, entry.table());
+        restorers.add(new TableRestorer(cluster, this, entry, script));
       }
+      for (TableRestorer restorer : restorers) {
+        name = restorer.entry().table().name();
+        progress.accept("creating table " + name);
+        restorer.createParent();
+      }
+      List<String> differences = new ArrayList<>();
+      for (TableRestorer restorer : restorers) {
+        name = restorer.entry().table().name();
+        progress.accept("restoring table " + name);
+        differences.addAll(restorer.restoreRows());
+      }
+      return differences;
+    } catch (SQLException | IOException failure) {
+      throw new IOException(
+          "the restore is incomplete at table \"%s\"; repeat it on an empty cluster: %s"
+              .formatted(name, failure.getMessage()),
+          failure);
     }
   }
 }

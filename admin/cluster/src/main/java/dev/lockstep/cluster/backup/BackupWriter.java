@@ -4,12 +4,10 @@ import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.backup.BackupManifest.PartitionFile;
 import dev.lockstep.cluster.backup.BackupManifest.TableEntry;
 import dev.lockstep.common.Parallel;
-import dev.lockstep.core.Sql;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
-import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.PostgresInstallation;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 
@@ -100,11 +97,13 @@ public final class BackupWriter implements AutoCloseable {
     List<Connection> shards = snapshot.getConnections();
     List<TableEntry> entries = new ArrayList<>();
     for (Table table : snapshot.getCatalog().tables()) {
+      TableScript script =
+          new TableScriptReader(shards.getFirst(), table, shards.size()).readScript();
       entries.add(
           new TableEntry(
               table,
-              BackupManifest.readDefinition(shards.getFirst(), table),
-              readUnvalidatedConstraints(shards.getFirst(), table),
+              script.description().listStructure(),
+              script,
               SequencePositions.readPositions(shards, table)));
     }
     Catalog current = cluster.metadata().query(new Query.GetCatalog());
@@ -118,21 +117,6 @@ public final class BackupWriter implements AutoCloseable {
       throw new IOException("DDL changed the catalog during the snapshot");
     }
     return entries;
-  }
-
-  private static Map<String, String> readUnvalidatedConstraints(Connection shard, Table table)
-      throws SQLException {
-    Map<String, String> definitions = new TreeMap<>();
-    Jdbc.queryList(
-            shard,
-            """
-            SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint
-            WHERE conrelid = ?::regclass AND NOT convalidated
-            """,
-            row -> Map.entry(row.getString(1), row.getString(2)),
-            Sql.qualifyName(table.getNamespace(), table.name()))
-        .forEach(entry -> definitions.put(entry.getKey(), entry.getValue()));
-    return definitions;
   }
 
   /** Returns an upper bound of the time for which the successful attempt paused commits. */

@@ -10,76 +10,113 @@ import dev.lockstep.common.Parallel;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Partition;
-import dev.lockstep.core.model.SchemaRevision;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.plan.DdlStatement;
+import dev.lockstep.postgres.definition.RelationDescription;
 import dev.lockstep.postgres.table.TableDdl;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.postgresql.PGConnection;
 
-/** Recreates one sharded table by repeating its DDL history, and then loads its rows. */
-record TableRestorer(ClusterConnection cluster, BackupRestorer backup, TableEntry entry) {
+/** Recreates one sharded table from its final definition, loads its rows and checks the result. */
+record TableRestorer(
+    ClusterConnection cluster, BackupRestorer backup, TableEntry entry, TableScript script) {
   private static final int CONNECTIONS_PER_GATEWAY = 4;
   private static final int BUFFER_BYTES = 64 << 10;
 
-  void restoreTable() throws SQLException, IOException, InterruptedException {
-    Table table = entry.table();
-    runDdl(table.definition().settings(), List.of(table.definition().createStatement()));
-    for (SchemaRevision revision : table.history()) {
-      runDdl(revision.plan().settings(), revision.plan().statements());
+  void createParent() throws SQLException, IOException, InterruptedException {
+    runDdl(List.of(script.createStatement()));
+    if (!script.serialSequences().isEmpty()) {
+      Table created = readRestoredTable();
+      Parallel.forEach(listShardIds(), shardId -> renameSequences(shardId, created));
     }
-    // Rows that precede a NOT VALID constraint need not satisfy it.
-    runDdl(Map.of(), formatConstraintStatements("DROP CONSTRAINT %s"));
-    runDdl(Map.of(), table.partitions().stream().map(this::formatCreateStatement).toList());
+    runChanges(script.changeStatements());
+  }
+
+  /** Returns the differences between the restored definition and the backup's. */
+  List<String> restoreRows() throws SQLException, IOException, InterruptedException {
+    runDdl(entry.table().partitions().stream().map(this::formatCreateStatement).toList());
     loadPartitions();
-    runDdl(Map.of(), formatConstraintStatements("ADD CONSTRAINT %s %s"));
-    Table restored =
-        cluster.metadata().query(new Query.GetCatalog()).findTable(table.name()).orElseThrow();
-    Parallel.forEach(
-        IntStream.range(0, cluster.config().shardCount()).boxed().toList(),
-        shardId -> finishShard(shardId, restored));
+    runChanges(script.finalStatements());
+    Table restored = readRestoredTable();
+    return Parallel.map(listShardIds(), shardId -> finishShard(shardId, restored)).stream()
+        .flatMap(List::stream)
+        .distinct()
+        .map(difference -> "table \"%s\": %s".formatted(restored.name(), difference))
+        .toList();
+  }
+
+  private Table readRestoredTable() {
+    return cluster
+        .metadata()
+        .query(new Query.GetCatalog())
+        .findTable(entry.table().name())
+        .orElseThrow();
+  }
+
+  private List<Integer> listShardIds() {
+    return IntStream.range(0, cluster.config().shardCount()).boxed().toList();
+  }
+
+  private void runChanges(List<String> statements) throws SQLException {
+    for (List<String> change :
+        statements.stream()
+            .gather(Gatherers.windowFixed(DdlStatement.MAX_STATEMENT_COUNT))
+            .toList()) {
+      runDdl(change);
+    }
   }
 
   /** Runs {@code statements} in one transaction block, which makes them one change. */
-  private void runDdl(Map<String, String> settings, List<String> statements) throws SQLException {
+  private void runDdl(List<String> statements) throws SQLException {
     if (statements.isEmpty()) {
       return;
     }
     try (Connection gateway = cluster.getOperatorEndpoints().getFirst().openConnection()) {
-      for (Map.Entry<String, String> setting : settings.entrySet()) {
-        // The recorded search path contains a namespace of the source cluster.
-        if (!setting.getKey().equals("search_path")) {
-          Jdbc.execute(
-              gateway,
-              "SET %s = %s"
-                  .formatted(
-                      Sql.quoteIdentifier(setting.getKey()), Sql.quoteLiteral(setting.getValue())));
-        }
-      }
-      // A statement can end with a line comment.
-      Jdbc.execute(gateway, "BEGIN;" + String.join("\n;", statements) + "\n;COMMIT");
+      Jdbc.execute(gateway, "SET TimeZone = 'UTC'");
+      Jdbc.execute(gateway, "BEGIN;" + String.join(";", statements) + ";COMMIT");
     }
   }
 
-  /** The arguments of {@code actionFormat} are a constraint's name and its definition. */
-  private List<String> formatConstraintStatements(String actionFormat) {
-    return entry.unvalidatedConstraints().entrySet().stream()
-        .map(
-            constraint ->
-                actionFormat.formatted(
-                    Sql.quoteIdentifier(constraint.getKey()), constraint.getValue()))
-        .map(action -> "ALTER TABLE " + getQuotedName() + " " + action)
-        .toList();
+  /** Uses temporary names first, because two sequences may have to exchange theirs. */
+  private void renameSequences(int shardId, Table table) throws SQLException {
+    List<String> statements = new ArrayList<>();
+    List<String> finalRenames = new ArrayList<>();
+    try (Connection shard = ShardSnapshot.openConnection(cluster.getPrimaryEndpoint(shardId))) {
+      for (TableScript.SerialSequence sequence : script.serialSequences()) {
+        String generatedName =
+            Jdbc.queryOne(
+                shard,
+                "SELECT pg_get_serial_sequence(?, ?)",
+                row -> row.getString(1),
+                Sql.qualifyName(table.getNamespace(), table.name()),
+                sequence.column());
+        String temporaryName = "lockstep_restored_" + statements.size();
+        statements.add(
+            "ALTER SEQUENCE %1$s AS %2$s; ALTER SEQUENCE %1$s RENAME TO %3$s"
+                .formatted(generatedName, sequence.type(), temporaryName));
+        finalRenames.add(
+            "ALTER SEQUENCE %s RENAME TO %s"
+                .formatted(
+                    Sql.qualifyName(table.getNamespace(), temporaryName),
+                    Sql.quoteIdentifier(sequence.name())));
+      }
+      statements.addAll(finalRenames);
+      VerbatimSql.executeAll(shard, statements);
+    }
   }
 
   private String formatCreateStatement(Partition partition) {
@@ -130,15 +167,17 @@ record TableRestorer(ClusterConnection cluster, BackupRestorer backup, TableEntr
     }
   }
 
-  private void finishShard(int shardId, Table restored) throws SQLException, IOException {
+  private List<String> finishShard(int shardId, Table restored) throws SQLException {
     try (Connection shard = ShardSnapshot.openConnection(cluster.getPrimaryEndpoint(shardId))) {
       SequencePositions.applyPositions(shard, restored, entry.sequencePositions());
-      List<String> definition = BackupManifest.readDefinition(shard, restored);
-      if (!definition.equals(entry.definition())) {
-        throw new IOException(
-            "shard %d has the definition %s; expected %s"
-                .formatted(shardId, definition, entry.definition()));
-      }
+      RelationDescription actual = TableScriptReader.readDescription(shard, restored);
+      List<String> structure = actual.listStructure();
+      return Stream.concat(
+              script.description().findDifferences(actual).stream(),
+              entry.definition().stream()
+                  .filter(line -> !structure.contains(line))
+                  .map(line -> "missing " + line))
+          .toList();
     }
   }
 }

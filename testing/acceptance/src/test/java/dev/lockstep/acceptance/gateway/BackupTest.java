@@ -73,7 +73,22 @@ class BackupTest {
           CREATE INDEX odd_ratio ON "Odd ""name" (ratio);
           COMMIT
           """,
-          "SET TimeZone = 'UTC'");
+          "SET TimeZone = 'UTC'",
+          """
+          CREATE TABLE staging (id int PRIMARY KEY, number serial, label text COLLATE "C")
+          PARTITION BY RANGE (id)
+          """,
+          "CREATE UNIQUE INDEX IF NOT EXISTS reused ON staging (id, label)",
+          """
+          BEGIN;
+          DROP INDEX reused;
+          ALTER TABLE staging RENAME number TO old_number;
+          ALTER TABLE staging ALTER old_number TYPE bigint, ADD number serial, REPLICA IDENTITY FULL,
+            ALTER label SET STORAGE MAIN, ALTER label SET STATISTICS 7,
+            ADD UNIQUE (label, id) DEFERRABLE, ADD CHECK (label <> '');
+          COMMIT
+          """,
+          "CREATE UNIQUE INDEX IF NOT EXISTS reused ON \"Odd \"\"name\" (id, day)");
 
   @TempDir Path directory;
   private volatile boolean stopped;

@@ -1,0 +1,191 @@
+package dev.lockstep.cluster.backup;
+
+import dev.lockstep.cluster.backup.TableScript.SerialSequence;
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.plan.CheckConstraint;
+import dev.lockstep.postgres.change.plan.ColumnDefinition;
+import dev.lockstep.postgres.change.plan.IndexDefinition;
+import dev.lockstep.postgres.change.plan.TableProperty;
+import dev.lockstep.postgres.definition.RelationDescription;
+import dev.lockstep.postgres.table.TableDdl;
+import dev.lockstep.postgres.table.TableInspector;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Derives a {@link TableScript} from the parent table on shard 0. Used once. */
+final class TableScriptReader {
+  /** These depend on the cluster's roles, its shard count or its major version. */
+  private static final Set<String> CLUSTER_PROPERTIES =
+      Set.of("relowner", "relacl", "attacl", "seqstart", "seqincrement", "not_null_constraint");
+
+  /** Shard 0 has the original start value, and every increment is multiplied by the shard count. */
+  private static final String QUERY_COLUMN =
+      """
+      SELECT (SELECT format(' CONSTRAINT %I', conname) FROM pg_constraint
+              WHERE conrelid = attrelid AND contype = 'n' AND conkey[1] = attnum) AS constraint_name,
+        attnotnull AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid
+          AND contype = 'n' AND conkey[1] = attnum AND NOT convalidated) AS not_null,
+        relname, seqtypid::regtype::text, format(
+          ' GENERATED %s AS IDENTITY (SEQUENCE NAME %s INCREMENT %s MINVALUE %s MAXVALUE %s START %s CACHE %s %s)',
+          CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END, quote_ident(relname), seqincrement / ?,
+          seqmin, seqmax, seqstart, seqcache, CASE WHEN seqcycle THEN 'CYCLE' ELSE 'NO CYCLE' END) AS identity
+      FROM pg_attribute
+        LEFT JOIN pg_sequence ON seqrelid = pg_get_serial_sequence(attrelid::regclass::text, attname)::regclass
+        LEFT JOIN pg_class c ON c.oid = seqrelid
+      WHERE attrelid = ?::regclass AND attnum = ?
+      """;
+
+  private record ColumnDetails(
+      String notNullClause, String identityClause, @Nullable SerialSequence serial) {}
+
+  private final Connection shard;
+  private final Table table;
+  private final int shardCount;
+  private final String qualifiedName;
+  private final String alterTable;
+  private final List<SerialSequence> serialSequences = new ArrayList<>();
+  private final List<String> changeStatements = new ArrayList<>();
+
+  TableScriptReader(Connection shard, Table table, int shardCount) {
+    this.shard = shard;
+    this.table = table;
+    this.shardCount = shardCount;
+    this.qualifiedName = Sql.qualifyName(table.getNamespace(), table.name());
+    this.alterTable = "ALTER TABLE " + Sql.quoteIdentifier(table.name());
+  }
+
+  /** Describes the parent without its namespace, which is left on the session's search path. */
+  static RelationDescription readDescription(Connection shard, Table table) throws SQLException {
+    Jdbc.execute(
+        shard, "SET search_path = pg_catalog, " + Sql.quoteIdentifier(table.getNamespace()));
+    return TableInspector.readDescriptions(shard, new TableDdl(table.getNamespace(), table.name()))
+        .stream()
+        .findFirst()
+        .orElseThrow(() -> new SQLException("table \"" + table.name() + "\" does not exist"))
+        .withoutProperties(CLUSTER_PROPERTIES);
+  }
+
+  TableScript readScript() throws SQLException {
+    RelationDescription description = readDescription(shard, table);
+    List<String> elements = new ArrayList<>();
+    for (ColumnDefinition column : ColumnDefinition.readColumns(shard, qualifiedName)) {
+      elements.add(defineColumn(column));
+    }
+    for (IndexDefinition index : IndexDefinition.readIndexes(shard, qualifiedName)) {
+      if (index.tableName().equals(table.name())) {
+        String constraint =
+            "CONSTRAINT "
+                + Sql.quoteIdentifier(index.name())
+                + " "
+                + index.constraint()
+                + index.deferral();
+        switch (index.constraintType()) {
+          case "p" -> elements.add(constraint);
+          case "" -> changeStatements.add(index.buildCreateStatement("public").orElseThrow());
+          default -> changeStatements.add(alterTable + " ADD " + constraint);
+        }
+      }
+    }
+    List<String> finalStatements = new ArrayList<>();
+    for (CheckConstraint check : CheckConstraint.readConstraints(shard, qualifiedName)) {
+      if (check.tableName().equals(table.name())) {
+        (check.validated() ? changeStatements : finalStatements)
+            .add(check.buildAddStatements("public").getFirst());
+      }
+    }
+    addProperties();
+    return new TableScript(
+        "CREATE TABLE %s (%s) PARTITION BY %s"
+            .formatted(
+                Sql.quoteIdentifier(table.name()),
+                String.join(", ", elements),
+                Jdbc.queryOne(
+                    shard,
+                    "SELECT pg_get_partkeydef(?::regclass)",
+                    row -> row.getString(1),
+                    qualifiedName)),
+        serialSequences,
+        changeStatements,
+        finalStatements,
+        description);
+  }
+
+  /** Returns the column's element of CREATE TABLE, and records what must follow that statement. */
+  private String defineColumn(ColumnDefinition column) throws SQLException {
+    String name = Sql.quoteIdentifier(column.name());
+    String type =
+        column.type() + (column.collation() == null ? "" : " COLLATE " + column.collation());
+    ColumnDetails details = readDetails(column);
+    if (column.isGenerated()) {
+      return "%s %s%s GENERATED ALWAYS AS (%s) %s"
+          .formatted(
+              name,
+              type,
+              details.notNullClause(),
+              column.expression(),
+              column.isVirtual() ? "VIRTUAL" : "STORED");
+    }
+    // CREATE TABLE accepts only built-in types, whose names are not qualified.
+    boolean requiresConversion = column.type().contains(".");
+    String initialType = requiresConversion ? "text" : type;
+    if (details.serial() != null) {
+      serialSequences.add(details.serial());
+      changeStatements.add(alterTable + " ALTER " + name + " DROP DEFAULT");
+      if (details.notNullClause().isEmpty()) {
+        changeStatements.add(alterTable + " ALTER " + name + " DROP NOT NULL");
+      }
+      requiresConversion = !Set.of("smallint", "integer", "bigint").contains(type);
+      initialType =
+          switch (type) {
+            case "smallint" -> "smallserial";
+            case "integer" -> "serial";
+            default -> "bigserial";
+          };
+    }
+    if (requiresConversion) {
+      changeStatements.add(
+          "%1$s ALTER %2$s TYPE %3$s USING %2$s::text::%4$s"
+              .formatted(alterTable, name, type, column.type()));
+    }
+    return name + " " + initialType + details.notNullClause() + details.identityClause();
+  }
+
+  private ColumnDetails readDetails(ColumnDefinition column) throws SQLException {
+    return Jdbc.queryOne(
+        shard,
+        QUERY_COLUMN,
+        row ->
+            new ColumnDetails(
+                row.getBoolean("not_null")
+                    ? Objects.toString(row.getString("constraint_name"), "") + " NOT NULL"
+                    : "",
+                column.identity() ? row.getString("identity") : "",
+                column.identity() || row.getString("relname") == null
+                    ? null
+                    : new SerialSequence(
+                        column.name(), row.getString("relname"), row.getString("seqtypid"))),
+        shardCount,
+        qualifiedName,
+        column.number());
+  }
+
+  /** Adds the defaults, storage settings, statistics targets and replica identity. */
+  private void addProperties() throws SQLException {
+    String prefix = "ALTER TABLE ONLY ";
+    for (TableProperty property : TableProperty.readProperties(shard, qualifiedName)) {
+      // The owner, comments and privileges have no such reset statement.
+      if (property.tableName().equals(table.name())
+          && property.resetStatement().startsWith(prefix)
+          && !property.resetStatement().endsWith(" DROP NOT NULL")) {
+        changeStatements.add("ALTER TABLE " + property.setStatement().substring(prefix.length()));
+      }
+    }
+  }
+}
