@@ -9,6 +9,7 @@ import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.change.plan.ChangePlanner;
 import dev.lockstep.postgres.definition.RelationDescription;
 import dev.lockstep.postgres.table.TableDdl;
+import dev.lockstep.postgres.table.TableDependencies;
 import dev.lockstep.postgres.table.TableInspector;
 import dev.lockstep.postgres.table.TableInspector.Contents;
 import java.io.IOException;
@@ -57,6 +58,7 @@ public final class TableVerifier {
   private record ShardResult(
       int shardId,
       List<RelationDescription> relations,
+      List<String> dependencies,
       Contents contents,
       StandbyComparison.Result standbys) {}
 
@@ -110,6 +112,7 @@ public final class TableVerifier {
       for (RelationDescription relation : shard.relations()) {
         compareLists(subject + relation.name(), structure, relation.listStructure());
       }
+      compareLists(subject + "dependencies", reference.dependencies(), shard.dependencies());
       // The owners of adopted servers may set local properties differently on each.
       if (!table.isAdopted() && structure.equals(shard.relations().getFirst().listStructure())) {
         describeParent(reference)
@@ -162,6 +165,7 @@ public final class TableVerifier {
     return new ShardResult(
         shardId,
         relations,
+        TableDependencies.readDefinitions(primary, location.getTable()),
         contents.values().stream().reduce(new Contents(0, 0), Contents::add),
         table.isAdopted()
             ? StandbyComparison.Result.NONE

@@ -1,11 +1,14 @@
 package dev.lockstep.core.model;
 
+import dev.lockstep.core.OptionalField;
 import java.util.List;
 
 /**
  * The preflight result of one shard.
  *
- * @param extraBytes the additional disk space that the change requires
+ * @param extraBytes the size of the tables and indexes that the change writes
+ * @param transientBytes the WAL and sort files that a replica holds in addition, at their peak
+ * @param reserveBytes what a node must keep free, once for all its replicas
  * @param blockers descriptions of sessions or conditions that would delay the change
  */
 public record ShardEstimate(
@@ -13,9 +16,19 @@ public record ShardEstimate(
     long rowCount,
     long tableBytes,
     long extraBytes,
+    @OptionalField long transientBytes,
+    @OptionalField long reserveBytes,
     long freeDiskBytes,
     List<String> blockers) {
   public ShardEstimate withFreeDiskBytes(long freeBytes) {
-    return new ShardEstimate(shardId, rowCount, tableBytes, extraBytes, freeBytes, blockers);
+    return new ShardEstimate(
+        shardId,
+        rowCount,
+        tableBytes,
+        extraBytes,
+        transientBytes,
+        reserveBytes,
+        freeBytes,
+        blockers);
   }
 }

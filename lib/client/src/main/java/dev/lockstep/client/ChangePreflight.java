@@ -112,16 +112,17 @@ record ChangePreflight(CatalogCache cache, ShardClient shards) {
   private static List<NodeDisk> sumDiskByNode(
       Topology topology, List<ShardEstimate> estimates, Map<String, Long> freeBytes) {
     Map<String, Long> extraBytes = new LinkedHashMap<>();
+    long reserveBytes = estimates.stream().mapToLong(ShardEstimate::reserveBytes).max().orElse(0);
     for (ShardEstimate estimate : estimates) {
       for (String node : topology.getShard(estimate.shardId()).replicas()) {
-        extraBytes.merge(node, estimate.extraBytes(), Long::sum);
+        extraBytes.merge(node, estimate.extraBytes() + estimate.transientBytes(), Long::sum);
       }
     }
     return extraBytes.entrySet().stream()
         .flatMap(
             extra ->
                 Optional.ofNullable(freeBytes.get(extra.getKey()))
-                    .map(free -> new NodeDisk(extra.getKey(), extra.getValue(), free))
+                    .map(free -> new NodeDisk(extra.getKey(), extra.getValue(), reserveBytes, free))
                     .stream())
         .toList();
   }

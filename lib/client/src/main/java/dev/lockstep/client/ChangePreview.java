@@ -17,15 +17,18 @@ public record ChangePreview(
     List<ShardEstimate> estimates,
     List<Integer> unreachableShardIds,
     List<NodeDisk> nodes) {
-  /** The additional space for all replicas on a node, and the node's free space. */
-  public record NodeDisk(String node, long extraBytes, long freeBytes) {
+  /**
+   * The additional space for all replicas on a node, with WAL and sort files, the space that must
+   * remain free besides, and the node's free space.
+   */
+  public record NodeDisk(String node, long extraBytes, long reserveBytes, long freeBytes) {
     public boolean isSufficient() {
-      return extraBytes <= freeBytes;
+      return extraBytes + reserveBytes <= freeBytes;
     }
 
     public String describeShortage() {
-      return "node %s needs %d bytes of additional disk space and has %d bytes free"
-          .formatted(node, extraBytes, freeBytes);
+      return "node %s needs %d bytes of additional disk space and a reserve of %d bytes, and has %d bytes free"
+          .formatted(node, extraBytes, reserveBytes, freeBytes);
     }
   }
 }

@@ -76,9 +76,12 @@ record DryRunReport(
     for (NodeDisk node : nodes) {
       printField(
           "disk",
-          "%s: %s extra, %s free"
+          "%s: %s extra, %s reserve, %s free"
               .formatted(
-                  node.node(), formatBytes(node.extraBytes()), formatBytes(node.freeBytes())));
+                  node.node(),
+                  formatBytes(node.extraBytes()),
+                  formatBytes(node.reserveBytes()),
+                  formatBytes(node.freeBytes())));
     }
     printField("time", "about " + StatusText.formatSeconds(estimatedSeconds) + " (estimate)");
     blockers.forEach(blocker -> printField("blocker", blocker));

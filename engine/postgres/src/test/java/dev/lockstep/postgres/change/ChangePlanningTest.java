@@ -11,6 +11,7 @@ import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.TimeZone;
+import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -196,6 +197,30 @@ class ChangePlanningTest {
         .containsValue("'2030-02-01'");
     assertThatThrownBy(() -> table.planChange(ddl, Map.of("DateStyle", "German")))
         .hasMessageContaining("DateStyle");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          COPY     | ALTER TABLE t ADD u uuid DEFAULT gen_random_uuid(), ADD UNIQUE (day, u), ADD g text GENERATED ALWAYS AS (md5(v)) STORED
+          COPY     | ALTER TABLE t DROP v, DROP n
+          IN_PLACE | CREATE INDEX ON t (repeat(md5(v), 3))
+          """)
+  void estimateIsCloseToTheWrittenSize(Strategy strategy, String ddl) throws Exception {
+    try (TableFixture large = TableFixture.createStandardTable(POSTGRES, 200_000)) {
+      ChangePlan plan = large.setStrategy(strategy).planChange(ddl, Map.of());
+      ShardEstimate estimate = large.getEngine().estimateChange(0, large.getLayout(), plan);
+      large.commitChange(large.beginChange(plan));
+      long writtenBytes =
+          large.queryNumber("SELECT sum(pg_total_relation_size(relid)) FROM pg_partition_tree('t')")
+              - (strategy == Strategy.COPY ? 0 : estimate.tableBytes());
+      System.out.println("FIGURE " + estimate + " " + writtenBytes);
+      assertThat(estimate.extraBytes()).isCloseTo(writtenBytes, Percentage.withPercentage(10));
+      assertThat(estimate.transientBytes()).isGreaterThan(writtenBytes);
+      assertThat(estimate.reserveBytes()).isEqualTo(Throttle.DISK_RESERVE_BYTES);
+    }
   }
 
   @Test

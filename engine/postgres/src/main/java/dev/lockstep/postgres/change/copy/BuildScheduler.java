@@ -65,6 +65,7 @@ final class BuildScheduler {
 
   /** The start of the oldest round that has not succeeded yet. */
   private volatile @Nullable Long roundStartNanos;
+
   private volatile boolean parentAnalyzed;
 
   // Guarded by roundLock.

@@ -7,8 +7,11 @@ import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.Throttle;
+import dev.lockstep.postgres.change.plan.SampleConversion.Sizes;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -51,38 +54,89 @@ public final class ChangeEstimator {
       LIMIT 20
       """;
 
+  private static final String QUERY_WAL_LIMITS =
+      """
+      SELECT pg_size_bytes(current_setting('max_wal_size')) + pg_size_bytes(current_setting('wal_keep_size')),
+        pg_size_bytes(current_setting('max_slot_wal_keep_size'))
+      """;
+
+  /** {@code slotBytes} is retained for a standby that is down; it is negative if unlimited. */
+  private record WalLimits(long usualBytes, long slotBytes) {}
+
   private ChangeEstimator() {}
 
   public static ShardEstimate estimateChange(
       ShardEnvironment environment, int shardId, TableLayout layout, ChangePlan plan)
       throws SQLException {
-    long newIndexCount =
-        DdlStatement.parseStatements(plan.statements(), layout).stream()
-            .filter(statement -> statement.kind() == DdlStatement.Kind.CREATE_INDEX)
-            .count();
     try (Connection connection = environment.openConnection()) {
       checkIndexNames(connection, layout, plan);
       List<PartitionSize> sizes = readPartitionSizes(connection, layout);
       long rowCount = sizes.stream().mapToLong(PartitionSize::rowCount).sum();
       long tableBytes = sizes.stream().mapToLong(PartitionSize::totalBytes).sum();
-      long extraBytes =
-          (plan.strategy() == Strategy.COPY ? tableBytes : 0)
-              + newIndexCount * rowCount * ESTIMATED_INDEX_ENTRY_BYTES;
+      Sizes written = predictSizes(connection, layout, plan, sizes);
+      long extraBytes = written.tableBytes() + written.indexBytes();
       if (exceedsUncheckedLimit(environment, extraBytes)) {
         throw new SQLException(
             "the change needs %d MiB on shard %d, whose free disk space is unknown: add disk_capacity to its URL and run adopt again"
                 .formatted(extraBytes >> 20, shardId),
             SqlState.DISK_FULL);
       }
+      // The WAL contains each copied row, and its page again when it is frozen.
+      long walBytes = extraBytes + written.tableBytes();
+      WalLimits limits =
+          Jdbc.queryOne(
+              connection, QUERY_WAL_LIMITS, row -> new WalLimits(row.getLong(1), row.getLong(2)));
+      long retainedWalBytes = Math.min(walBytes, limits.usualBytes());
+      long slotBytes = Math.max(0, Math.min(walBytes, limits.slotBytes()) - retainedWalBytes);
       return new ShardEstimate(
           shardId,
           rowCount,
           tableBytes,
           extraBytes,
+          retainedWalBytes + estimateSortBytes(written, sizes, environment.getMaxWorkerCount()),
+          Throttle.DISK_RESERVE_BYTES + slotBytes,
           environment.getFreeDiskBytes(),
           Jdbc.queryList(
               connection, QUERY_BLOCKERS, row -> row.getString(1), layout.getLiveTable()));
     }
+  }
+
+  private static Sizes predictSizes(
+      Connection connection, TableLayout layout, ChangePlan plan, List<PartitionSize> partitions)
+      throws SQLException {
+    boolean isCopy = plan.strategy() == Strategy.COPY;
+    long newIndexCount =
+        DdlStatement.parseStatements(plan.statements(), layout).stream()
+            .filter(statement -> statement.kind() == DdlStatement.Kind.CREATE_INDEX)
+            .count();
+    long indexCount = isCopy ? plan.resultingSchema().indexes().size() : newIndexCount;
+    long indexBytes =
+        indexCount
+            * ESTIMATED_INDEX_ENTRY_BYTES
+            * partitions.stream().mapToLong(PartitionSize::rowCount).sum();
+    // Without a sample, the size of the old indexes is the allowance for wider rows.
+    Sizes unsampled =
+        new Sizes(
+            isCopy ? partitions.stream().mapToLong(PartitionSize::totalBytes).sum() : 0,
+            indexCount,
+            indexBytes,
+            indexBytes);
+    return indexCount == 0
+        ? unsampled
+        : SampleConversion.measureSample(connection, layout, plan, partitions).orElse(unsampled);
+  }
+
+  /** Returns the size of the sort files while all workers index the largest partitions. */
+  private static long estimateSortBytes(
+      Sizes written, List<PartitionSize> partitions, int workerCount) {
+    long concurrentBytes =
+        partitions.stream()
+            .map(PartitionSize::totalBytes)
+            .sorted(Comparator.reverseOrder())
+            .limit(Math.ceilDiv(workerCount, Math.max(1, written.indexCount())))
+            .reduce(0L, Long::sum);
+    long totalBytes = partitions.stream().mapToLong(PartitionSize::totalBytes).sum();
+    return Math.round((double) written.sortBytes() * concurrentBytes / Math.max(1, totalBytes));
   }
 
   /** Returns whether the free space is unknown and {@code extraBytes} is too much to assume. */
