@@ -206,7 +206,7 @@ class ChangePlanningTest {
           """
           COPY     | ALTER TABLE t ADD u uuid DEFAULT gen_random_uuid(), ADD UNIQUE (day, u), ADD g text GENERATED ALWAYS AS (md5(v)) STORED
           COPY     | ALTER TABLE t DROP v, DROP n
-          IN_PLACE | CREATE INDEX ON t (repeat(md5(v), 3))
+          IN_PLACE | CREATE INDEX ON t (v, id, n)
           """)
   void estimateIsCloseToTheWrittenSize(Strategy strategy, String ddl) throws Exception {
     try (TableFixture large = TableFixture.createStandardTable(POSTGRES, 200_000)) {
@@ -216,7 +216,6 @@ class ChangePlanningTest {
       long writtenBytes =
           large.queryNumber("SELECT sum(pg_total_relation_size(relid)) FROM pg_partition_tree('t')")
               - (strategy == Strategy.COPY ? 0 : estimate.tableBytes());
-      System.out.println("FIGURE " + estimate + " " + writtenBytes);
       assertThat(estimate.extraBytes()).isCloseTo(writtenBytes, Percentage.withPercentage(10));
       assertThat(estimate.transientBytes()).isGreaterThan(writtenBytes);
       assertThat(estimate.reserveBytes()).isEqualTo(Throttle.DISK_RESERVE_BYTES);
