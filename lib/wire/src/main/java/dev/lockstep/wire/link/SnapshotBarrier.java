@@ -11,6 +11,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Lets sessions on several shards take snapshots that contain each cross-shard transaction on all
@@ -23,7 +26,10 @@ import java.util.Set;
  * SNAPSHOT_LOST. Not thread-safe.
  */
 public final class SnapshotBarrier {
-  private static final int MAX_ATTEMPT_COUNT = 1000;
+  private static final int MAX_POLL_MILLIS = 32;
+
+  /** A timeout also ends a cycle of waits through a shard that is not part of this barrier. */
+  private static final List<Integer> DRAIN_TIMEOUTS_MILLIS = List.of(100, 200, 400, 400);
 
   private final Map<ShardSession, Integer> statementCounts;
   private final Map<ShardSession, BitSet> newPeerIds;
@@ -52,8 +58,9 @@ public final class SnapshotBarrier {
    */
   public boolean acquireBarrier() {
     try {
-      for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-        switch (checkPrepared()) {
+      for (int timeoutMillis : DRAIN_TIMEOUTS_MILLIS) {
+        long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+        switch (awaitDrain(timeoutNanos)) {
           case DRAINED -> {
             statementCounts.forEach(ShardSession::releaseBarrierAfter);
             return true;
@@ -65,6 +72,7 @@ public final class SnapshotBarrier {
           case NO_CONNECTION -> ConnectionReservation.reserveInOrder(sessions);
           case DRAINING, REVOKED -> {
             sessions.forEach(session -> session.releaseBarrier(true));
+            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(timeoutNanos));
           }
         }
       }
@@ -81,10 +89,17 @@ public final class SnapshotBarrier {
     sessions.forEach(session -> session.releaseBarrier(false));
   }
 
-  private State checkPrepared() {
+  private State awaitDrain(long timeoutNanos) {
     long priority = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     Set<String> deferredIds = new HashSet<>();
-    return pollShards(priority, deferredIds, 0);
+    State state = pollShards(priority, deferredIds, 0);
+    long deadlineNanos = System.nanoTime() + timeoutNanos;
+    for (int pollMillis = 4;
+        state == State.DRAINING && System.nanoTime() - deadlineNanos < 0;
+        pollMillis = Math.min(2 * pollMillis, MAX_POLL_MILLIS)) {
+      state = pollShards(priority, deferredIds, pollMillis);
+    }
+    return state;
   }
 
   /** Adds the transactions that the shards defer to {@code deferredIds}. */

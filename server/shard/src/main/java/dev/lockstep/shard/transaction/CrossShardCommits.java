@@ -21,8 +21,8 @@ import java.util.stream.Collectors;
  * decision until its outcome is visible here. Thread-safe.
  */
 public final class CrossShardCommits {
-  /** A conflicting commit never waits: it invalidates the snapshots instead. */
-  private static final Duration MAX_COMMIT_DELAY = Duration.ZERO;
+  /** Twice this is below the age at which the resolver aborts a prepared transaction. */
+  private static final Duration MAX_COMMIT_DELAY = Duration.ofMillis(400);
 
   /** One reader's barrier. It is revoked once it has been removed. */
   public static final class Barrier {
