@@ -26,7 +26,8 @@ import java.util.concurrent.locks.LockSupport;
  * SNAPSHOT_LOST. Not thread-safe.
  */
 public final class SnapshotBarrier {
-  private static final int MAX_POLL_MILLIS = 32;
+  /** A shard learns only from the next poll that it need not wait for a deferred commit. */
+  private static final int POLLS_PER_TIMEOUT = 100;
 
   /** A timeout also ends a cycle of waits through a shard that is not part of this barrier. */
   private static final List<Integer> DRAIN_TIMEOUTS_MILLIS = List.of(100, 200, 400, 400);
@@ -94,9 +95,8 @@ public final class SnapshotBarrier {
     Set<String> deferredIds = new HashSet<>();
     State state = pollShards(priority, deferredIds, 0);
     long deadlineNanos = System.nanoTime() + timeoutNanos;
-    for (int pollMillis = 4;
-        state == State.DRAINING && System.nanoTime() - deadlineNanos < 0;
-        pollMillis = Math.min(2 * pollMillis, MAX_POLL_MILLIS)) {
+    int pollMillis = (int) TimeUnit.NANOSECONDS.toMillis(timeoutNanos / POLLS_PER_TIMEOUT);
+    while (state == State.DRAINING && System.nanoTime() - deadlineNanos < 0) {
       state = pollShards(priority, deferredIds, pollMillis);
     }
     return state;

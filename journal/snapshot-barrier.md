@@ -1,0 +1,48 @@
+# Seeing a cross-shard transaction whole
+
+## The problem
+
+Transfers between shards keep `sum(amount)` constant, yet 16 to 62% of the reads below returned another sum. Each shard
+took its own snapshot, and a two-phase commit becomes visible shard by shard. PostgreSQL cannot take a snapshot in the
+past, so either the read repeats or the commit waits. Single-shard writes must not pay for either.
+
+## Two designs
+
+Both consider only commits that write two or more of the read's shards.
+
+- **Validation** ("Try validating snapshots instead of deferring commits"). The read registers on its shards, and
+  repeats if such a transaction is prepared, or begins to commit before the snapshots exist. This is conservative: comparing
+  the sets of visible transactions would accept more, but needs a history of commits on each shard. That was not built.
+- **Barrier.** Later commits wait, earlier ones finish, and each shard lets go once it has bound the statement.
+
+Three unreplicated shards, two closed-loop readers, closed-loop two-shard transfers, 3 s per figure. The first three
+rows ran alternately, three times each; the last ran twice afterwards. Other work kept the load average of the 32 cores
+between 32 and 80, so only large differences mean anything.
+
+| | Reads/s, no writer | Transfers/s, 8 writers, no reader | 1 writer: reads/s | 8 writers: reads/s | transfers/s | transfer p99, ms | Wrong sums |
+|---|---|---|---|---|---|---|---|
+| 60f6736 | 291, 295, 522 | 370, 408, 760 | 377, 310, 738 | 242, 265, 246 | 411, 456, 415 | 53, 35, 40 | 2,134 of 6,536 |
+| Validation | 336, 312, 746 | 443, 520, 1,237 | 147, 171, 317 | 1, 1, 2 | 524, 632, 1,236 | 41, 35, 16 | 0 |
+| Barrier, polls of 4 to 32 ms | 255, 258, 512 | 464, 388, 450 | 136, 96, 163 | 26, 41, 34 | 90, 135, 113 | 200, 159, 303 | 0 |
+| Barrier, polls of 1 ms | 228, 386 | 397, 663 | 151, 259 | 88, 120 | 225, 310 | 77, 46 | 0 |
+
+With eight writers some transaction is nearly always prepared, and some validating reads returned only when the writers
+stopped. The barrier stays. Its price is about half of the cross-shard commit rate while reads of the same shards run
+without a pause. One run on 12 shards gave 64 reads/s and 186 transfers/s. 120 shards were not measured.
+
+The first barrier backed off its polls. But a shard learns only from a poll that a transaction it waits for is deferred
+elsewhere, so most polls ran into their timeout.
+
+## Alternatives rejected on paper
+
+| Idea | Counterexample | Instead |
+|---|---|---|
+| Pause only decisions, as a backup does | The deciding shard need not be among those read | PREPARE waits too |
+| Wait for every prepared transaction | It may be prepared on B and deferred on C | The gateway passes the deferred ids to all shards |
+| Set the barriers in shard order | 120 round trips | In parallel |
+| A FIFO queue on each shard | Two readers arrive in opposite orders, with a writer between them | A reader's timestamp orders the waits; no result depends on it |
+| Hold the barrier until the gateway releases it | A paused gateway stops commits | A commit revokes it after 400 ms, and the shard checks it after Bind |
+| Give every late REPEATABLE READ join 40001 | Under continuous transfers each retry fails again | The connection remembers the shards and takes their snapshots together |
+
+A multi-shard UPDATE or DELETE in READ COMMITTED is not covered. PostgreSQL takes its snapshot at Execute and does not
+signal it, and the statement can wait for a row of the very commit that its barrier would defer.
