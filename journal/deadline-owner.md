@@ -22,3 +22,8 @@ Timers of version 1 restart at the upgrade. Otherwise a replica that loads a sna
 would have different clocks, which now decide aborts.
 
 Replicas report no replay position, so a recovery that hangs without an error looks like one that works. It is bounded at 30 minutes.
+
+## Result
+
+Six shards; a triple, the coordinator and all five metadata replicas are killed, and three replicas restart. `wait` reported ABORTED
+47 s after the restart, in one run at a load average of about 40. The previous release takes 81 to 85 s.

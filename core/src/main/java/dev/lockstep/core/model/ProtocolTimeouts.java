@@ -12,7 +12,7 @@ public final class ProtocolTimeouts {
   public static final long VOTE_TIMEOUT_MILLIS = 30_000;
 
   /** The number of votes of one change; the timeout of the last one aborts the change. */
-  public static final int MAX_VOTE_ATTEMPTS = 1;
+  public static final int MAX_VOTE_ATTEMPTS = 100;
 
   /** The delay between two ticks of the quorum clock. */
   public static final int TICK_INTERVAL_MILLIS = 400;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.Outcome;
+import dev.lockstep.core.model.ProtocolTimeouts;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -117,6 +119,34 @@ class DeadlineTest {
     suspectedShardIds = List.of(1);
 
     assertThat(expireVote(List.of(1)).reason()).isEqualTo("shard 1 did not vote within 30000 ms");
+  }
+
+  @Test
+  void voteOfSlowShardsIsClosedAndItsYesVotesNeverCount() {
+    suspectedShardIds = List.of();
+
+    assertThat(expireVote(List.of()).phase()).isEqualTo(ChangePhase.COPYING);
+
+    metadata.assertRejected(createCommit(0), RejectionCode.INVALID_STATE);
+    metadata.apply(new CoordinatorCommand.OpenVote(1, "change", 0));
+    metadata.assertRejected(createCommit(0), RejectionCode.INVALID_STATE);
+    metadata.apply(createCommit(1));
+    assertThat(metadata.getChange("change").hasOutcome(Outcome.COMMIT)).isTrue();
+  }
+
+  @Test
+  void timeoutOfTheLastAttemptAborts() {
+    suspectedShardIds = List.of();
+    for (int attempt = 1; attempt < ProtocolTimeouts.MAX_VOTE_ATTEMPTS; attempt++) {
+      assertThat(expireVote(List.of()).state()).isEqualTo(ChangeState.RUNNING);
+    }
+
+    assertThat(expireVote(List.of()).reason()).endsWith("in 100 attempts");
+  }
+
+  private static Command createCommit(int voteAttempt) {
+    return new CoordinatorCommand.DecideCommit(
+        1, "change", MetadataFixture.SHARD_IDS, 0, voteAttempt);
   }
 
   /** The vote opens at the end of a long tick, none of which may count. */

@@ -106,7 +106,10 @@ final class SnapshotRebuilder {
         lastSchemaVersion,
         changes,
         List.of(),
-        List.of(),
+        // The requests of a newer catalog have effects that no shard has stored.
+        survivingLog.catalog().version() <= newestCatalog.version()
+            ? survivingLog.recentRequests()
+            : List.of(),
         List.of());
   }
 

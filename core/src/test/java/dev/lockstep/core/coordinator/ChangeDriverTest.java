@@ -1,0 +1,117 @@
+package dev.lockstep.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.core.metadata.ActiveChange;
+import dev.lockstep.core.metadata.Command;
+import dev.lockstep.core.metadata.CommandResult;
+import dev.lockstep.core.metadata.CoordinatorCommand;
+import dev.lockstep.core.metadata.CoordinatorView;
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.ChangePhase;
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.CoordinatorLease;
+import dev.lockstep.core.model.ShardPhase;
+import dev.lockstep.core.model.ShardReport;
+import dev.lockstep.core.model.Step;
+import dev.lockstep.core.model.StepResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class ChangeDriverTest implements CoordinatorEnvironment {
+  private static final ActiveChange ACTIVE =
+      new ActiveChange(
+          new Change(
+              "change",
+              1,
+              "events",
+              1,
+              2,
+              ChangePlan.EMPTY,
+              ChangeOptions.DEFAULT,
+              ChangeControls.DEFAULT,
+              ChangePhase.COPYING,
+              null,
+              1,
+              List.of()),
+          List.of(0, 1),
+          1,
+          0,
+          0);
+  private static final CoordinatorView VIEW =
+      new CoordinatorView(
+          1, new CoordinatorLease(1, "coordinator-0", 1, 1), 2, 0, Map.of(), List.of(ACTIVE));
+
+  private final ChangeDriver driver =
+      new ChangeDriver(1, "change", 2, this, new TreeSet<>(), () -> {});
+  private final ShardPhase[] phases = {ShardPhase.READY, ShardPhase.READY};
+  private final List<Command> commands = new ArrayList<>();
+  private final List<Runnable> replies = new ArrayList<>();
+  private long nowMillis;
+
+  @Test
+  void opensNoVoteOnAReportThatIsOutOfDate() {
+    runRounds(1);
+    phases[1] = ShardPhase.COPYING;
+    runRounds(100);
+    assertThat(commands).isEmpty();
+
+    phases[1] = ShardPhase.READY;
+    runRounds(100);
+    assertThat(commands).containsExactly(new CoordinatorCommand.OpenVote(1, "change", 0));
+  }
+
+  private void runRounds(int roundCount) {
+    for (int round = 0; round < roundCount; round++) {
+      driver.sendDueRequests(VIEW, ACTIVE);
+      replies.forEach(Runnable::run);
+      replies.clear();
+      nowMillis += 10;
+    }
+  }
+
+  @Override
+  public long getMonotonicMillis() {
+    return nowMillis;
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return 0;
+  }
+
+  @Override
+  public void readView(Consumer<Optional<CoordinatorView>> callback) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void probeHolder(String nodeName, Consumer<Optional<HolderStatus>> callback) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void executeCommand(Command command, Consumer<Optional<CommandResult>> callback) {
+    commands.add(command);
+  }
+
+  @Override
+  public void sendStep(int shardId, Step step, Consumer<Optional<StepResult>> callback) {
+    requestReport(
+        shardId, "change", report -> callback.accept(report.map(StepResult.Applied::new)));
+  }
+
+  @Override
+  public void requestReport(
+      int shardId, String changeId, Consumer<Optional<ShardReport>> callback) {
+    replies.add(
+        () -> callback.accept(Optional.of(ShardReport.of(shardId, changeId, phases[shardId]))));
+  }
+}
