@@ -24,6 +24,9 @@ would abort every change whose preflight is slower than that.
 No swap can terminate a prepared transaction. One that held locks on another sharded table for hours could block
 that table's committed change, so that combination is refused.
 
+The first version hung at 100% on an adopted server that cannot prepare. The query that read that setting left its
+portal, and so its snapshot, in the open transaction, and the copy waited for that snapshot. Portals are now closed first.
+
 ## The sources of 40001
 
 | Source | Finding |

@@ -10,7 +10,7 @@ past, so either the read repeats or the commit waits. Single-shard writes must n
 
 Both consider only commits that write two or more of the read's shards.
 
-- **Validation** ("Try validating snapshots instead of deferring commits"). The read registers on its shards, and
+- **Validation** ("Try validating snapshots instead of deferring commits", 86d051f). The read registers on its shards, and
   repeats if such a transaction is prepared, or begins to commit before the snapshots exist. This is conservative: comparing
   the sets of visible transactions would accept more, but needs a history of commits on each shard. That was not built.
 - **Barrier.** Later commits wait, earlier ones finish, and each shard lets go once it has bound the statement.

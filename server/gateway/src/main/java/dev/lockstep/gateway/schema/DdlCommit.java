@@ -26,7 +26,10 @@ record DdlCommit(Session session, DdlTransactionId transactionId) {
   void commitWithWrites(Runnable ddl) {
     Participants participants = session.getTransaction().getParticipants();
     List<ShardSession> writers = participants.getWrittenSessions();
-    if (writers.isEmpty() || !writers.stream().allMatch(DdlCommit::supportsPrepare)) {
+    boolean prepares = !writers.isEmpty() && writers.stream().allMatch(DdlCommit::supportsPrepare);
+    // A portal keeps its snapshot, for which the copy of an adopted table would wait.
+    participants.broadcastSql("CLOSE ALL");
+    if (!prepares) {
       ddl.run();
       return;
     }

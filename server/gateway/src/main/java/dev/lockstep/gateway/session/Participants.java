@@ -246,7 +246,7 @@ public final class Participants {
     return controlStatements;
   }
 
-  void broadcastSql(String sql) {
+  public void broadcastSql(String sql) {
     List<Response> responses = new ArrayList<>();
     for (Participant participant : participants.values()) {
       participant.session.discardResponses();
