@@ -168,7 +168,8 @@ class CaptureHazardTest {
 
   @Test
   void logStaysSmallWhileALongQueryBlocksVacuum() throws Exception {
-    ChangeExecution change = table.buildChange(DDL);
+    // A key conversion logs every insert.
+    ChangeExecution change = table.buildChange(KEY_CONVERSION_DDL);
     Connection reader =
         table.openTransaction(
             "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t");

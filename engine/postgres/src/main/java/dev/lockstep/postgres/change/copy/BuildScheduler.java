@@ -40,7 +40,7 @@ final class BuildScheduler {
   private static final Duration MAX_REPLAY_INTERVAL = Duration.ofMillis(500);
 
   /** A larger round is a burst of WAL and processor use that delays client commits. */
-  private static final long TARGET_ENTRIES_PER_ROUND = 1_000;
+  private static final long TARGET_ENTRIES_PER_ROUND = 2_500;
 
   private static final Duration WRITE_RATE_WINDOW = Duration.ofSeconds(1);
   private static final int MAX_REPLAY_THREAD_COUNT = 6;
@@ -110,16 +110,16 @@ final class BuildScheduler {
       return Optional.of("the first measurement of the replay backlog");
     }
     Duration drainTime = Duration.ZERO;
-    long entryCount = 0;
+    long weight = 0;
     for (LogReplayer replayer : listReplayers()) {
       drainTime = drainTime.plus(replayer.estimateDrainTime());
-      entryCount += replayer.getBacklog().entryCount();
+      weight += replayer.getBacklogWeight();
     }
     Long startNanos = roundStartNanos;
     return drainTime.compareTo(MAX_READY_DRAIN_TIME) > 0
             || (startNanos != null
                 && System.nanoTime() - startNanos > MAX_READY_ROUND_TIME.toNanos())
-        ? Optional.of("a replay backlog of " + entryCount + " writes to shrink")
+        ? Optional.of("a replay backlog of " + weight + " writes to shrink")
         : Optional.empty();
   }
 
@@ -133,8 +133,8 @@ final class BuildScheduler {
   List<LogReplayer> listReplayersByWriteRate() {
     return listReplayers().stream()
         .sorted(
-            Comparator.comparingLong((LogReplayer replayer) -> replayer.getBacklog().weight())
-                .thenComparingLong(LogReplayer::getRoundCount))
+            Comparator.comparingLong((LogReplayer replayer) -> replayer.getBacklogWeight())
+                .thenComparingLong(LogReplayer::getReplayedWeight))
         .toList();
   }
 
@@ -211,7 +211,7 @@ final class BuildScheduler {
             .callWithConnection(
                 connection -> LogReplayer.findPendingReplayers(connection, replayers))
             .stream()
-            .sorted(Comparator.comparingLong(replayer -> -replayer.getBacklog().weight()))
+            .sorted(Comparator.comparingLong(replayer -> -replayer.getBacklogWeight()))
             .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
     AtomicLong weight = new AtomicLong();
     ParallelTasks.runTasks(
@@ -240,15 +240,15 @@ final class BuildScheduler {
       lastFullPollNanos = nowNanos;
     }
     roundStartNanos = Objects.requireNonNullElse(roundStartNanos, nowNanos);
-    long weight =
-        replayPartitions(
-            listReplayers().stream()
-                .filter(replayer -> pollsAll || replayer.getBacklog().weight() > 0)
-                .toList(),
-            roundLock::hasQueuedThreads);
+    List<LogReplayer> polled =
+        listReplayers().stream()
+            .filter(replayer -> pollsAll || replayer.getBacklogWeight() > 0)
+            .toList();
+    long previousWeight = polled.stream().mapToLong(LogReplayer::getReplayedWeight).sum();
+    replayPartitions(polled, roundLock::hasQueuedThreads);
     roundStartNanos = null;
     awaitsFirstRound = false;
-    return weight;
+    return polled.stream().mapToLong(LogReplayer::getReplayedWeight).sum() - previousWeight;
   }
 
   private void runRound() throws SQLException, InterruptedException {
@@ -288,7 +288,8 @@ final class BuildScheduler {
           Math.clamp(
               elapsedNanos / Math.max(1, replayFinishedPartitions()) * TARGET_ENTRIES_PER_ROUND,
               MIN_REPLAY_INTERVAL.toNanos(),
-              MAX_REPLAY_INTERVAL.toNanos());
+              // A round that an open writer kept from copying says nothing about the write rate.
+              Math.min(MAX_REPLAY_INTERVAL.toNanos(), replayIntervalNanos * 3 / 2));
     }
   }
 

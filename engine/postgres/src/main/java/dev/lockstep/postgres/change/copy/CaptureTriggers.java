@@ -68,7 +68,7 @@ record CaptureTriggers(ColumnLineage lineage) {
       "RAISE EXCEPTION 'could not serialize access due to a concurrent schema change' USING ERRCODE"
           + " = '40001';";
 
-  /** Creates the log and the logging function. It blocks no client. */
+  /** Creates the log, the watermark and the logging function. It blocks no client. */
   void createLog(Connection connection, PartitionTables partition) throws SQLException {
     Jdbc.execute(
         connection,
@@ -82,6 +82,7 @@ record CaptureTriggers(ColumnLineage lineage) {
                 DELTA,
                 LOCATION,
                 partition.getLiveTable()));
+    new Watermark(partition).createSequence(connection);
     startLogging(connection, partition, partition.getLogTable());
   }
 
@@ -90,16 +91,20 @@ record CaptureTriggers(ColumnLineage lineage) {
    */
   static List<String> buildTriggerStatements(PartitionTables partition) {
     String rowTrigger = quoteIdentifier(partition.layout().getTemporaryName("rows"));
+    String insertTrigger = quoteIdentifier(partition.layout().getTemporaryName("inserts"));
     String truncateTrigger = quoteIdentifier(partition.layout().getTemporaryName("truncate"));
     String table = partition.getLiveTable();
     String function = partition.getTriggerFunction();
     return List.of(
-        "CREATE TRIGGER %s AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW EXECUTE FUNCTION %s()"
+        "CREATE TRIGGER %s AFTER INSERT ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION %s()"
+            .formatted(
+                insertTrigger, table, new Watermark(partition).buildTriggerCondition(), function),
+        "CREATE TRIGGER %s AFTER UPDATE OR DELETE ON %s FOR EACH ROW EXECUTE FUNCTION %s()"
             .formatted(rowTrigger, table, function),
         "CREATE TRIGGER %s BEFORE TRUNCATE ON %s EXECUTE FUNCTION %s()"
             .formatted(truncateTrigger, table, function),
-        "ALTER TABLE %s ENABLE ALWAYS TRIGGER %s, ENABLE ALWAYS TRIGGER %s"
-            .formatted(table, rowTrigger, truncateTrigger));
+        "ALTER TABLE %s ENABLE ALWAYS TRIGGER %s, ENABLE ALWAYS TRIGGER %s, ENABLE ALWAYS TRIGGER %s"
+            .formatted(table, insertTrigger, rowTrigger, truncateTrigger));
   }
 
   /** Makes the triggers of {@code partition} write to {@code logSegment}. */

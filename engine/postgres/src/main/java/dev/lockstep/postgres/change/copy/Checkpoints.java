@@ -105,6 +105,7 @@ final class Checkpoints {
       CREATE INDEX ON %1$s.partitions (partition_oid);
       CREATE INDEX ON %1$s.partitions (name);
       CREATE INDEX ON %1$s.partitions (mirror_order);
+      CREATE TABLE %1$s.tails (partition_oid bigint PRIMARY KEY, token uuid, filenode oid, start_block bigint);
       UPDATE %1$s.change SET format_version = %2$d
       """;
 

@@ -111,6 +111,20 @@ record ColumnLineage(RowMapping mapping, List<Column> columns, List<String> vari
         && Set.copyOf(sources).equals(Set.copyOf(mapping.sourceKey()));
   }
 
+  /** Returns a condition that aliases shadow and live have equal keys, if {@link #preservesKey}. */
+  String buildPreservedKeyMatch() {
+    return columns.stream()
+        .filter(column -> mapping.locator().columns().contains(column.name()))
+        .map(
+            column ->
+                "shadow.%s %s live.%s"
+                    .formatted(
+                        quoteIdentifier(column.name()),
+                        mapping.targetOperators().operators().getOrDefault(column.name(), "="),
+                        quoteIdentifier(Objects.requireNonNull(column.source()))))
+        .collect(joining(" AND "));
+  }
+
   /**
    * Returns an UPDATE that overwrites rows of {@code shadowTable}, aliased shadow, without storing
    * their unchanged large values again. It skips a row whose GENERATED ALWAYS identity differs.

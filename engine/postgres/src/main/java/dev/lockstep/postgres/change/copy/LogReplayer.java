@@ -1,27 +1,38 @@
 package dev.lockstep.postgres.change.copy;
 
+import static dev.lockstep.postgres.change.copy.ReplayStatements.ALL_ENTRIES;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.copy.Checkpoints.BlockRange;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one partition's log to its shadow, and measures the backlog. One thread at a time
- * replays; any thread may read the measurements.
+ * Applies one partition's log and {@link HeapTail} to its shadow, and measures the backlog. One
+ * thread at a time replays; any thread may read the measurements.
  */
 final class LogReplayer {
   /** Prepare replays a backlog of this weight in a few milliseconds. */
   static final long CAUGHT_UP_WEIGHT = 500;
 
   private static final int INITIAL_WORKER_LIMIT = 4;
+
+  /** A round with this many logged inserts opens the tail. */
+  private static final long MIN_TAIL_INSERT_COUNT = 500;
+
+  private static final Duration INSERT_RATE_WINDOW = Duration.ofSeconds(10);
 
   /** The worker limit rises unless a slow round shrinks the backlog to this fraction. */
   private static final double CONVERGENCE_RATIO = 0.6;
@@ -41,8 +52,11 @@ final class LogReplayer {
   private final BacklogTrend trend = new BacklogTrend();
   private int workerLimit = INITIAL_WORKER_LIMIT;
   private boolean previousRoundSlow;
-  private long roundCount;
+  private @Nullable HeapTail tail;
+  private long replayedWeight;
+  private long manyInsertsExpiryNanos = System.nanoTime();
   private volatile Backlog backlog = Backlog.EMPTY;
+  private volatile long tailWeight;
   private volatile Duration timePerWeight = INITIAL_TIME_PER_WEIGHT;
 
   /** Creates a replayer; {@code isVerified} tells whether the verification has committed. */
@@ -57,6 +71,10 @@ final class LogReplayer {
   static List<LogReplayer> findPendingReplayers(Connection connection, List<LogReplayer> replayers)
       throws SQLException {
     List<LogReplayer> pending = new ArrayList<>();
+    Set<Long> tailOids =
+        replayers.isEmpty()
+            ? Set.of()
+            : ReplayFence.readTailOids(connection, replayers.getFirst().context.layout());
     for (List<LogReplayer> group :
         replayers.stream().gather(Gatherers.windowFixed(LOGS_PER_QUERY)).toList()) {
       List<Boolean> hasEntries =
@@ -67,10 +85,12 @@ final class LogReplayer {
                   .collect(joining(", ", "SELECT unnest(ARRAY[", "])")),
               row -> row.getBoolean(1));
       for (int index = 0; index < group.size(); index++) {
-        if (hasEntries.get(index)) {
-          pending.add(group.get(index));
+        LogReplayer replayer = group.get(index);
+        if (hasEntries.get(index) || tailOids.contains(replayer.partition.oid())) {
+          pending.add(replayer);
         } else {
-          group.get(index).backlog = Backlog.EMPTY;
+          replayer.backlog = Backlog.EMPTY;
+          replayer.tailWeight = 0;
         }
       }
     }
@@ -81,18 +101,19 @@ final class LogReplayer {
     return partition;
   }
 
-  /** Returns the backlog at the start of the running or last round. */
-  Backlog getBacklog() {
-    return backlog;
+  /** Returns the weight of the log and the tail at the start of the running or last round. */
+  long getBacklogWeight() {
+    return backlog.weight() + tailWeight;
   }
 
-  long getRoundCount() {
-    return roundCount;
+  /** Returns the weight of all rounds so far. */
+  long getReplayedWeight() {
+    return replayedWeight;
   }
 
-  /** Returns the time that {@link #getBacklog} takes at the measured replay rate. */
+  /** Returns the time that {@link #getBacklogWeight} takes at the measured replay rate. */
   Duration estimateDrainTime() {
-    long weight = backlog.weight();
+    long weight = getBacklogWeight();
     return weight <= CAUGHT_UP_WEIGHT ? Duration.ZERO : timePerWeight.multipliedBy(weight);
   }
 
@@ -105,41 +126,82 @@ final class LogReplayer {
   }
 
   /**
-   * Replays the committed entries once and returns their weight.
+   * Runs one round and returns {@link #getBacklogWeight}.
    *
    * @param shouldYield is polled between batches, and ends the round early
    * @throws SQLException with state 54000 if the backlog keeps growing
    */
   long replayBacklog(BooleanSupplier shouldYield) throws SQLException, InterruptedException {
     long startNanos = System.nanoTime();
-    long previousWeight = backlog.weight();
-    boolean completed;
+    long previousWeight = getBacklogWeight();
     try {
-      completed =
+      HeapTail current = borrowTail();
+      tailWeight = current.measureAndAdvance();
+      boolean completed =
           context
               .connections()
-              .callInSnapshot(Durability.ASYNCHRONOUS, leader -> runRound(leader, shouldYield));
+              .callInSnapshot(
+                  Durability.ASYNCHRONOUS,
+                  leader -> replayLog(leader, current.getFence(), shouldYield));
+      if (completed) {
+        long copiedWeight = current.copyBlocks(workerLimit, shouldYield);
+        replayedWeight += backlog.weight() + copiedWeight;
+        segments.reclaimSpace(backlog.entryCount());
+        if (backlog.insertCount() + copiedWeight >= MIN_TAIL_INSERT_COUNT) {
+          manyInsertsExpiryNanos = System.nanoTime() + INSERT_RATE_WINDOW.toNanos();
+          current.openTail();
+        }
+      }
+      tail = current;
     } catch (SQLException failure) {
       throw addRowKey(failure);
     }
-    if (completed) {
+    if (!shouldYield.getAsBoolean()) {
       recordRound(previousWeight, Duration.ofNanos(System.nanoTime() - startNanos));
-      segments.reclaimSpace(backlog.entryCount());
     }
-    return backlog.weight();
+    return getBacklogWeight();
   }
 
-  /** Returns the weight of the entries that the caller's transaction sees. */
-  long measureWeight(Connection connection) throws SQLException {
-    return Backlog.measureBacklog(connection, getStatements(connection)).weight();
+  /** Stops logging inserts into new blocks, if the change permits that. */
+  void openTail() throws SQLException, InterruptedException {
+    HeapTail current = borrowTail();
+    current.openTail();
+    tail = current;
+  }
+
+  /** Returns the weight that {@link #replayAll} would replay in the caller's transaction. */
+  long measureWeight(Connection connection) throws SQLException, InterruptedException {
+    long weight = Backlog.measureBacklog(connection, getStatements(connection)).weight();
+    Optional<BlockRange> range = findTailRange(connection);
+    if (range.isPresent()) {
+      TailCopier.Sample sample = getCopier(connection).sampleBlocks(connection, range.get());
+      weight += (sample.endBlock() - range.get().start()) * sample.weightPerBlock();
+    }
+    return weight;
   }
 
   /**
-   * Replays every visible entry in the caller's transaction, which must either have one snapshot or
+   * Replays every visible write in the caller's transaction, which must either have one snapshot or
    * block the writers.
    */
-  void replayAll(Connection connection) throws SQLException {
-    createRound(connection).replayInLeader();
+  void replayAll(Connection connection) throws SQLException, InterruptedException {
+    Optional<BlockRange> range = findTailRange(connection);
+    createRound(connection, requireNonNull(tail).getFence()).replayInLeader();
+    if (range.isPresent()) {
+      getCopier(connection).copyRange(connection, range.get());
+    }
+  }
+
+  /**
+   * Ends the tail with the transaction that blocks the writers and has called {@link #replayAll}.
+   */
+  void removeTail(Connection connection) throws SQLException {
+    requireNonNull(tail).removeTail(connection);
+  }
+
+  /** Returns whether a recent round replayed many inserts. */
+  boolean hasManyInserts() {
+    return System.nanoTime() - manyInsertsExpiryNanos < 0;
   }
 
   /** Returns a failure of {@link #replayAll} with the key of the row that caused it. */
@@ -148,31 +210,66 @@ final class LogReplayer {
       return failure;
     }
     ReplayStatements statements = context.connections().callWithConnection(this::getStatements);
-    return new RejectedRowLocator(context, partition)
-        .addRowKey(
+    RejectedRowLocator locator = new RejectedRowLocator(context, partition);
+    String eviction = statements.buildEviction(ALL_ENTRIES);
+    SQLException located =
+        locator.addRowKey(
+            failure, List.of(eviction), statements.buildLoggedRows(partition.getLogTable()));
+    Long startBlock = tail == null ? null : tail.getFence().startBlock();
+    return startBlock == null || !located.equals(failure)
+        ? located
+        : locator.addRowKey(
             failure,
-            List.of(statements.buildEviction(ReplayStatements.ALL_ENTRIES)),
-            statements.buildLoggedRows(partition.getLogTable()));
+            List.of(eviction, statements.buildReinsertion(ALL_ENTRIES)),
+            context
+                .connections()
+                .callWithConnection(this::getCopier)
+                .buildMissingRows("ctid >= '(" + startBlock + ",0)'"));
   }
 
-  private boolean runRound(Connection leader, BooleanSupplier shouldYield)
+  /** Removes {@code tail} until the caller stores it again, so that any exception discards it. */
+  private HeapTail borrowTail() throws SQLException, InterruptedException {
+    HeapTail current = tail;
+    tail = null;
+    return current != null
+        ? current
+        : context
+            .connections()
+            .callInTransaction(
+                Durability.ASYNCHRONOUS,
+                connection ->
+                    new HeapTail(
+                        context,
+                        getCopier(connection),
+                        ReplayFence.acquireFence(connection, partition)));
+  }
+
+  private Optional<BlockRange> findTailRange(Connection connection)
+      throws SQLException, InterruptedException {
+    HeapTail current = borrowTail();
+    Optional<BlockRange> range = current.findFinalRange(connection);
+    tail = current;
+    return range;
+  }
+
+  private boolean replayLog(Connection leader, ReplayFence fence, BooleanSupplier shouldYield)
       throws SQLException, InterruptedException {
     backlog = Backlog.measureBacklog(leader, getStatements(leader));
     long batchCount = Math.ceilDiv(backlog.weight(), ReplayStatements.BATCH_WEIGHT);
     if (batchCount > 1) {
-      return createRound(leader)
+      return createRound(leader, fence)
           .replayInBatches(backlog, (int) Math.min(batchCount, workerLimit), shouldYield);
     }
     if (batchCount == 1) {
-      createRound(leader).replayInLeader();
+      fence.lockFence(leader);
+      createRound(leader, fence).replayInLeader();
     }
     return true;
   }
 
   private void recordRound(long previousWeight, Duration duration) throws SQLException {
-    long weight = backlog.weight();
-    roundCount++;
-    trend.recordRound(backlog.entryCount(), duration);
+    long weight = getBacklogWeight();
+    trend.recordRound(weight, duration);
     if (previousRoundSlow && weight > CONVERGENCE_RATIO * previousWeight) {
       workerLimit = Math.min(workerLimit + 2, context.throttle().getMaxWorkerCount());
     }
@@ -182,13 +279,18 @@ final class LogReplayer {
     }
   }
 
-  private ReplayRound createRound(Connection leader) throws SQLException {
+  private ReplayRound createRound(Connection leader, ReplayFence fence) throws SQLException {
     ReplayStatements statements = getStatements(leader);
     return new ReplayRound(
         context.connections(),
         leader,
         statements,
+        fence,
         isVerified.getAsBoolean() && !statements.lineage().preservesKey());
+  }
+
+  private TailCopier getCopier(Connection connection) throws SQLException {
+    return new TailCopier(context.connections(), partition, context.getLineage(connection));
   }
 
   private ReplayStatements getStatements(Connection connection) throws SQLException {

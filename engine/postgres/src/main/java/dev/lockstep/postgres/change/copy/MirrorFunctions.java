@@ -23,9 +23,8 @@ record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
       DECLARE
         lockstep_row_count bigint;
       BEGIN
-        IF %1$s() THEN
-          %2$s
-        ELSIF TG_OP = 'TRUNCATE' THEN
+        %1$s
+        IF TG_OP = 'TRUNCATE' THEN
           %3$s
         END IF;
         %4$s
@@ -84,27 +83,45 @@ record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
     }
   }
 
+  /** Direct DDL can give an adopted table a deferrable constraint at any time. */
+  boolean defersConstraints(Connection connection, PartitionTables partition) throws SQLException {
+    return layout.sharesNamespace()
+        || Jdbc.queryOne(
+            connection,
+            QUERY_HAS_DEFERRABLE_CONSTRAINT,
+            row -> row.getBoolean(1),
+            partition.getShadowTable());
+  }
+
+  /** Returns the clauses that make a function run as the agent, under the change's settings. */
+  String buildClauses() {
+    return "SECURITY DEFINER SET enable_seqscan = off SET jit = off "
+        + SessionSettings.buildFunctionClauses()
+        + (layout.sharesNamespace() ? " SET search_path = " + NameBinder.SEARCH_PATH : "");
+  }
+
+  /** Returns a PL/pgSQL statement that raises 40001 after the swap. */
+  String buildRetirementCheck() {
+    return "IF %s() THEN %s END IF;"
+        .formatted(getRetiredFunction(layout), CaptureTriggers.RAISE_SERIALIZATION_FAILURE);
+  }
+
   private String buildMirrorFunction(Connection connection, PartitionTables partition)
       throws SQLException {
     RowMapping mapping = lineage.mapping();
     String shadow = partition.getShadowTable();
-    // Direct DDL can give an adopted table such a constraint later.
-    boolean defersConstraints =
-        layout.sharesNamespace()
-            || Jdbc.queryOne(
-                connection, QUERY_HAS_DEFERRABLE_CONSTRAINT, row -> row.getBoolean(1), shadow);
     String locator = "(" + mapping.locator().applyTo("SELECT OLD.*") + ") locator";
     String keyMatch = mapping.buildLocatorMatch("shadow", "locator");
     return CaptureTriggers.buildFunction(
         partition.getTriggerFunction(),
-        "SECURITY DEFINER SET enable_seqscan = off SET jit = off "
-            + SessionSettings.buildFunctionClauses()
-            + (layout.sharesNamespace() ? " SET search_path = " + NameBinder.SEARCH_PATH : ""),
+        buildClauses(),
         MIRROR_BODY.formatted(
-            getRetiredFunction(layout),
+            buildRetirementCheck(),
             CaptureTriggers.RAISE_SERIALIZATION_FAILURE,
             CaptureTriggers.REFUSE_TRUNCATE,
-            defersConstraints ? DEFER_CONSTRAINTS.formatted(quoteLiteral(shadow)) : "",
+            defersConstraints(connection, partition)
+                ? DEFER_CONSTRAINTS.formatted(quoteLiteral(shadow))
+                : "",
             new CaptureTriggers(lineage).buildSameKeyCondition(),
             lineage.buildUpdate(
                 shadow,

@@ -172,6 +172,7 @@ final class PartitionBuild {
       }
       new ShadowIndexes(context, partition).detachPartition(PartitionPhase.COPYING);
     }
+    replayer.openTail();
     new ChunkCopier(context, checkpoint, copiedRowCount).copyChunks();
     new StaleRowRemoval(context, partition).removeStaleRows();
   }

@@ -20,6 +20,16 @@ record PartitionTables(TableLayout layout, long oid, String name) {
         table);
   }
 
+  /** Returns whether the live partition has out-of-line values. */
+  boolean hasToast(Connection connection) throws SQLException {
+    return Jdbc.queryOne(
+        connection,
+        "SELECT pg_relation_size(nullif(reltoastrelid, 0)) > 0 FROM pg_class WHERE oid ="
+            + " ?::regclass",
+        row -> row.getBoolean(1),
+        getLiveTable());
+  }
+
   String getLiveTable() {
     return layout.qualifyLive(name);
   }
@@ -35,6 +45,11 @@ record PartitionTables(TableLayout layout, long oid, String name) {
 
   String getAlternateLogTable() {
     return layout.qualifyWork("log_" + oid + "_alternate");
+  }
+
+  /** Returns the function of the {@link StatementMirror}, which few partitions have. */
+  String getStatementFunction() {
+    return layout.qualifyWork(FUNCTION_PREFIX + oid + "_statement");
   }
 
   String getTriggerFunction() {

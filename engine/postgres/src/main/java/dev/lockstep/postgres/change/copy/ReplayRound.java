@@ -36,6 +36,7 @@ record ReplayRound(
     ChangeConnections connections,
     Connection leader,
     ReplayStatements statements,
+    ReplayFence fence,
     boolean checksCollisions) {
   private static final int MAX_LOCK_ATTEMPT_COUNT = 3;
 
@@ -91,17 +92,19 @@ record ReplayRound(
     return !yielded.get();
   }
 
-  /**
-   * Returns false if a row was rejected, or if two batches waited for each other's unique values.
-   */
+  /** Returns whether a row was rejected, or two batches waited for each other's unique values. */
+  static boolean isRejection(SQLException failure) {
+    return SqlFailures.isRowRejection(failure)
+        || SqlState.DEADLOCK_DETECTED.equals(failure.getSQLState());
+  }
+
   private boolean tryReplayBatch(String snapshot, String filter)
       throws SQLException, InterruptedException {
     try {
       runBatch(snapshot, statements.buildReplay(filter));
       return true;
     } catch (SQLException failure) {
-      if (SqlFailures.isRowRejection(failure)
-          || SqlState.DEADLOCK_DETECTED.equals(failure.getSQLState())) {
+      if (isRejection(failure)) {
         return false;
       }
       throw failure;
@@ -128,7 +131,6 @@ record ReplayRound(
       throws SQLException, InterruptedException {
     List<String> script =
         List.of(
-            "SET TRANSACTION SNAPSHOT " + Sql.quoteLiteral(snapshot),
             "LOCK TABLE %s IN ACCESS SHARE MODE NOWAIT"
                 .formatted(statements.partition().getLiveTable()),
             USE_INDEX_LOOKUPS + WriterLocks.SET_LONG_LOCK_TIMEOUT,
@@ -138,6 +140,8 @@ record ReplayRound(
         connections.callInSnapshot(
             Durability.ASYNCHRONOUS,
             connection -> {
+              importSnapshot(connection, snapshot);
+              fence.lockFence(connection);
               VerbatimSql.executeAll(connection, script);
               return true;
             });
@@ -148,6 +152,18 @@ record ReplayRound(
           throw failure;
         }
       }
+    }
+  }
+
+  /** If the leader's backend has ended, PostgreSQL reports 22023, 42704 or 55000. */
+  private static void importSnapshot(Connection connection, String snapshot) throws SQLException {
+    try {
+      Jdbc.execute(connection, "SET TRANSACTION SNAPSHOT " + Sql.quoteLiteral(snapshot));
+    } catch (SQLException failure) {
+      throw new SQLException(
+          "cannot import the snapshot of a replay round: " + SqlFailures.describeFailure(failure),
+          SqlState.SERIALIZATION_FAILURE,
+          failure);
     }
   }
 

@@ -50,15 +50,6 @@ record ReplayStatements(PartitionTables partition, ColumnLineage lineage) {
         AND lockstep_row_number NOT IN (SELECT lockstep_row_number FROM updated)
       """;
 
-  /** Returns the number of entries, and whether the partition has out-of-line values. */
-  String buildEntryCount() {
-    return """
-    SELECT count(*), (SELECT pg_relation_size(nullif(reltoastrelid, 0)) > 0 FROM pg_class WHERE oid = %d)
-    FROM %s
-    """
-        .formatted(partition.oid(), partition.getLogTable());
-  }
-
   /** Returns the weight of the log. */
   String buildWeightSum() {
     return "SELECT coalesce(sum(weight), 0) FROM (%s) keys".formatted(buildKeyWeights(true));

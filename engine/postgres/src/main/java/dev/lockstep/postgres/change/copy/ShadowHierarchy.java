@@ -196,7 +196,11 @@ final class ShadowHierarchy {
           List.of(
               "DROP TABLE " + partition.getShadowTable(),
               // A detached partition still has its capture triggers.
-              "DROP FUNCTION IF EXISTS " + partition.getTriggerFunction() + " CASCADE",
+              "DROP FUNCTION IF EXISTS "
+                  + partition.getTriggerFunction()
+                  + ", "
+                  + partition.getStatementFunction()
+                  + " CASCADE",
               "DROP TABLE IF EXISTS "
                   + partition.getAlternateLogTable()
                   + ", "

@@ -1,0 +1,215 @@
+package dev.lockstep.postgres.change;
+
+import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
+import static dev.lockstep.postgres.change.TableFixture.waitForFailure;
+import static dev.lockstep.postgres.change.TableFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.server.TemporaryPostgres;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Inserts into a busy partition, which fire no row trigger. */
+class UnloggedInsertTest {
+  @RegisterExtension
+  static final TemporaryPostgres POSTGRES =
+      new TemporaryPostgres(Map.of("max_prepared_transactions", "1", "autovacuum", "off"));
+
+  private static final String DDL =
+      "ALTER TABLE t ALTER id TYPE bigint, ALTER v TYPE int USING v::int; CREATE UNIQUE INDEX ON t"
+          + " (day, v)";
+
+  private final AtomicInteger nextId = new AtomicInteger(1_000);
+  private TableFixture table;
+  private ChangeExecution change;
+  private long partitionOid;
+
+  @BeforeEach
+  void buildChange() throws Exception {
+    table = TableFixture.createStandardTable(POSTGRES, 300);
+    partitionOid = table.queryNumber("SELECT 'p0'::regclass::oid");
+    change = table.buildChange(DDL);
+  }
+
+  @AfterEach
+  void closeTable() {
+    table.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT",
+        "UPDATE t SET n = 1 WHERE id % 2 = 0; DELETE FROM t WHERE id % 3 = 0",
+        "DELETE FROM t WHERE id = 3; INSERT INTO t VALUES (0, 3, '-3')",
+        "UPDATE t SET v = -3 WHERE id = 3; INSERT INTO t VALUES (0, -3, '3')",
+        "CLUSTER p0 USING p0_pkey"
+      })
+  void unloggedRowsSurviveARestart(String statement) throws Exception {
+    stopWithOpenTail();
+    long entryCount = countLogEntries();
+    table.executeOnBoth("INSERT INTO t SELECT 0, -i, -i FROM generate_series(10, 20000) i");
+    assertThat(countLogEntries()).isEqualTo(entryCount);
+    table.executeOnBoth(statement + "; ALTER TABLE p0 SET WITHOUT CLUSTER");
+    table.commitAndCompare(table.reopenChange());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "COMMIT PREPARED 'late'", "terminated by Prepare"})
+  void longWriterNeitherLosesItsRowNorDelaysOtherRows(String ending) throws Exception {
+    stopWithOpenTail();
+    Connection writer = table.openClient();
+    Jdbc.execute(
+        writer,
+        "BEGIN; SAVEPOINT inner_work; "
+            + table.duplicateStatement("INSERT INTO t VALUES (0, -1, '-1')")
+            + (ending.contains("PREPARED") ? "; PREPARE TRANSACTION 'late'" : ""));
+    table.executeOnBoth(buildInsert(8_000));
+    change = table.reopenChange();
+    change.startBuild();
+    waitUntil(
+        () ->
+            table.queryNumber("SELECT count(*) FROM " + table.getLayout().getShadowTable())
+                == table.queryNumber("SELECT count(*) FROM t"));
+    if (ending.startsWith("COMMIT")) {
+      Jdbc.execute(writer, ending);
+    }
+    table.commitAndCompare(change);
+  }
+
+  @Test
+  void rejectedUnloggedRowIsNamed() throws Exception {
+    stopWithOpenTail();
+    table.executeOnBoth("INSERT INTO t VALUES (0, -1, '3')");
+    change = table.reopenChange();
+    change.startBuild();
+    assertThat(waitForFailure(change).message()).contains("partition p0", "(day, id)=(0, -1)");
+    assertThat(waitForFailure(change).sqlState()).isEqualTo("23505");
+    table.abortAndCompare(change);
+  }
+
+  @Test
+  void twoAgentsThatReplayConcurrentlyLoseAndReviveNoRow() throws Exception {
+    ConcurrentWriters writers =
+        new ConcurrentWriters(
+            table,
+            3,
+            random -> {
+              int id = nextId.get() - random.nextInt(4_000);
+              String write =
+                  random.nextBoolean() ? "DELETE FROM %s.p0" : "UPDATE %s.p0 SET n = n + 1";
+              // One statement has one snapshot, so it finds the row in both tables or in neither.
+              return "SET LOCAL synchronous_commit = off; SELECT pg_advisory_xact_lock(%1$d), pg_sleep(0.005); WITH control AS (%2$s WHERE day = 0 AND id = %1$d) %3$s WHERE day = 0 AND id = %1$d;"
+                      .formatted(
+                          id,
+                          write.formatted(table.getControlNamespace()),
+                          write.formatted(table.getLiveNamespace()))
+                  + table.duplicateStatement(buildInsert(30));
+            },
+            _ -> false);
+    writers.waitForCommits(500);
+    ChangeExecution successor = table.reopenChange();
+    successor.startBuild();
+    writers.waitForCommits(800);
+    assertThat(change.getProgress().failure()).isNull();
+    change.close();
+    table.prepareChange(successor);
+    writers.waitForCommits(200);
+    writers.close();
+    table.swapAndCompare(successor);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET day = 0 WHERE id = 1",
+        "MERGE INTO t USING (VALUES (1), (-9)) s(id) ON t.id = s.id WHEN MATCHED THEN UPDATE SET"
+            + " day = 0 WHEN NOT MATCHED THEN INSERT VALUES (0, s.id, s.id)",
+        "WITH added AS (INSERT INTO t VALUES (0, -9, '-9') RETURNING 1) UPDATE t SET day = 0 WHERE"
+            + " id IN (TABLE added)"
+      })
+  void preparedPartitionMirrorsEveryKindOfInsert(String rowMove) throws Exception {
+    prepareBusyPartition();
+    for (String write :
+        List.of(
+            "INSERT INTO t VALUES (0, -1, '-1'), (1, -2, '-2')",
+            "INSERT INTO p0 VALUES (0, -3, '-3')",
+            "INSERT INTO t VALUES (0, 3, '-4'), (0, -4, '3') ON CONFLICT (day, id) DO UPDATE SET v"
+                + " = excluded.v",
+            "SET LOCAL session_replication_role = replica; INSERT INTO t VALUES (0, -5, '-5')",
+            rowMove,
+            "INSERT INTO t VALUES (0, -6, '-6')")) {
+      table.executeOnBoth(write);
+      assertThatThrownBy(
+              () -> Jdbc.execute(table.openClient(), "INSERT INTO t VALUES (0, -7, '6')"))
+          .hasFieldOrPropertyWithValue("SQLState", "23505");
+    }
+    table.swapAndCompare(change);
+  }
+
+  @Test
+  void preparedPartitionCanBeDropped() throws Exception {
+    prepareBusyPartition();
+    change.dropPartition(
+        "p0", connection -> Jdbc.execute(connection, table.duplicateStatement("DROP TABLE p0")));
+    table.executeOnBoth("INSERT INTO t VALUES (1, -1, '-1')");
+    table.swapAndCompare(change);
+  }
+
+  @Test
+  void abortEndsTheMirrorOfStatements() throws Exception {
+    prepareBusyPartition();
+    change.abort(NO_HOOK);
+    table.executeOnBoth("INSERT INTO t VALUES (0, -1, 'valid in the old schema')");
+    table.abortAndCompare(change);
+  }
+
+  private void prepareBusyPartition() throws Exception {
+    table.executeOnBoth(buildInsert(1_000));
+    table.prepareChange(change);
+    assertThat(readWatermark()).isEqualTo("0");
+  }
+
+  private void stopWithOpenTail() throws Exception {
+    waitUntil(
+        () -> {
+          if (countLogEntries() == 0) {
+            table.executeOnBoth(buildInsert(1_000));
+          }
+          return readWatermark() != null;
+        });
+    change.close();
+    // These rows fill the last block below the watermark.
+    table.executeOnBoth(buildInsert(300));
+  }
+
+  private String buildInsert(int rowCount) {
+    int firstId = nextId.getAndAdd(rowCount);
+    return "INSERT INTO t SELECT 0, i, i FROM generate_series(%d, %d) i"
+        .formatted(firstId, firstId + rowCount - 1);
+  }
+
+  private String readWatermark() throws SQLException {
+    return table
+        .queryValues(
+            "SELECT pg_sequence_last_value('%s')"
+                .formatted(table.getLayout().qualifyWork("watermark_" + partitionOid)))
+        .getFirst();
+  }
+
+  private long countLogEntries() throws SQLException {
+    return table.queryNumber(
+        "SELECT count(*) FROM " + table.getLayout().qualifyWork("log_" + partitionOid));
+  }
+}
