@@ -29,6 +29,8 @@ class ChangeSimulationTest {
             "operation Blocked",
             "operation Failed",
             "stalled BEGIN",
+            "stalled PREPARE",
+            "WITHDRAW",
             "stalled SWAP",
             "stalled CLEAN_UP",
             "statement refused",

@@ -2,12 +2,10 @@ package dev.lockstep.shard.control;
 
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.AbortReasons;
-import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.core.model.PartitionProgress;
-import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.ShardReport;
 import dev.lockstep.core.participant.ObservedChange;
@@ -17,7 +15,6 @@ import dev.lockstep.postgres.change.ChangeExecution;
 import dev.lockstep.postgres.change.engine.ChangeEngine;
 import dev.lockstep.postgres.state.StoredState;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -26,26 +23,10 @@ final class LocalChange {
   private static final BuildProgress.PartitionState PENDING =
       new BuildProgress.PartitionState(PartitionPhase.PENDING, 0, 0);
 
-  /** A coordinator, if one runs, ends the vote first. */
-  private static final Duration MAX_OPEN_VOTE_TIME =
-      Duration.ofMillis(ProtocolTimeouts.VOTE_TIMEOUT_MILLIS).plusSeconds(10);
-
-  /** Of a longer gap between two views, the rest counts as time without a quorum. */
-  private static final Duration MAX_VIEW_GAP = Duration.ofMillis(ProtocolTimeouts.MAX_TICK_MILLIS);
-
   private final ChangeExecution execution;
   private volatile ShardChange record;
   private volatile StoredState.StoredChange stored;
   private volatile @Nullable LeasedView sourceVersionLease;
-  private volatile @Nullable OpenVote openVote;
-
-  /** The time with a quorum for which the vote had been open at a metadata read. */
-  private record OpenVote(long ageNanos, long readNanos) {
-    OpenVote advanceTo(long nowNanos) {
-      return new OpenVote(
-          ageNanos + Math.min(nowNanos - readNanos, MAX_VIEW_GAP.toNanos()), nowNanos);
-    }
-  }
 
   LocalChange(ShardChange record, ChangeEngine engine, StoredState state) throws SQLException {
     this.record = record;
@@ -111,26 +92,10 @@ final class LocalChange {
     if (latest != null && latest.intent() != null) {
       record = latest;
       execution.setControls(latest.controls());
-      if (latest.phase() == ChangePhase.VOTING) {
-
-        OpenVote previous = openVote;
-        openVote =
-            previous == null
-                ? new OpenVote(0, System.nanoTime())
-                : previous.advanceTo(System.nanoTime());
-      } else {
-        openVote = null;
-      }
     }
     if (Participant.renewsSourceVersionLease(record.changeId(), leased.view())) {
       sourceVersionLease = leased;
     }
-  }
-
-  /** Returns whether the vote has outlasted its timeout without a coordinator's decision. */
-  boolean isVoteAbandoned() {
-    OpenVote vote = openVote;
-    return vote != null && vote.ageNanos() >= MAX_OPEN_VOTE_TIME.toNanos();
   }
 
   boolean holdsSourceVersionLease() {

@@ -3,9 +3,7 @@ package dev.lockstep.shard.control;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.common.PeriodicTask;
-import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.model.Catalog;
-import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.participant.BlockedOperation;
 import dev.lockstep.core.participant.OperationScheduler;
 import dev.lockstep.postgres.change.AutovacuumCanceller;
@@ -28,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** The services that run while a replica is the primary of its shard in one term. */
 final class ShardPrimary implements AutoCloseable {
   private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(500);
-  private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(1);
 
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(5);
 
@@ -58,9 +55,7 @@ final class ShardPrimary implements AutoCloseable {
     this.store = store;
     state = new LocalState(store, engine);
     views = new ViewReader(metadata, primary, state);
-    leaseRenewal =
-        new PeriodicTask(
-            name + " lease renewal", RENEWAL_INTERVAL, () -> renewLease(views, metadata));
+    leaseRenewal = new PeriodicTask(name + " lease renewal", RENEWAL_INTERVAL, this::renewLease);
     partitionFollower = primary.isExternal() ? new PartitionFollower(primary, metadata) : null;
     authority =
         new VersionAuthority(
@@ -144,25 +139,9 @@ final class ShardPrimary implements AutoCloseable {
     return StateExporter.exportState(store);
   }
 
-  private void renewLease(ViewReader views, MetadataClient metadata) {
+  private void renewLease() {
     views.refreshView();
     dispatcher.triggerRound();
-    abortAbandonedVotes(metadata);
-  }
-
-  /** The decision slot is write-once, so this has no effect if a coordinator decides first. */
-  private void abortAbandonedVotes(MetadataClient metadata) {
-    for (LocalChange change : state.getChanges()) {
-      if (change.isVoteAbandoned()) {
-        String reason =
-            "no coordinator was running, or the shards did not vote within %d ms"
-                .formatted(ProtocolTimeouts.VOTE_TIMEOUT_MILLIS);
-        metadata.execute(
-            new ChangeCommand.Cancel(
-                change.getRecord().changeId(), reason, System.currentTimeMillis()),
-            ABORT_TIMEOUT);
-      }
-    }
   }
 
   @Override

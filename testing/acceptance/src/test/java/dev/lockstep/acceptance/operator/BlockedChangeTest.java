@@ -96,6 +96,47 @@ class BlockedChangeTest {
   }
 
   @Test
+  void closedVoteIsWithdrawnAndRepeatedUnderBothStrategies() throws Exception {
+    List<String> names = List.of("copy", "in_place");
+    for (String name : names) {
+      createTable(name);
+      fixture.runCli(
+          0,
+          "alter",
+          "--detach",
+          "--postpone",
+          "--id=" + name,
+          "--strategy=" + name.replace('_', '-'),
+          "-c",
+          "ALTER TABLE %1$s ADD note text; CREATE INDEX ON %1$s (id)".formatted(name));
+      fixture.waitUntilBlockedOn(name, "the cutover command");
+    }
+    try (Connection blocked = fixture.cluster().connectToShard(0);
+        Connection other = fixture.cluster().connectToShard(1)) {
+      Jdbc.execute(blocked, "BEGIN; LOCK TABLE lockstep.change_state IN SHARE MODE");
+      for (String name : names) {
+        fixture.runCli(0, "cutover", name);
+      }
+      POLLING.until(
+          () ->
+              queryNumber(
+                      other,
+                      "SELECT count(DISTINCT change_id) FROM lockstep.step_audit WHERE step ="
+                          + " 'Withdraw'")
+                  == names.size());
+      for (String name : names) {
+        Jdbc.execute(gateway, "DELETE FROM " + name + " WHERE id <= 3");
+      }
+    }
+
+    for (String name : names) {
+      fixture.runCli(0, "wait", name);
+      assertThat(queryNumber(gateway, "SELECT count(*) FROM " + name + " WHERE note IS NULL"))
+          .isEqualTo(ROW_COUNT - 3);
+    }
+  }
+
+  @Test
   void wraparoundVacuumDoesNotBlockTheSwap() throws Exception {
     createTable("vacuumed");
     try (Connection shard = fixture.cluster().connectToShard(0)) {

@@ -31,6 +31,7 @@ record StalledOperation(SimulatedCluster cluster, Scheduler scheduler) {
                 createFault(ShardAction.SWAP, 30, new OperationResult.Failed("a dependent view")),
                 createFault(ShardAction.SWAP, 2_000, new OperationResult.Blocked("a vacuum")),
                 createFault(ShardAction.CLEAN_UP, 2_000, new OperationResult.Blocked("a reader")),
+                createFault(ShardAction.PREPARE, 2_000, new OperationResult.Blocked("a writer")),
                 createFault(ShardAction.BEGIN, STALL_MILLIS, new OperationResult.Done())));
     long endMillis = scheduler.getNowMillis() + STALL_MILLIS;
     shard.getExecutor().setFault(fault);
