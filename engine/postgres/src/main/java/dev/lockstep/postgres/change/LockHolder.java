@@ -152,6 +152,10 @@ public record LockHolder(
                 .collect(Collectors.joining(", ")));
   }
 
+  public boolean isAutovacuum() {
+    return kind == Kind.AUTOVACUUM || kind == Kind.WRAPAROUND_VACUUM;
+  }
+
   private boolean conflictsWith(String requestedMode) {
     String conflicts = CONFLICTS.get(MODES.indexOf(requestedMode));
     return IntStream.range(0, MODES.size())

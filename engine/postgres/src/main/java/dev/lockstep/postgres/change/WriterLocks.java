@@ -389,12 +389,7 @@ public final class WriterLocks {
       throws SQLException, InterruptedException {
     // Only a queued request makes an autovacuum worker yield.
     List<LockHolder> blockers =
-        readBlockers(transaction).stream()
-            .filter(
-                holder ->
-                    holder.kind() != LockHolder.Kind.AUTOVACUUM
-                        && holder.kind() != LockHolder.Kind.WRAPAROUND_VACUUM)
-            .toList();
+        readBlockers(transaction).stream().filter(holder -> !holder.isAutovacuum()).toList();
     Set<String> transactionIds =
         blockers.stream().map(LockHolder::transactionId).collect(Collectors.toSet());
     while (!blockers.isEmpty() && !expired.getAsBoolean()) {

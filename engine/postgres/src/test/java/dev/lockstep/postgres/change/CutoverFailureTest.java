@@ -93,6 +93,29 @@ class CutoverFailureTest extends CutoverTestBase {
   }
 
   @Test
+  void withdrawnVoteIsRepeatedAfterARestart() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+    change.withdrawVote(NO_HOOK);
+    change.close();
+    table.executeOnBoth("UPDATE t SET n = 7");
+
+    table.commitAndCompare(table.reopenChange());
+  }
+
+  @Test
+  void repeatedVoteDetectsACopyThatWasRewrittenAfterTheWithdrawal() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+    change.withdrawVote(NO_HOOK);
+    table.executeIn(table.getLayout().shadowNamespace(), "ALTER TABLE t ALTER n TYPE int USING 7");
+
+    assertThatThrownBy(() -> change.prepare(NO_HOOK))
+        .hasFieldOrPropertyWithValue("SQLState", "XX001");
+    table.abortAndCompare(change);
+  }
+
+  @Test
   void swapRequiresPrepare() throws Exception {
     ChangeExecution change = table.buildChange(DDL);
     assertThatThrownBy(() -> change.swap(NO_HOOK, SwapGate.NONE))

@@ -86,6 +86,7 @@ final class OperationDispatcher implements AutoCloseable {
     }
     LeasedView leased = views.findLatest().orElse(null);
     if (leased != null) {
+      startBuilds();
       for (Operation operation :
           scheduler.startOperations(
               leased.view(),
@@ -95,7 +96,6 @@ final class OperationDispatcher implements AutoCloseable {
               getMonotonicMillis())) {
         threads.execute(() -> runOperation(operation, leased.view()));
       }
-      startBuilds();
       if (leased.view().catalog() != null && leased.sentNanos() != lastViewNanos) {
         lastViewNanos = leased.sentNanos();
         catalogApplication.trigger();

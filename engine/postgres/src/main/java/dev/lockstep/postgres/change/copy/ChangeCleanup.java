@@ -7,6 +7,8 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.LockHolder;
+import dev.lockstep.postgres.change.LockPolicy;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
@@ -22,17 +24,11 @@ import java.util.Set;
  */
 final class ChangeCleanup {
 
-  /**
-   * DROP TRIGGER queues behind readers and blocks every client meanwhile, so it skips busy tables.
-   */
   private static final String QUERY_TRIGGERS =
       """
       SELECT string_agg(format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass), ';'),
-        tgrelid IN (SELECT relation FROM pg_locks l LEFT JOIN pg_stat_activity a ON a.pid = l.pid
-                    WHERE relation IS NOT NULL AND (l.pid IS NULL OR backend_type = 'client backend'
-                      AND xact_start < clock_timestamp() - interval '1 second')),
         tgrelid::regclass::text
-      FROM pg_trigger WHERE starts_with(tgname, ?) GROUP BY tgrelid ORDER BY 2
+      FROM pg_trigger WHERE starts_with(tgname, ?) GROUP BY tgrelid
       """;
 
   private static final String QUERY_LOCATOR_INDEXES =
@@ -45,7 +41,7 @@ final class ChangeCleanup {
         AND d.classid = 'pg_class'::regclass AND c.relkind IN ('r', 'p') AND NOT c.relispartition
       """;
 
-  private record TriggerRemoval(String script, boolean blocked, String table) {}
+  private record TriggerRemoval(String script, String table) {}
 
   private final TableLayout layout;
   private final ChangeConnections connections;
@@ -76,6 +72,9 @@ final class ChangeCleanup {
     dropNamespace(layout.workNamespace(), afterDrop);
   }
 
+  /**
+   * DROP TRIGGER queues behind readers and blocks every client meanwhile, so it skips busy tables.
+   */
   private void dropTriggers() throws SQLException, InterruptedException {
     List<TriggerRemoval> removals =
         connections.callWithConnection(
@@ -83,13 +82,16 @@ final class ChangeCleanup {
                 Jdbc.queryList(
                     connection,
                     QUERY_TRIGGERS,
-                    row ->
-                        new TriggerRemoval(row.getString(1), row.getBoolean(2), row.getString(3)),
+                    row -> new TriggerRemoval(row.getString(1), row.getString(2)),
                     layout.getTemporaryName("")));
+    String wait = null;
     for (TriggerRemoval removal : removals) {
-      if (removal.blocked()) {
-        throw new SQLException(
-            "an open transaction uses " + removal.table(), SqlState.LOCK_NOT_AVAILABLE);
+      List<LockHolder> blockers = readLongHolders(removal.table());
+      if (!blockers.isEmpty()) {
+        wait =
+            "open transactions on %s (%s)"
+                .formatted(removal.table(), LockHolder.describeHolders(blockers));
+        continue;
       }
       connections.runInTransaction(
           Durability.ASYNCHRONOUS,
@@ -102,6 +104,22 @@ final class ChangeCleanup {
                       WriterLocks.SET_SHORT_LOCK_TIMEOUT,
                       removal.script())));
     }
+    if (wait != null) {
+      throw new SQLException(wait, SqlState.LOCK_NOT_AVAILABLE);
+    }
+  }
+
+  private List<LockHolder> readLongHolders(String table) throws SQLException, InterruptedException {
+    return connections
+        .callWithConnection(
+            connection -> LockHolder.readBlockers(connection, table, "ACCESS EXCLUSIVE"))
+        .stream()
+        .filter(holder -> !holder.isAutovacuum())
+        .filter(
+            holder ->
+                holder.kind() == LockHolder.Kind.PREPARED
+                    || holder.age().compareTo(LockPolicy.LONG_TRANSACTION_AGE) > 0)
+        .toList();
   }
 
   private void dropLocatorIndexes() throws SQLException, InterruptedException {

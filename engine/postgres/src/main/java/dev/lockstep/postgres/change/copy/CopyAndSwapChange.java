@@ -170,10 +170,15 @@ public final class CopyAndSwapChange implements ChangeExecution {
   }
 
   private TransactionHook addDependentCheck(TransactionHook hook) {
+    return addCheck(hook, hosting::checkDependents);
+  }
+
+  /** Extends {@code hook} so that a permanent failure of {@code check} fails the change. */
+  private TransactionHook addCheck(TransactionHook hook, TransactionHook check) {
     return hook.andThen(
         connection -> {
           try {
-            hosting.checkDependents(connection);
+            check.run(connection);
           } catch (SQLException failure) {
             throw failures.recordIfPermanent(failure);
           }
@@ -214,7 +219,8 @@ public final class CopyAndSwapChange implements ChangeExecution {
     }
     if (readStage().equals(Optional.of(Stage.PREPARED))) {
       followDdlBeforeVote();
-      locks.runUnlocked(addDependentCheck(hook), _ -> {});
+      locks.runUnlocked(
+          addCheck(addDependentCheck(hook), new ShadowGuard(layout)::checkSignatures), _ -> {});
     } else {
       startMirroring(addDependentCheck(hook));
     }
@@ -339,6 +345,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
 
   @Override
   public void close() {
+    blockerSampling.close();
     stopBuild();
     connections.close();
   }

@@ -35,6 +35,8 @@ public final class ReplaceableChange implements ChangeExecution {
         copy.beginWithoutDependentCheck(inPlace::dropVote);
       }
     }
+    // Another thread must not start the build while the swap restarts it.
+    copy.startBuild();
     active = copy;
     copy.swap(hook, gate);
   }
