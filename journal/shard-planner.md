@@ -62,3 +62,10 @@ many hours, and terminating that costs more than the disk space.
 An attempt consumes its step, so the next round no longer planned the running Begin and discarded its history. `status`
 then named the shard but not the operation. The simulator passed, because it checks only the reports of decided
 changes; `BlockedChangeTest` found it.
+
+## Size
+
+The control code was expected to shrink, and grew. Lines before and after: `core/participant` 191 and 684; the agent's step,
+state and operation classes 888 and 1,023; the engine's strategies, locks and hosting 1,602 and 2,104. Running tables
+concurrently, the BLOCKED list, the withdrawal of votes and the handling of vacuums are all new, and outweigh the deleted
+fallback, rebuilder and timers.
