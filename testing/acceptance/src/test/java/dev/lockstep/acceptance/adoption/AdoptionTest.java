@@ -253,9 +253,8 @@ class AdoptionTest {
     startFleet("public");
     runCli(0, "adopt", shardFile, "events");
     try (Connection superuser = servers.getLast().connectAsAdmin()) {
-      // The agent cannot terminate this reader, so the shard stays PREPARED.
-      // SET closes the query's portal, whose snapshot would delay the vote.
-      Jdbc.execute(superuser, "BEGIN; SELECT count(*) FROM events; SET LOCAL jit = off");
+      // Only a swap updates this table, so the shard stays PREPARED.
+      Jdbc.execute(superuser, "BEGIN; LOCK TABLE lockstep.managed_table IN SHARE MODE");
       runCli(0, "alter", "-c", "ALTER TABLE events ALTER amount TYPE bigint");
       servers
           .getLast()
