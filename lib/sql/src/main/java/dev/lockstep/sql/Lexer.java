@@ -98,7 +98,7 @@ public final class Lexer {
     } else if (first == 'e' && peekAt(1) == '\'') {
       addToken(Kind.STRING, Escapes.decodeBackslashes(readQuoted(1, true)), start);
     } else if ((first == 'b' || first == 'x' || first == 'n') && peekAt(1) == '\'') {
-      addToken(Kind.TYPED_STRING, readQuoted(1, false), start);
+      addToken(Kind.TYPED_STRING, first + readQuoted(1, false), start);
     } else if (first == 'u' && peekAt(1) == '&' && peekAt(2) == '\'') {
       addToken(Kind.STRING, Escapes.decodeUnicode(readQuoted(2, false)), start);
     } else if (first == 'u' && peekAt(1) == '&' && peekAt(2) == '"') {

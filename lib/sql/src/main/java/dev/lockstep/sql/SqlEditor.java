@@ -31,6 +31,14 @@ public final class SqlEditor {
     replaceText(token.start(), token.end(), text);
   }
 
+  public void insertAfter(TokenRange range, String text) {
+    replaceText(range.getEndOffset(), range.getEndOffset(), text);
+  }
+
+  public boolean hasEdits() {
+    return !edits.isEmpty();
+  }
+
   /** Returns the edited text. */
   public String renderText() {
     edits.sort(Comparator.comparingInt(Edit::start));

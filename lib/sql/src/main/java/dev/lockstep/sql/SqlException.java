@@ -9,9 +9,15 @@ public final class SqlException extends RuntimeException {
 
   private final String sqlState;
   private final @Nullable String hint;
+  private final int position;
 
   public SqlException(String sqlState, String message, @Nullable String hint) {
+    this(sqlState, message, hint, 0);
+  }
+
+  SqlException(String sqlState, String message, @Nullable String hint, int position) {
     super(message);
+    this.position = position;
     this.sqlState = sqlState;
     this.hint = hint;
   }
@@ -28,6 +34,11 @@ public final class SqlException extends RuntimeException {
 
   public String getSqlState() {
     return sqlState;
+  }
+
+  /** Returns the 1-based character position of a syntax error in the parsed text, or 0. */
+  public int getPosition() {
+    return position;
   }
 
   public @Nullable String getHint() {

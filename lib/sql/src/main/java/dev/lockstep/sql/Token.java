@@ -17,7 +17,10 @@ public record Token(Kind kind, String value, int start, int end) {
     WORD,
     QUOTED_IDENTIFIER,
     STRING,
-    /** A bit string or national character constant: {@code B''}, {@code X''} or {@code N''}. */
+    /**
+     * A bit string or national character constant: {@code B''}, {@code X''} or {@code N''}. The
+     * value starts with that letter.
+     */
     TYPED_STRING,
     NUMBER,
     PARAMETER,

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Reads a {@link TokenRange} from left to right. Not thread-safe. */
-public final class TokenCursor {
+public class TokenCursor {
   private final TokenRange tokens;
   private int index;
 

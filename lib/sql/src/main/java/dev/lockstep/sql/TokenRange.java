@@ -251,12 +251,14 @@ public final class TokenRange {
 
   /** Returns a syntax error, in PostgreSQL's format, for the token at {@code index}. */
   public SqlException createSyntaxError(int index) {
-    return SqlException.createSyntaxError(
-        from + index >= tokens.size()
+    Token token = from + index < tokens.size() ? tokens.get(from + index) : null;
+    return new SqlException(
+        SqlState.SYNTAX_ERROR,
+        token == null
             ? "syntax error at end of input"
-            : "syntax error at or near \""
-                + sql.substring(tokens.get(from + index).start(), tokens.get(from + index).end())
-                + "\"");
+            : "syntax error at or near \"" + sql.substring(token.start(), token.end()) + "\"",
+        null,
+        sql.codePointCount(0, token == null ? sql.length() : token.start()) + 1);
   }
 
   @Override

@@ -4,12 +4,14 @@ import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.RelationReference;
-import dev.lockstep.sql.query.Words;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Proves from its equalities that an inner join of system tables matches no partition of another
@@ -31,29 +33,35 @@ record LocalJoin(List<RelationReference> references, List<Parameter> parameters)
           "pg_inherits",
           "attrelid",
           "pg_attribute");
-  private static final Set<String> OUTER_JOIN_WORDS = Words.parseSet("left right full");
-  private static final Set<String> INNER_JOIN_WORDS = Words.parseSet("join inner cross natural");
 
   boolean isLocal(RelationReference reference) {
-    TokenRange from = reference.block().getClause("from");
+    List<Node> joins =
+        reference.block().node().getClauseItems(NodeKind.FROM).stream()
+            .flatMap(LocalJoin::streamJoins)
+            .toList();
     String keyColumn = KEY_COLUMNS.get(reference.name().name());
     return keyColumn != null
-        && !from.containsIndex(index -> from.get(index).isAnyWord(OUTER_JOIN_WORDS))
+        && references.stream().noneMatch(RelationReference::nullable)
+        && joins.stream().allMatch(join -> join.getName().equals("inner"))
         && references.stream().map(other -> other.name().name()).distinct().count()
             == references.size()
-        && findLocalColumns(getConditions(from, reference.getFilter())).contains(keyColumn);
+        && findLocalColumns(getConditions(joins, reference.getFilter())).contains(keyColumn);
+  }
+
+  private static Stream<Node> streamJoins(Node item) {
+    return item.hasKind(NodeKind.JOIN)
+        ? Stream.concat(
+            Stream.of(item), item.getChildren().stream().flatMap(LocalJoin::streamJoins))
+        : Stream.empty();
   }
 
   /** Returns the conjuncts of the WHERE clause and of all ON clauses. */
-  private static List<TokenRange> getConditions(TokenRange from, TokenRange filter) {
+  private static List<TokenRange> getConditions(List<Node> joins, TokenRange filter) {
     List<TokenRange> conditions = new ArrayList<>(Expressions.splitConjuncts(filter));
-    for (int index = 0; index < from.size(); index = from.skipGroup(index)) {
-      if (from.isKeyword(index, "on")) {
-        TokenRange rest = from.sliceFrom(index + 1);
-        int end =
-            rest.findTopLevel(
-                next -> rest.get(next).isSymbol(",") || rest.get(next).isAnyWord(INNER_JOIN_WORDS));
-        conditions.addAll(Expressions.splitConjuncts(rest.slice(0, end)));
+    for (Node join : joins) {
+      if (join.getChildren().size() > 2 && !join.hasChild(NodeKind.JOIN_COLUMNS)) {
+        Expressions.splitConjuncts(join.getChild(2))
+            .forEach(conjunct -> conditions.add(conjunct.getTokens()));
       }
     }
     return conditions;

@@ -2,9 +2,9 @@ package dev.lockstep.sql.catalog;
 
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.Words;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.query.RelationReference;
-import dev.lockstep.sql.query.Words;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

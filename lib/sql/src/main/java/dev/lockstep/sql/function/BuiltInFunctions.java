@@ -3,6 +3,7 @@ package dev.lockstep.sql.function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.sql.Words;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -21,7 +22,7 @@ import java.util.function.BinaryOperator;
 public final class BuiltInFunctions {
   /** These are STABLE only because they read settings such as TimeZone, or a type's definition. */
   private static final Set<String> SETTING_DEPENDENT_NAMES =
-      Set.of(
+      Words.parseSet(
           """
           array_to_json array_to_string concat concat_ws convert convert_from convert_to date
           date_add date_part date_subtract date_trunc enum_first enum_last enum_range extract format
@@ -36,9 +37,8 @@ public final class BuiltInFunctions {
           pg_input_is_valid pg_typeof phraseto_tsquery plainto_tsquery quote_literal quote_nullable
           row_to_json textsend time timestamp timestamptz timetz timezone to_char to_date to_json
           to_jsonb to_number to_timestamp to_tsquery to_tsvector ts_headline websearch_to_tsquery
-          xml xml_is_well_formed\
-          """
-              .split("\\s+", -1));
+          xml xml_is_well_formed
+          """);
 
   private static final Map<String, Volatility> VOLATILITIES = new HashMap<>();
   private static final Set<String> AGGREGATES = new HashSet<>();

@@ -9,7 +9,7 @@ import dev.lockstep.sql.ParameterMapper;
 import dev.lockstep.sql.RelativeTime;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
-import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.tree.Parser;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * and otherwise in PostgreSQL. An empty result is SQL NULL.
  */
 public final class KeyEvaluator {
-  private static final KeyExpression FIRST_PARAMETER = new KeyExpression(TokenRange.tokenize("$1"));
+  private static final KeyExpression FIRST_PARAMETER =
+      new KeyExpression(Parser.parseExpression("$1"));
   private static final Pattern LOCAL_TIMESTAMP =
       Pattern.compile("\\d{4}-\\d\\d-\\d\\d([ T][\\d:.]+)?");
   private static final Pattern INTEGER_OR_DATE =

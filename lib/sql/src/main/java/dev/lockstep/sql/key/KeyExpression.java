@@ -1,6 +1,7 @@
 package dev.lockstep.sql.key;
 
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.tree.Node;
 import org.jspecify.annotations.Nullable;
 
 /** An expression that yields a partition key, parsed once and evaluated per execution. */
@@ -8,9 +9,9 @@ public final class KeyExpression {
   private final TokenRange tokens;
   private final @Nullable Constant constant;
 
-  public KeyExpression(TokenRange tokens) {
-    this.tokens = tokens;
-    this.constant = ConstantParser.parseConstant(tokens);
+  public KeyExpression(Node expression) {
+    this.tokens = expression.getTokens();
+    this.constant = ConstantParser.parseConstant(expression);
   }
 
   public TokenRange getTokens() {

@@ -39,9 +39,9 @@ public final class KeyTypes {
 
   static @Nullable KeyType findByName(String name) {
     return switch (name) {
-      case "smallint", "int2" -> KeyType.SMALLINT;
-      case "integer", "int", "int4" -> KeyType.INTEGER;
-      case "bigint", "int8" -> KeyType.BIGINT;
+      case "int2" -> KeyType.SMALLINT;
+      case "int4" -> KeyType.INTEGER;
+      case "int8" -> KeyType.BIGINT;
       case "date" -> KeyType.DATE;
       case "timestamp" -> KeyType.TIMESTAMP;
       case "timestamptz" -> KeyType.TIMESTAMPTZ;

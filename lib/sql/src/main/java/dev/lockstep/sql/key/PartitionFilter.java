@@ -2,9 +2,10 @@ package dev.lockstep.sql.key;
 
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
-import dev.lockstep.sql.Token;
-import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.query.Expressions;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,7 @@ public final class PartitionFilter {
   private final Condition root;
 
   /**
-   * Analyzes {@code condition}.
+   * Analyzes the {@code conjuncts} of a condition.
    *
    * @param relationName the name or alias that qualifies the table's columns
    * @param repeatedParameters numbers of the placeholders that the statement has more than once
@@ -54,14 +55,14 @@ public final class PartitionFilter {
   public PartitionFilter(
       Table table,
       String relationName,
-      TokenRange condition,
+      List<Node> conjuncts,
       Set<Integer> repeatedParameters,
       boolean keyMayWiden) {
     this.keyMayWiden = keyMayWiden;
     this.table = table;
     this.relationName = relationName;
     this.repeatedParameters = repeatedParameters;
-    this.root = parseCondition(condition);
+    this.root = new Conjunction(parseConditions(conjuncts));
   }
 
   /** Returns the shards that can have matching rows. */
@@ -113,35 +114,38 @@ public final class PartitionFilter {
     return indexes;
   }
 
-  private Condition parseCondition(TokenRange condition) {
-    TokenRange tokens = condition.stripParentheses();
-    if (Expressions.isQuery(tokens)) {
-      return UNCONSTRAINED;
+  private List<Condition> parseConditions(List<Node> nodes) {
+    List<Condition> conditions = new ArrayList<>(nodes.size());
+    for (Node node : nodes) {
+      conditions.add(parseCondition(node));
     }
-    List<TokenRange> disjuncts = Expressions.splitDisjuncts(tokens);
-    if (disjuncts.size() > 1) {
-      return new Disjunction(disjuncts.stream().map(this::parseCondition).toList());
-    }
-    List<TokenRange> conjuncts = Expressions.splitConjuncts(tokens);
-    return conjuncts.size() > 1
-        ? new Conjunction(conjuncts.stream().map(this::parseCondition).toList())
-        : parsePredicate(tokens);
+    return conditions;
   }
 
-  private Condition parsePredicate(TokenRange tokens) {
-    int operatorIndex = tokens.findTopLevel(index -> isOperator(tokens, index));
-    String operator = tokens.get(operatorIndex).value();
-    TokenRange left = tokens.slice(0, operatorIndex);
-    TokenRange right = tokens.sliceFrom(operatorIndex + 1);
-    if (operator.equals("between")) {
-      return parseBetween(left, right);
-    } else if (operator.equals("in")) {
-      return right.isParenthesized() ? parseList(left, right.getGroupContent(0)) : UNCONSTRAINED;
-    } else if (operator.equals("=") && right.get(0).isWord("any")) {
-      TokenRange array = right.sliceFrom(1).stripParentheses();
-      boolean isConstructor = array.get(0).isWord("array") && array.skipGroup(1) == array.size();
-      return isConstructor ? parseList(left, array.getGroupContent(1)) : UNCONSTRAINED;
-    }
+  private Condition parseCondition(Node node) {
+    List<Node> operands = node.getChildren();
+    return switch (node.getKind()) {
+      case AND -> new Conjunction(parseConditions(operands));
+      case OR -> new Disjunction(parseConditions(operands));
+      case INFIX ->
+          parseOperator(operands.get(0), Expressions.getBinaryOperator(node), operands.get(1));
+      case BETWEEN ->
+          new Conjunction(
+              List.of(
+                  parseComparison(operands.get(0), ">=", operands.get(1)),
+                  parseComparison(operands.get(0), "<=", operands.get(2))));
+      case IN_LIST -> parseList(operands.get(0), operands.subList(1, operands.size()));
+      case ANY ->
+          node.getName().equals("=")
+                  && isKeyColumn(operands.get(0))
+                  && operands.get(1).hasKind(NodeKind.ARRAY)
+              ? parseList(operands.get(0), operands.get(1).getChildren())
+              : UNCONSTRAINED;
+      default -> UNCONSTRAINED;
+    };
+  }
+
+  private Condition parseOperator(Node left, String operator, Node right) {
     String commutator = COMMUTATORS.get(operator);
     if (commutator == null) {
       return UNCONSTRAINED;
@@ -151,59 +155,37 @@ public final class PartitionFilter {
         : parseComparison(left, operator, right);
   }
 
-  private static boolean isOperator(TokenRange tokens, int index) {
-    Token token = tokens.get(index);
-    return (token.kind() == Token.Kind.SYMBOL && COMMUTATORS.containsKey(token.value()))
-        || tokens.isKeyword(index, "between")
-        || tokens.isKeyword(index, "in");
-  }
-
-  /** Both bounds must be constants: other text could be SYMMETRIC or a trailing IS FALSE. */
-  private Condition parseBetween(TokenRange left, TokenRange bounds) {
-    int andIndex = bounds.findKeywords("and");
-    Condition lower = parseComparison(left, ">=", bounds.slice(0, andIndex));
-    Condition upper = parseComparison(left, "<=", bounds.sliceFrom(andIndex + 1));
-    return lower instanceof Comparison && upper instanceof Comparison
-        ? new Conjunction(List.of(lower, upper))
-        : UNCONSTRAINED;
-  }
-
-  private Condition parseList(TokenRange left, TokenRange list) {
-    if (Expressions.isQuery(list)) {
-      return UNCONSTRAINED;
-    }
-    List<TokenRange> items = list.splitAtCommas();
+  private Condition parseList(Node left, List<Node> items) {
     Disjunction equalities =
-        new Disjunction(items.stream().map(item -> parseComparison(left, "=", item)).toList());
+        new Disjunction(items.stream().map(item -> parseComparison(left, "in", item)).toList());
     return isKeyColumn(left)
         ? new ValueList(items.stream().map(KeyExpression::new).toList(), equalities)
         : equalities;
   }
 
-  private Condition parseComparison(TokenRange left, String operator, TokenRange right) {
+  private Condition parseComparison(Node left, String operator, Node right) {
     if (isKeyColumn(left)) {
       KeyExpression comparand = new KeyExpression(right);
-      return comparand.isConstant() ? new Comparison(operator, comparand) : UNCONSTRAINED;
+      // With transform_null_equals this is IS NULL, which holds for an outer join's unmatched rows.
+      boolean mayTestForNull = operator.equals("=") && right.hasKind(NodeKind.NULL);
+      return comparand.isConstant() && !mayTestForNull
+          ? new Comparison(operator, comparand)
+          : UNCONSTRAINED;
     }
-    List<TokenRange> leftFields = getRowFields(left);
-    List<TokenRange> rightFields = getRowFields(right);
-    if (operator.equals("=") && leftFields.size() == rightFields.size()) {
+    List<Node> leftFields = Expressions.getRowFields(left);
+    List<Node> rightFields = Expressions.getRowFields(right);
+    if ((operator.equals("=") || operator.equals("in"))
+        && leftFields.size() == rightFields.size()) {
       for (int index = 0; index < leftFields.size(); index++) {
         if (isKeyColumn(leftFields.get(index))) {
-          return parseComparison(leftFields.get(index), operator, rightFields.get(index));
+          return parseComparison(leftFields.get(index), "in", rightFields.get(index));
         }
       }
     }
     return UNCONSTRAINED;
   }
 
-  private static List<TokenRange> getRowFields(TokenRange row) {
-    return row.isParenthesized() && !Expressions.containsSubquery(row)
-        ? row.getGroupContent(0).splitAtCommas()
-        : List.of();
-  }
-
-  private boolean isKeyColumn(TokenRange expression) {
-    return table.keyColumn().equals(Expressions.findColumnName(expression, relationName));
+  private boolean isKeyColumn(Node expression) {
+    return Expressions.isColumn(expression, relationName, table.keyColumn());
   }
 }

@@ -1,18 +1,16 @@
 package dev.lockstep.sql.merge;
 
-import dev.lockstep.sql.TokenRange;
-import dev.lockstep.sql.query.Expressions;
-import dev.lockstep.sql.query.Words;
+import dev.lockstep.sql.Words;
+import dev.lockstep.sql.query.Calls;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 
-/**
- * A call of a built-in aggregate.
- *
- * @param tokens the whole call, with its qualifier and its FILTER clause
- */
-record AggregateCall(TokenRange tokens, String name, TokenRange arguments, TokenRange filter) {
+/** A call of a built-in aggregate, with its FILTER clause. */
+record AggregateCall(Node call) {
   private static final int INT8_OID = 20;
   private static final int FLOAT8_OID = 701;
   private static final int NUMERIC_OID = 1700;
@@ -20,26 +18,17 @@ record AggregateCall(TokenRange tokens, String name, TokenRange arguments, Token
       Words.parseSet(
           "count sum avg min max bool_and bool_or every bit_and bit_or bit_xor any_value");
 
-  /** Parses the call whose name is at {@code nameIndex}. */
-  static AggregateCall parseCall(TokenRange expression, int nameIndex) {
-    int filterIndex = expression.skipGroup(nameIndex + 1);
-    boolean hasFilter =
-        expression.get(filterIndex).isWord("filter") && Expressions.isCall(expression, filterIndex);
-    int end = hasFilter ? expression.skipGroup(filterIndex + 1) : filterIndex;
-    return new AggregateCall(
-        expression.slice(nameIndex - (expression.get(nameIndex - 1).isSymbol(".") ? 2 : 0), end),
-        expression.get(nameIndex).value(),
-        expression.getGroupContent(nameIndex + 1),
-        expression.slice(filterIndex, end));
-  }
-
   boolean isDistinct() {
-    return arguments.get(0).isWord("distinct");
+    return call.hasChild(NodeKind.DISTINCT);
   }
 
   /** Returns whether the result can be computed from one partial result per shard. */
   boolean isDecomposable() {
-    return DECOMPOSABLE.contains(name) && !isDistinct() && !arguments.containsKeywords("order");
+    // The sum and the count of an average would each evaluate the argument.
+    return DECOMPOSABLE.contains(call.getName())
+        && !isDistinct()
+        && !call.hasChild(NodeKind.ORDER_BY)
+        && !(call.getName().equals("avg") && Calls.containsVolatileCall(call));
   }
 
   /**
@@ -49,10 +38,11 @@ record AggregateCall(TokenRange tokens, String name, TokenRange arguments, Token
    * @param addPartial adds an aggregate to the shard query and returns its column name
    */
   String decomposeCall(IntSupplier resultTypeOid, UnaryOperator<String> addPartial) {
+    String name = call.getName();
     if (name.equals("avg")) {
       return decomposeAverage(resultTypeOid.getAsInt(), addPartial);
     }
-    String partial = addPartial.apply(tokens.getText());
+    String partial = addPartial.apply(call.toString());
     if (name.equals("count")) {
       return "COALESCE(pg_catalog.sum(" + partial + ")::int8, 0)";
     }
@@ -63,7 +53,8 @@ record AggregateCall(TokenRange tokens, String name, TokenRange arguments, Token
 
   /** Divides in the same type as PostgreSQL's final functions, so the scale is the same. */
   private String decomposeAverage(int resultTypeOid, UnaryOperator<String> addPartial) {
-    TokenRange argument = arguments.sliceFrom(arguments.get(0).isWord("all") ? 1 : 0);
+    Node argument = call.getChild(0);
+    String filter = Objects.toString(call.findChild(NodeKind.WHERE), "");
     String summand = "(" + argument + ")" + (resultTypeOid == FLOAT8_OID ? "::float8" : "");
     return "(pg_catalog.sum(%s) / NULLIF(pg_catalog.sum(%s), 0)::%s)"
         .formatted(

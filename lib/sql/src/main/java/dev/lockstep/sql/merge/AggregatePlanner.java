@@ -3,11 +3,11 @@ package dev.lockstep.sql.merge;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.sql.SqlEditor;
-import dev.lockstep.sql.Token;
-import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.merge.ReadPlan.Fragment;
 import dev.lockstep.sql.merge.ReadPlan.ShardQuery;
-import dev.lockstep.sql.query.Expressions;
+import dev.lockstep.sql.query.Calls;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,10 +30,10 @@ final class AggregatePlanner {
 
   private final SimpleSelect select;
   private final PlanningSession session;
-  private final List<TokenRange> shardKeys;
+  private final List<Node> shardKeys;
   private final Map<String, String> partialColumns = new LinkedHashMap<>();
   private final Set<String> tableColumns = new HashSet<>();
-  private boolean supported = true;
+  private boolean supported;
 
   /**
    * Creates a planner.
@@ -44,27 +44,35 @@ final class AggregatePlanner {
   AggregatePlanner(SimpleSelect select, PlanningSession session, boolean evaluatesKeysOnShards) {
     this.select = select;
     this.session = session;
-    this.shardKeys =
-        evaluatesKeysOnShards
-            ? select.getClause("group").splitAtCommas().stream().map(this::resolveKey).toList()
-            : List.of();
+    this.shardKeys = evaluatesKeysOnShards ? resolveKeys() : List.of();
+    // PostgreSQL evaluates equivalent keys once, even if their texts differ.
+    this.supported =
+        shardKeys.stream().noneMatch(AggregatePlanner::isKeyList)
+            && shardKeys.stream().filter(Calls::containsVolatileCall).count() <= 1;
+  }
+
+  private static boolean isKeyList(Node key) {
+    return key.hasKind(NodeKind.GROUPING_SET) || key.hasKind(NodeKind.ROW);
+  }
+
+  private List<Node> resolveKeys() {
+    return select.getClauseItems(NodeKind.GROUP_BY).stream().map(this::resolveKey).toList();
   }
 
   /** In GROUP BY, a table column takes precedence over an output column of the same name. */
-  private TokenRange resolveKey(TokenRange key) {
+  private Node resolveKey(Node key) {
     int outputIndex = isTableColumn(key) ? -1 : select.findOutputIndex(key);
-    return (outputIndex < 0 ? key : select.items().get(outputIndex)).stripParentheses();
+    return outputIndex < 0 ? key : select.items().get(outputIndex);
   }
 
-  private boolean isTableColumn(TokenRange key) {
-    String name = Expressions.findColumnName(key, select.source().reference().getExposedName());
-    return name != null && select.source().relation().getColumnNames().contains(name);
+  private boolean isTableColumn(Node key) {
+    return ColumnReferences.isTableColumn(key, select.source());
   }
 
   /** Returns null if an aggregate or expression requires the individual rows. */
   ReadPlan.@Nullable Merge planMerge() {
     List<String> outputs = new ArrayList<>();
-    for (TokenRange item : select.items()) {
+    for (Node item : select.items()) {
       outputs.add(
           rewriteExpression(item)
               + " AS "
@@ -84,86 +92,98 @@ final class AggregatePlanner {
   }
 
   private String renderFinalClauses() {
-    List<TokenRange> keys =
-        shardKeys.isEmpty() ? select.getClause("group").splitAtCommas() : shardKeys;
-    TokenRange having = select.getClause("having");
+    List<Node> keys = shardKeys.isEmpty() ? select.getClauseItems(NodeKind.GROUP_BY) : shardKeys;
     List<String> sortItems =
         select.getSortItems().stream()
-            .map(item -> rewriteSortKey(item.expression()) + " " + item.options())
+            .map(item -> rewriteSortKey(item.getKey()) + " " + item.renderOptions())
             .toList();
-    return SimpleSelect.renderClause(
-            "GROUP BY", keys.stream().map(this::rewriteExpression).toList())
-        + (having.isEmpty() ? "" : " HAVING " + rewriteExpression(having))
+    return renderClause("GROUP BY", keys)
+        + renderClause("HAVING", select.getClauseItems(NodeKind.HAVING))
         + SimpleSelect.renderClause("ORDER BY", sortItems)
         + select.rowLimit().renderClauses();
   }
 
-  private String rewriteSortKey(TokenRange key) {
+  private String renderClause(String keywords, List<Node> expressions) {
+    return SimpleSelect.renderClause(
+        keywords, expressions.stream().map(this::rewriteExpression).toList());
+  }
+
+  private String rewriteSortKey(Node key) {
     int outputIndex = select.findOutputIndex(key);
     return outputIndex < 0 ? rewriteExpression(key) : Integer.toString(outputIndex + 1);
   }
 
-  private String rewriteExpression(TokenRange expression) {
-    SqlEditor editor = new SqlEditor(expression);
-    int index = 0;
-    while (index < expression.size()) {
-      int keyIndex = findShardKey(expression, index);
-      if (keyIndex >= 0) {
-        int end = index + shardKeys.get(keyIndex).size();
-        editor.replaceTokens(expression.slice(index, end), " " + getKeyName(keyIndex) + " ");
-        index = end;
-      } else if (Functions.isAggregateCall(expression, index)) {
-        AggregateCall call = AggregateCall.parseCall(expression, index);
-        rewriteAggregate(call, editor);
-        index = expression.size() - expression.sliceAfter(call.tokens()).size();
-      } else {
-        index++;
-      }
+  private String rewriteExpression(Node expression) {
+    String replacement = findReplacement(expression);
+    if (replacement != null) {
+      return replacement;
     }
-    TokenRange rewritten = editor.renderTokens();
-    tableColumns.addAll(ColumnReferences.findColumns(rewritten, select.source()));
-    supported &=
-        !Expressions.containsSubquery(expression) && !Functions.containsVolatileCall(rewritten);
-    return rewritten.getText();
+    SqlEditor editor = new SqlEditor(expression.getTokens());
+    retainNode(expression, editor);
+    return editor.renderText();
   }
 
-  /** A DISTINCT aggregate stays in the final query, which receives its distinct inputs. */
-  private void rewriteAggregate(AggregateCall call, SqlEditor editor) {
-    if (!call.isDecomposable()) {
-      supported &= call.isDistinct();
-      return;
+  /** Returns the expression on the partial result that has the value of {@code node}, or null. */
+  private @Nullable String findReplacement(Node node) {
+    for (int keyIndex = 0; keyIndex < shardKeys.size(); keyIndex++) {
+      if (shardKeys.get(keyIndex).hasSameTokens(node) && !isTableColumn(node)) {
+        return getKeyName(keyIndex);
+      }
     }
-    String typeQuery = "SELECT " + call.tokens() + select.renderEmptySource();
-    editor.replaceTokens(
-        call.tokens(),
-        call.decomposeCall(
-            () -> Fragments.describeTypes(typeQuery, session).getFirst(),
-            partial ->
-                partialColumns.computeIfAbsent(
-                    partial, _ -> "lockstep_partial_" + partialColumns.size())));
+    AggregateCall call = new AggregateCall(node);
+    if (!Calls.isAggregate(node) || !call.isDecomposable()) {
+      return null;
+    }
+    return call.decomposeCall(
+        () ->
+            Fragments.describeTypes("SELECT " + node + select.renderEmptySource(), session)
+                .getFirst(),
+        partial ->
+            partialColumns.computeIfAbsent(
+                partial, _ -> "lockstep_partial_" + partialColumns.size()));
   }
 
   /**
-   * Returns the index of the shard key that is a complete subexpression at {@code start}, or -1.
+   * Keeps {@code node} in the final query, and replaces what the shards compute of its children.
    */
-  private int findShardKey(TokenRange expression, int start) {
-    for (int keyIndex = 0; keyIndex < shardKeys.size(); keyIndex++) {
-      TokenRange key = shardKeys.get(keyIndex);
-      if (!expression.slice(start, start + key.size()).hasSameTokens(key) || isTableColumn(key)) {
-        continue;
-      }
-      Token before = expression.get(start - 1);
-      boolean isCall = Expressions.isCall(key, 0) && key.skipGroup(1) == key.size();
-      if ((isCall && !key.get(0).isWord("not") && !before.isSymbol("."))
-          || (isDelimiter(before, "(") && isDelimiter(expression.get(start + key.size()), ")"))) {
-        return key.splitAtCommas().size() == 1 ? keyIndex : -1;
+  private void retainNode(Node node, SqlEditor editor) {
+    if (Calls.isAggregate(node)) {
+      // A DISTINCT aggregate receives the distinct values of the columns that it reads.
+      supported &=
+          new AggregateCall(node).isDistinct()
+              && !node.containsNode(part -> !isValidInFinalQuery(part));
+      node.findNodes(NodeKind.COLUMN).forEach(column -> tableColumns.add(column.getName()));
+      return;
+    } else if (node.hasKind(NodeKind.COLUMN)) {
+      tableColumns.add(node.getName());
+    }
+    supported &= isValidInFinalQuery(node);
+    for (Node child : node.getChildren()) {
+      // A literal takes its type from its context, and only equals a key that is a whole item.
+      String replacement =
+          child.getChildren().isEmpty() && !Calls.isCall(child) ? null : findReplacement(child);
+      if (replacement == null) {
+        retainNode(child, editor);
+      } else {
+        // A column's collation is implicit, and no longer overrides that of another operand.
+        supported &= !child.containsKind(NodeKind.COLLATE);
+        editor.replaceTokens(child.getTokens(), " " + replacement + " ");
       }
     }
-    return -1;
   }
 
-  private static boolean isDelimiter(Token token, String parenthesis) {
-    return token.kind() == Token.Kind.END || token.isSymbol(",") || token.isSymbol(parenthesis);
+  /**
+   * Returns whether it is irrelevant that {@code node} is evaluated per group instead of per row.
+   */
+  private boolean isValidInFinalQuery(Node node) {
+    if (node.hasKind(NodeKind.SUBQUERY)
+        || ColumnReferences.mayReadWholeRow(node, select.source())) {
+      return false;
+    }
+    Calls.Dependency dependency = Calls.getDependency(node);
+    return (dependency == Calls.Dependency.VOLATILE || Calls.returnsSet(node))
+        ? node.containsNode(Calls::isAggregate)
+        : dependency == Calls.Dependency.NONE;
   }
 
   private static String getKeyName(int keyIndex) {
@@ -193,8 +213,14 @@ final class AggregatePlanner {
     String grouping =
         " GROUP BY "
             + (keys.isEmpty() ? "() HAVING pg_catalog.count(*) > 0" : String.join(", ", keys));
+    // With only HAVING, PostgreSQL does not read the table.
+    boolean readsRows =
+        !columns.isEmpty()
+            || select.getBlock().hasChild(NodeKind.GROUP_BY)
+            || select.getBlock().containsNode(Calls::isAggregate);
+    String source = readsRows ? select.renderSource() : select.renderEmptySource();
     return Fragments.describeFragment(
-        new ShardQuery(selectList + select.renderSource() + grouping, RowLimit.NONE),
+        new ShardQuery(selectList + source + grouping, RowLimit.NONE),
         selectList + select.renderEmptySource() + grouping + " LIMIT 0",
         session);
   }

@@ -1,22 +1,24 @@
 package dev.lockstep.sql.merge;
 
 import dev.lockstep.core.Sql;
+import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.SqlException;
-import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.merge.ReadPlan.Fragment;
 import dev.lockstep.sql.merge.ReadPlan.ShardQuery;
+import dev.lockstep.sql.query.Calls;
 import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.RelationReference;
 import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.query.ResolvedQuery.Source;
-import dev.lockstep.sql.query.Words;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * PostgreSQL, which runs the client's query on the copies.
  */
 record GatherPlanner(ResolvedQuery query, PlanningSession session) {
-  private static final Set<String> COMPARISONS = Words.parseSet("= < <= > >= in between");
+  private static final Pattern NON_COLLATABLE_TYPE =
+      Pattern.compile("smallint|integer|bigint|numeric.*|date|timestamp.*|uuid");
 
   /**
    * Returns the plan.
@@ -63,71 +66,69 @@ record GatherPlanner(ResolvedQuery query, PlanningSession session) {
 
   private Fragment describeFragment(Source source) {
     RelationReference reference = source.reference();
-    List<String> columns =
-        reference.columnsRenamed() || reference.block().hasClause("table")
-            ? source.relation().getColumnNames()
-            : ColumnReferences.findColumns(query.syntax().tokens(), source);
+    checkCopyIsEquivalent(source);
+    List<String> columns = ColumnReferences.findColumns(source);
     String selectList =
         columns.stream().map(Sql::quoteIdentifier).collect(Collectors.joining(", ", "SELECT ", ""));
     String alias = " AS " + Sql.quoteIdentifier(reference.getExposedName());
     String emptyQuery = selectList + " FROM ONLY " + source.relation().getParentName() + alias;
     String filter =
-        Expressions.splitConjuncts(reference.getFilter()).stream()
-            .filter(
-                conjunct ->
-                    !isNullable(reference)
-                        && !computesWithJoinColumn(conjunct, source)
-                        && isLocalCondition(conjunct, emptyQuery))
+        reference.getConjuncts().stream()
+            .filter(conjunct -> !reference.nullable() && isLocalCondition(conjunct, source))
             .map(conjunct -> " AND (" + conjunct + ")")
             .collect(Collectors.joining("", " WHERE true", ""));
     String sql = selectList + " FROM " + reference.tokens() + alias + filter;
     return Fragments.describeFragment(new ShardQuery(sql, RowLimit.NONE), emptyQuery, session);
   }
 
-  /** Returns whether an outer join could replace a row that the filter removes by NULLs. */
-  private static boolean isNullable(RelationReference reference) {
-    TokenRange from = reference.block().getClause("from");
-    Set<String> joinTypes =
-        reference.tokens().containsToken(from.get(0))
-            ? Set.of("right", "full")
-            : Set.of("left", "right", "full");
-    return from.containsIndex(index -> from.get(index).isAnyWord(joinTypes));
+  private static void checkCopyIsEquivalent(Source source) {
+    for (Node node :
+        source
+            .reference()
+            .block()
+            .node()
+            .findNodes(NodeKind.CALL, NodeKind.COLUMN, NodeKind.FIELD)) {
+      if (Expressions.isSystemColumn(node)
+          || Calls.getDependency(node) == Calls.Dependency.STORAGE
+          || (node.getName().equals("pg_typeof")
+              && node.containsNode(
+                  argument -> ColumnReferences.mayReadWholeRow(argument, source)))) {
+        throw SqlException.createUnsupported(
+            node.getName() + " has another value on a copy of a row", "Use a single-table query.");
+      }
+    }
+  }
+
+  /** Returns whether {@code conjunct} has the same value on one stored row as in the query. */
+  private boolean isLocalCondition(Node conjunct, Source source) {
+    return !conjunct.containsKind(NodeKind.SUBQUERY)
+        && !conjunct.containsKind(NodeKind.WILDCARD)
+        && Calls.isRepeatable(conjunct)
+        && conjunct.findNodes(NodeKind.COLUMN).stream()
+            .allMatch(column -> isLocalColumn(column, conjunct, source));
   }
 
   /**
-   * A column of USING or NATURAL has the common type of both sides. That preserves a direct
-   * comparison, but neither an expression such as {@code id / 2} nor the value of a string
-   * constant.
+   * A column of USING or NATURAL can have the value of the other side, in the common type of both.
+   * That preserves a direct comparison, but neither an expression such as {@code id / 2}, nor a
+   * collation, nor the value of a string constant.
    */
-  private boolean computesWithJoinColumn(TokenRange conjunct, Source source) {
-    List<String> joinColumns =
-        source.relation().getColumnNames().stream()
-            .filter(name -> query.mayWidenColumn(source, name))
-            .toList();
-    TokenRange condition = conjunct.stripParentheses();
-    boolean isTypedComparison =
-        COMPARISONS.contains(condition.get(1).value())
-            && !condition.containsIndex(index -> condition.get(index).kind() == Token.Kind.STRING);
-    TokenRange operands = condition.sliceFrom(isTypedComparison ? 2 : 0);
-    return operands.containsIndex(
-        index ->
-            operands.get(index).isIdentifier()
-                && !operands.isLabel(index)
-                && joinColumns.contains(operands.get(index).value()));
-  }
-
-  /** Returns whether {@code conjunct} depends only on one row of the relation. */
-  private boolean isLocalCondition(TokenRange conjunct, String emptyQuery) {
-    if (conjunct.isEmpty()
-        || Expressions.containsSubquery(conjunct)
-        || Functions.containsVolatileCall(conjunct)) {
+  private boolean isLocalColumn(Node column, Node conjunct, Source source) {
+    TableSchema.Column definition = source.relation().findColumn(column.getName());
+    if (definition == null || !ColumnReferences.isTableColumn(column, source)) {
       return false;
-    }
-    try {
-      session.describeQuery(emptyQuery + " WHERE " + conjunct);
+    } else if (column.getNames().size() > 1
+        || !source.reference().block().isJoinColumn(column.getName())) {
       return true;
-    } catch (SqlException referencesAnotherRelation) {
-      return false;
     }
+    boolean isComparison =
+        conjunct.hasKind(NodeKind.BETWEEN)
+            || conjunct.hasKind(NodeKind.IN_LIST)
+            || Expressions.COMPARISONS.contains(Expressions.getBinaryOperator(conjunct));
+    return isComparison
+        && conjunct.getChild(0).equals(column)
+        && NON_COLLATABLE_TYPE.matcher(definition.type()).matches()
+        && !(conjunct.containsKind(NodeKind.STRING)
+            && query.mayWidenColumn(source, column.getName()));
   }
 }

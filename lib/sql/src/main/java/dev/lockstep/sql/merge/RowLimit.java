@@ -3,16 +3,18 @@ package dev.lockstep.sql.merge;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.KeyType;
 import dev.lockstep.sql.SqlException;
-import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.key.KeyEvaluator;
 import dev.lockstep.sql.key.KeyExpression;
-import dev.lockstep.sql.query.QueryBlock;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
+import dev.lockstep.sql.tree.Parser;
 import org.jspecify.annotations.Nullable;
 
 /** The LIMIT or FETCH FIRST clause and the OFFSET clause of a query; null where absent. */
 public record RowLimit(@Nullable KeyExpression limit, @Nullable KeyExpression offset) {
   public static final RowLimit NONE = new RowLimit(null, null);
-  static final RowLimit ONE_ROW = new RowLimit(new KeyExpression(TokenRange.tokenize("1")), null);
+  static final RowLimit ONE_ROW =
+      new RowLimit(new KeyExpression(Parser.parseExpression("1")), null);
 
   /** Rows {@code start} to {@code end}, exclusive; {@link Long#MAX_VALUE} means no end. */
   public record Window(long start, long end) {
@@ -23,29 +25,24 @@ public record RowLimit(@Nullable KeyExpression limit, @Nullable KeyExpression of
   }
 
   /** Returns the clauses of {@code block}, or null for WITH TIES or a non-constant argument. */
-  static @Nullable RowLimit parseClauses(QueryBlock block) {
-    TokenRange limit = block.getClause("limit");
-    if (block.hasClause("fetch")) {
-      TokenRange fetch = block.getClause("fetch");
-      if (!fetch.get(fetch.size() - 1).isWord("only")) {
-        return null;
-      }
-      limit = fetch.size() == 3 ? TokenRange.tokenize("1") : fetch.slice(1, fetch.size() - 2);
+  static @Nullable RowLimit parseClauses(Node block) {
+    Node limit = block.findChild(NodeKind.LIMIT);
+    if (limit != null && limit.getName().equals("ties")) {
+      return null;
     }
-    TokenRange offset = block.getClause("offset");
-    if (offset.get(offset.size() - 1).isWord("rows")
-        || offset.get(offset.size() - 1).isWord("row")) {
-      offset = offset.slice(0, offset.size() - 1);
-    }
-    RowLimit clauses = new RowLimit(parseArgument(limit), parseArgument(offset));
+    RowLimit clauses =
+        new RowLimit(parseArgument(limit), parseArgument(block.findChild(NodeKind.OFFSET)));
     return (clauses.limit == null || clauses.limit.isConstant())
             && (clauses.offset == null || clauses.offset.isConstant())
         ? clauses
         : null;
   }
 
-  private static @Nullable KeyExpression parseArgument(TokenRange argument) {
-    return argument.isEmpty() || argument.get(0).isWord("all") ? null : new KeyExpression(argument);
+  private static @Nullable KeyExpression parseArgument(@Nullable Node clause) {
+    if (clause == null || clause.getName().equals("all")) {
+      return null;
+    }
+    return clause.getChildren().isEmpty() ? ONE_ROW.limit : new KeyExpression(clause.getChild(0));
   }
 
   public Window evaluateWindow(KeyEvaluator evaluator) {

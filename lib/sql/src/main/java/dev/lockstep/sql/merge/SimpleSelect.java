@@ -2,147 +2,214 @@ package dev.lockstep.sql.merge;
 
 import dev.lockstep.core.Sql;
 import dev.lockstep.sql.SqlException;
-import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
-import dev.lockstep.sql.query.QueryBlock;
+import dev.lockstep.sql.query.Calls;
 import dev.lockstep.sql.query.ResolvedQuery.Source;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
+import dev.lockstep.sql.tree.Parser;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A SELECT from one managed table, without joins, set operations, WITH or window functions.
+ * A SELECT that the shards can evaluate in parts: it reads one managed table, and each of its
+ * expressions depends only on one row or one group.
  *
  * @param items the output expressions, with wildcards expanded and without labels
  * @param names the output column names
  */
-record SimpleSelect(Source source, List<TokenRange> items, List<String> names, RowLimit rowLimit) {
-  /** An ORDER BY item. {@code options} are ASC, DESC, USING and NULLS. */
-  record SortItem(TokenRange expression, TokenRange options) {
+record SimpleSelect(Source source, List<Node> items, List<String> names, RowLimit rowLimit) {
+  private static final Set<NodeKind> ALLOWED_CLAUSES =
+      Set.of(
+          NodeKind.DISTINCT,
+          NodeKind.OUTPUTS,
+          NodeKind.FROM,
+          NodeKind.WHERE,
+          NodeKind.GROUP_BY,
+          NodeKind.HAVING,
+          NodeKind.ORDER_BY,
+          NodeKind.LIMIT,
+          NodeKind.OFFSET,
+          NodeKind.LOCKING);
+
+  /** An ORDER BY item. */
+  record SortItem(Node node) {
+    Node getKey() {
+      return node.getChild(0);
+    }
+
+    boolean hasOperator() {
+      return node.getNames().contains("using");
+    }
+
     boolean isDescending() {
-      return options.get(0).isWord("desc");
+      return node.getNames().contains("desc");
     }
 
     boolean isNullsFirst() {
-      return options.containsKeywords("nulls") ? options.containsKeywords("first") : isDescending();
+      return node.getName().equals("first") || node.getName().equals("desc");
+    }
+
+    /** Returns the text of ASC, DESC, USING and NULLS. */
+    String renderOptions() {
+      return node.getChild(1).toString();
     }
   }
 
   /**
    * Returns null if the block of {@code source}, which PostgreSQL has accepted, has another form.
    */
-  static @Nullable SimpleSelect parseSelect(Source source, List<String> outputNames) {
-
-    QueryBlock block = source.reference().block();
-    TokenRange from = block.getClause("from");
+  static @Nullable SimpleSelect parseSelect(
+      Source source, List<String> outputNames, PlanningSession session) {
+    Node block = source.reference().block().node();
     RowLimit rowLimit = RowLimit.parseClauses(block);
     if (rowLimit == null
-        || !block.hasClause("select")
         || source.reference().columnsRenamed()
-        || from.splitAtCommas().size() > 1
-        || from.containsIndex(index -> from.isKeyword(index, "join"))
-        || Functions.containsWindowCall(block.tokens())
-        || Functions.containsAggregateField(block.tokens(), source)
-        || Functions.containsVolatileSubquery(
-            block.tokens(), source.reference().getExposedName())) {
+        || !hasAllowedClauses(block)
+        || block.containsNode(node -> requiresAllRows(node, source))) {
       return null;
     }
-    List<TokenRange> items = parseItems(source, outputNames);
-    return items == null ? null : new SimpleSelect(source, items, outputNames, rowLimit);
+    SimpleSelect select = new SimpleSelect(source, expandItems(source), outputNames, rowLimit);
+    return select.items.size() == outputNames.size()
+            && select.hasPlainKeys()
+            && select.callsOnlyScalarRoutines(session)
+        ? select
+        : null;
   }
 
-  private static @Nullable List<TokenRange> parseItems(Source source, List<String> names) {
-    TokenRange clause = source.reference().block().getClause("select");
-    boolean hasQuantifier = clause.get(0).isWord("distinct") || clause.get(0).isWord("all");
-    int start =
-        clause.matchesWords(0, "distinct", "on") ? clause.skipGroup(2) : hasQuantifier ? 1 : 0;
-    List<TokenRange> items = new ArrayList<>();
-    for (TokenRange item : clause.sliceFrom(start).splitAtCommas()) {
-      TokenRange content = item.stripParentheses();
-      if (items.size() >= names.size()) {
-        return null;
-      } else if (!content.get(content.size() - 1).isSymbol("*")) {
-        items.add(removeLabel(item, names.get(items.size())));
-      } else if (content.size() <= 3) {
-        for (String column : source.relation().getColumnNames()) {
-          items.add(TokenRange.tokenize(Sql.quoteIdentifier(column)));
-        }
+  private static boolean hasAllowedClauses(Node block) {
+    List<Node> from = block.getClauseItems(NodeKind.FROM);
+    return block.hasKind(NodeKind.SELECT)
+        && block.getChildren().stream()
+            .allMatch(clause -> ALLOWED_CLAUSES.contains(clause.getKind()))
+        && from.size() == 1
+        && from.getFirst().hasKind(NodeKind.RELATION);
+  }
+
+  private static boolean requiresAllRows(Node node, Source source) {
+    return switch (node.getKind()) {
+      case WINDOW -> true;
+      case GROUP_BY -> node.getName().equals("distinct");
+      // PostgreSQL can evaluate these once per statement.
+      case SUBQUERY, SAMPLE -> Calls.containsVolatileCall(node);
+      case OUTPUT ->
+          node.getChild(0).hasKind(NodeKind.WILDCARD) && !node.getChild(0).getChildren().isEmpty();
+      // Both forms can call an aggregate.
+      case FIELD -> Calls.isAggregate(node);
+      case COLUMN -> node.getNames().size() > 1 && ColumnReferences.mayReadWholeRow(node, source);
+      case CALL, KEYWORD_CALL ->
+          switch (Calls.getDependency(node)) {
+            case CLOCK, SERVER -> true;
+            case NONE, STORAGE, VOLATILE -> false;
+          };
+      default -> false;
+    };
+  }
+
+  private static List<Node> expandItems(Source source) {
+    List<Node> items = new ArrayList<>();
+    for (Node output : source.reference().block().node().getClauseItems(NodeKind.OUTPUTS)) {
+      if (output.getChild(0).hasKind(NodeKind.WILDCARD)) {
+        source
+            .relation()
+            .getColumnNames()
+            .forEach(name -> items.add(Parser.parseExpression(Sql.quoteIdentifier(name))));
       } else {
-        return null;
+        items.add(output.getChild(0));
       }
     }
-    return items.size() == names.size() ? items : null;
+    return items;
   }
 
-  private static TokenRange removeLabel(TokenRange item, String outputName) {
-    Token last = item.get(item.size() - 1);
-    Token previous = item.get(item.size() - 2);
-    if (item.size() < 2 || !last.isIdentifier() || !last.value().equals(outputName)) {
-      return item;
-    } else if (previous.isWord("as")) {
-      return item.slice(0, item.size() - 2);
+  /** Returns whether each sort, DISTINCT and grouping key has the same meaning in a select list. */
+  private boolean hasPlainKeys() {
+    List<Node> keys = new ArrayList<>(getDistinctKeys());
+    keys.addAll(getClauseItems(NodeKind.GROUP_BY));
+    getSortItems().forEach(item -> keys.add(item.getKey()));
+    // PostgreSQL evaluates a key and an equivalent output once, even if their texts differ.
+    boolean hasVolatileOutput = items.stream().anyMatch(Calls::containsVolatileCall);
+    for (Node key : keys) {
+      if (key.hasKind(NodeKind.WILDCARD)
+          || (isSignedNumber(key) && !key.toString().matches("[0-9]{1,9}"))
+          || (hasVolatileOutput && Calls.containsVolatileCall(key) && findOutputIndex(key) < 0)) {
+        return false;
+      }
     }
-    boolean endsExpression =
-        previous.kind() == Token.Kind.SYMBOL
-            ? previous.isSymbol(")") || previous.isSymbol("]")
-            : !previous.isWord("collate") && !item.matchesWords(item.size() - 4, "at", "time");
-    return endsExpression ? item.slice(0, item.size() - 1) : item;
+    return true;
   }
 
-  TokenRange getClause(String keyword) {
-    return source.reference().block().getClause(keyword);
+  private static boolean isSignedNumber(Node node) {
+    return node.hasKind(NodeKind.NUMBER)
+        || (node.hasKind(NodeKind.PREFIX) && isSignedNumber(node.getChild(0)));
+  }
+
+  /** A WHERE clause rejects a function that is an aggregate or returns a set. */
+  private boolean callsOnlyScalarRoutines(PlanningSession session) {
+    String calls =
+        getBlock().findNodes(NodeKind.CALL, NodeKind.FIELD).stream()
+            .filter(Calls::isUnknown)
+            .filter(call -> !call.containsNode(Calls::isAggregate))
+            .map(Node::toString)
+            .collect(Collectors.joining(", "));
+    try {
+      if (!calls.isEmpty()) {
+        session.describeQuery("SELECT" + renderEmptySource() + " WHERE ROW(" + calls + ") IS NULL");
+      }
+      return true;
+    } catch (SqlException notScalar) {
+      return false;
+    }
+  }
+
+  Node getBlock() {
+    return source.reference().block().node();
+  }
+
+  List<Node> getClauseItems(NodeKind kind) {
+    return getBlock().getClauseItems(kind);
   }
 
   boolean isDistinct() {
-    return getClause("select").get(0).isWord("distinct");
+    return getBlock().hasChild(NodeKind.DISTINCT);
   }
 
   boolean isGrouped() {
-    return !getClause("group").isEmpty()
-        || !getClause("having").isEmpty()
-        || Functions.containsAggregateCall(getClause("select"))
-        || Functions.containsAggregateCall(getClause("order"));
+    return getBlock().hasChild(NodeKind.GROUP_BY)
+        || getBlock().hasChild(NodeKind.HAVING)
+        || containsOutput(Calls::isAggregate);
   }
 
-  List<TokenRange> getDistinctKeys() {
-    TokenRange clause = getClause("select");
-    return clause.matchesWords(0, "distinct", "on")
-        ? clause.getGroupContent(2).splitAtCommas()
-        : List.of();
+  /** Searches the outputs, with the keys of DISTINCT ON and ORDER BY. */
+  boolean containsOutput(Predicate<Node> predicate) {
+    return Stream.of(items, getDistinctKeys(), getClauseItems(NodeKind.ORDER_BY))
+        .flatMap(List::stream)
+        .anyMatch(item -> item.containsNode(predicate));
+  }
+
+  List<Node> getDistinctKeys() {
+    return getClauseItems(NodeKind.DISTINCT);
   }
 
   List<SortItem> getSortItems() {
-    List<SortItem> sortItems = new ArrayList<>();
-    for (TokenRange item : getClause("order").splitAtCommas()) {
-      int optionsIndex =
-          item.findTopLevel(
-              index ->
-                  item.isKeyword(index, "asc")
-                      || item.isKeyword(index, "desc")
-                      || item.isKeyword(index, "using")
-                      || item.matchesWords(index, "nulls", "first")
-                      || item.matchesWords(index, "nulls", "last"));
-      sortItems.add(new SortItem(item.slice(0, optionsIndex), item.sliceFrom(optionsIndex)));
-    }
-    return sortItems;
+    return getClauseItems(NodeKind.ORDER_BY).stream().map(SortItem::new).toList();
   }
 
   /** Returns the index of the output that an ORDER BY or DISTINCT ON key denotes, or -1. */
-  int findOutputIndex(TokenRange key) {
-    TokenRange expression = key.stripParentheses();
-    Token first = expression.get(0);
-    if (expression.size() == 1 && first.kind() == Token.Kind.NUMBER) {
-      if (!first.value().matches("[0-9]{1,9}")) {
-        throw SqlException.createUnsupported(
-            "column position " + first.value() + " is not a decimal integer",
-            "Use decimal digits.");
-      }
-      return Integer.parseInt(first.value()) - 1;
-    } else if (expression.size() == 1 && first.isIdentifier() && names.contains(first.value())) {
-      return names.indexOf(first.value());
+  int findOutputIndex(Node key) {
+    if (key.hasKind(NodeKind.NUMBER)) {
+      return Integer.parseInt(key.toString()) - 1;
+    } else if (key.hasKind(NodeKind.COLUMN)
+        && key.getNames().size() == 1
+        && names.contains(key.getName())) {
+      return names.indexOf(key.getName());
     }
     for (int index = 0; index < items.size(); index++) {
-      if (items.get(index).stripParentheses().hasSameTokens(expression)) {
+      if (items.get(index).hasSameTokens(key)) {
         return index;
       }
     }
@@ -151,8 +218,10 @@ record SimpleSelect(Source source, List<TokenRange> items, List<String> names, R
 
   /** Returns the FROM and WHERE clauses. */
   String renderSource() {
-    TokenRange filter = getClause("where");
-    return " FROM " + getClause("from") + (filter.isEmpty() ? "" : " WHERE " + filter);
+    TokenRange filter = source.reference().getFilter();
+    return " FROM "
+        + getClauseItems(NodeKind.FROM).getFirst()
+        + (filter.isEmpty() ? "" : " WHERE " + filter);
   }
 
   /** Returns a FROM clause with the same columns and no partitions to plan or scan. */

@@ -1,10 +1,12 @@
 package dev.lockstep.sql.merge;
 
 import dev.lockstep.core.Sql;
-import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.merge.ReadPlan.Fragment;
 import dev.lockstep.sql.merge.ReadPlan.ShardQuery;
 import dev.lockstep.sql.merge.SimpleSelect.SortItem;
+import dev.lockstep.sql.query.Calls;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -27,27 +29,26 @@ final class SortPlanner {
     if (select.isDistinct()) {
       return null;
     }
-    List<TokenRange> columns = new ArrayList<>(select.items());
+    List<Node> columns = new ArrayList<>(select.items());
     List<String> order = new ArrayList<>();
     for (SortItem item : select.getSortItems()) {
-      int outputIndex = select.findOutputIndex(item.expression());
-      TokenRange key = outputIndex < 0 ? item.expression() : columns.get(outputIndex);
-      if (item.options().get(0).isWord("using")
-          || (outputIndex >= 0 && Functions.containsVolatileCall(key))) {
+      int outputIndex = select.findOutputIndex(item.getKey());
+      Node key = outputIndex < 0 ? item.getKey() : columns.get(outputIndex);
+      if (item.hasOperator() || (outputIndex >= 0 && Calls.containsVolatileCall(key))) {
         return null;
       }
       columns.add(key);
-      order.add(columns.size() + " " + item.options());
+      order.add(columns.size() + " " + item.renderOptions());
     }
     String selectList = "SELECT " + renderColumns(columns);
     List<SortKey> sortKeys =
         order.isEmpty() ? List.of() : findSortKeys(selectList + select.renderEmptySource());
-    TokenRange locking = select.getClause("for");
+    String locking =
+        select.getBlock().getChildren(NodeKind.LOCKING).stream()
+            .map(clause -> " " + clause)
+            .collect(Collectors.joining());
     String sql =
-        selectList
-            + select.renderSource()
-            + SimpleSelect.renderClause("ORDER BY", order)
-            + (locking.isEmpty() ? "" : " FOR " + locking);
+        selectList + select.renderSource() + SimpleSelect.renderClause("ORDER BY", order) + locking;
     return sortKeys == null
         ? null
         : new ReadPlan.Stream(new ShardQuery(sql, select.rowLimit()), sortKeys);
@@ -81,18 +82,12 @@ final class SortPlanner {
             .formatted(columnNumber, emptyQuery));
   }
 
-  ReadPlan.Merge planMerge() {
-    if (!select.getDistinctKeys().isEmpty()) {
-      // WHERE rejects a set-returning function, whose rows a second DISTINCT ON would remove.
-      session.describeQuery(
-          "SELECT%s WHERE ROW(%s) IS NULL"
-              .formatted(
-                  select.renderEmptySource(),
-                  select.items().stream()
-                      .map(TokenRange::getText)
-                      .collect(Collectors.joining(", "))));
+  ReadPlan.@Nullable Merge planMerge() {
+    if (!select.getDistinctKeys().isEmpty() && select.containsOutput(Calls::returnsSet)) {
+      // A second DISTINCT ON would remove rows of the set-returning function.
+      return null;
     }
-    List<TokenRange> columns = new ArrayList<>(select.items());
+    List<Node> columns = new ArrayList<>(select.items());
     String keyword = renderKeyword(columns, "c");
     String order = renderOrder(columns, "c");
     String selectList = keyword + renderColumns(columns);
@@ -114,25 +109,25 @@ final class SortPlanner {
         List.of(fragment), sources -> prefix + " FROM " + sources.getFirst() + suffix);
   }
 
-  private String renderKeyword(List<TokenRange> columns, String namePrefix) {
+  private String renderKeyword(List<Node> columns, String namePrefix) {
     return select.renderSelectKeyword(
         select.getDistinctKeys().stream()
             .map(key -> namePrefix + addKeyColumn(columns, key))
             .toList());
   }
 
-  private String renderOrder(List<TokenRange> columns, String namePrefix) {
+  private String renderOrder(List<Node> columns, String namePrefix) {
     return SimpleSelect.renderClause(
         "ORDER BY",
         select.getSortItems().stream()
             .map(
                 item ->
-                    namePrefix + addKeyColumn(columns, item.expression()) + " " + item.options())
+                    namePrefix + addKeyColumn(columns, item.getKey()) + " " + item.renderOptions())
             .toList());
   }
 
   /** Returns the number of the column that holds {@code key}, appending one if necessary. */
-  private int addKeyColumn(List<TokenRange> columns, TokenRange key) {
+  private int addKeyColumn(List<Node> columns, Node key) {
     int index = select.findOutputIndex(key);
     if (index < 0) {
       index = select.items().size();
@@ -146,7 +141,7 @@ final class SortPlanner {
     return index + 1;
   }
 
-  private static String renderColumns(List<TokenRange> columns) {
+  private static String renderColumns(List<Node> columns) {
     return IntStream.range(0, columns.size())
         .mapToObj(index -> columns.get(index) + " AS c" + (index + 1))
         .collect(Collectors.joining(", "));

@@ -1,6 +1,6 @@
 package dev.lockstep.sql.query;
 
-import dev.lockstep.sql.Token;
+import dev.lockstep.sql.tree.Node;
 
 /** The kind of a query. The name of a constant is its command tag. */
 public enum Command {
@@ -10,13 +10,12 @@ public enum Command {
   DELETE,
   MERGE;
 
-  /** Returns the command of a query block that starts with {@code first}. */
-  public static Command fromToken(Token first) {
-    return switch (first.kind() == Token.Kind.WORD ? first.value() : "") {
-      case "insert" -> INSERT;
-      case "update" -> UPDATE;
-      case "delete" -> DELETE;
-      case "merge" -> MERGE;
+  static Command fromStatement(Node statement) {
+    return switch (statement.getKind()) {
+      case INSERT -> INSERT;
+      case UPDATE -> UPDATE;
+      case DELETE -> DELETE;
+      case MERGE -> MERGE;
       default -> SELECT;
     };
   }

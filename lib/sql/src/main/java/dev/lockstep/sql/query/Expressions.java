@@ -1,40 +1,54 @@
 package dev.lockstep.sql.query;
 
+import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.Words;
+import dev.lockstep.sql.function.BuiltInFunctions;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
+import dev.lockstep.sql.tree.Parser;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes the expression forms that routing and merging depend on. */
 public final class Expressions {
+  public static final Set<String> SYSTEM_COLUMNS =
+      Words.parseSet("tableoid ctid xmin xmax cmin cmax");
+
+  public static final Set<String> COMPARISONS = Words.parseSet("= <> != < <= > >=");
+
   private Expressions() {}
 
-  /** Splits at top-level OR, the operator with the lowest precedence. */
-  public static List<TokenRange> splitDisjuncts(TokenRange condition) {
-    return splitOperands(condition, "or");
-  }
-
-  /** Returns the operands of a top-level AND, or only {@code condition} if it is not one. */
-  public static List<TokenRange> splitConjuncts(TokenRange condition) {
-    return condition.containsKeywords("or") ? List.of(condition) : splitOperands(condition, "and");
-  }
-
-  private static List<TokenRange> splitOperands(TokenRange condition, String operator) {
-    List<TokenRange> operands = new ArrayList<>();
-    int start = 0;
-    int openBetweenCount = 0;
-    for (int index = 0; index < condition.size(); index = condition.skipGroup(index)) {
-      if (condition.isKeyword(index, "between")) {
-        openBetweenCount++;
-      } else if (openBetweenCount > 0 && condition.isKeyword(index, "and")) {
-        openBetweenCount--;
-      } else if (condition.isKeyword(index, operator)) {
-        operands.add(condition.slice(start, index));
-        start = index + 1;
-      }
+  /** Returns the operands of AND at any depth, or only {@code condition} if it is not one. */
+  public static List<Node> splitConjuncts(Node condition) {
+    if (!condition.hasKind(NodeKind.AND)) {
+      return List.of(condition);
     }
-    operands.add(condition.sliceFrom(start));
-    return operands;
+    List<Node> conjuncts = new ArrayList<>();
+    for (Node operand : condition.getChildren()) {
+      conjuncts.addAll(splitConjuncts(operand));
+    }
+    return conjuncts;
+  }
+
+  /** Parses and splits {@code condition}. An empty range has no conjuncts. */
+  public static List<TokenRange> splitConjuncts(TokenRange condition) {
+    return condition.isEmpty()
+        ? List.of()
+        : splitConjuncts(Parser.parseExpression(condition)).stream().map(Node::getTokens).toList();
+  }
+
+  /** Returns whether {@code expression} is {@code name} or {@code relation.name}. */
+  public static boolean isColumnOf(Node expression, String relation) {
+    List<String> names = expression.getNames();
+    return expression.hasKind(NodeKind.COLUMN)
+        && (names.size() == 1 || (names.size() == 2 && names.getFirst().equals(relation)));
+  }
+
+  public static boolean isColumn(Node expression, String relation, String column) {
+    return isColumnOf(expression, relation) && expression.getName().equals(column);
   }
 
   /**
@@ -42,51 +56,52 @@ public final class Expressions {
    * otherwise null.
    */
   public static @Nullable String findColumnName(TokenRange expression, String relation) {
-    TokenRange tokens = expression.stripParentheses();
-    int size = tokens.size();
-    boolean isQualified =
-        size == 3
-            && tokens.get(size - 2).isSymbol(".")
-            && tokens.get(size - 3).isIdentifier()
-            && tokens.get(size - 3).value().equals(relation);
-    return (size == 1 || isQualified) && tokens.get(size - 1).isIdentifier()
-        ? tokens.get(size - 1).value()
-        : null;
+    try {
+      Node node = Parser.parseExpression(expression);
+      return isColumnOf(node, relation) ? node.getName() : null;
+    } catch (SqlException notAnExpression) {
+      return null;
+    }
   }
 
-  /** Returns whether {@code content}, the inside of a pair of parentheses, is a query. */
-  public static boolean isQuery(TokenRange content) {
-    return content.get(0).isWord("select")
-        || content.get(0).isWord("with")
-        || content.get(0).isWord("table")
-        || (content.get(0).isWord("values") && content.get(1).isSymbol("("))
-        || (content.get(0).isSymbol("(") && isSetOperator(content, content.skipGroup(0)));
+  /** Returns the fields of a row constructor; none if it is not one or expands a wildcard. */
+  public static List<Node> getRowFields(Node row) {
+    return row.hasKind(NodeKind.ROW) && !row.hasChild(NodeKind.WILDCARD)
+        ? row.getChildren()
+        : List.of();
   }
 
-  static boolean isSetOperator(TokenRange tokens, int index) {
-    return tokens.isKeyword(index, "union")
-        || tokens.isKeyword(index, "intersect")
-        || tokens.isKeyword(index, "except");
+  /** Returns the operator of an expression with one infix operator, or else an empty string. */
+  public static String getBinaryOperator(Node expression) {
+    return expression.hasKind(NodeKind.INFIX) && expression.getNames().size() == 1
+        ? expression.getName()
+        : "";
   }
 
-  public static boolean containsSubquery(TokenRange expression) {
-    return expression.containsIndex(
-        index -> expression.get(index).isSymbol("(") && isQuery(expression.getGroupContent(index)));
+  /** Returns the decoded text of a literal. */
+  public static String getValue(Node literal) {
+    return literal.getTokens().get(0).value();
+  }
+
+  /** Returns the name of a type or function, or an empty string if it is not in pg_catalog. */
+  public static String getCatalogName(Node node) {
+    List<String> names = node.getNames();
+    return names.size() == 1 || names.get(names.size() - 2).equals("pg_catalog")
+        ? node.getName()
+        : "";
+  }
+
+  public static boolean isBuiltInType(Node type) {
+    return BuiltInFunctions.isBuiltInType(getCatalogName(type));
+  }
+
+  public static boolean isSystemColumn(Node node) {
+    return (node.hasKind(NodeKind.COLUMN) || node.hasKind(NodeKind.FIELD))
+        && SYSTEM_COLUMNS.contains(node.getName());
   }
 
   /** Returns whether the token at {@code index} is a name followed by an argument list. */
   public static boolean isCall(TokenRange tokens, int index) {
     return tokens.get(index).isIdentifier() && tokens.get(index + 1).isSymbol("(");
-  }
-
-  /**
-   * Returns the index at which the built-in name at {@code index} starts, including a {@code
-   * pg_catalog} qualifier, or -1 if the name has another qualifier.
-   */
-  public static int findBuiltInStart(TokenRange tokens, int index) {
-    if (!tokens.get(index - 1).isSymbol(".")) {
-      return index;
-    }
-    return tokens.get(index - 2).value().equals("pg_catalog") ? index - 2 : -1;
   }
 }

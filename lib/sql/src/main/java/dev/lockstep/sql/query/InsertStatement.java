@@ -1,93 +1,94 @@
 package dev.lockstep.sql.query;
 
+import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.sql.TokenCursor;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
+import dev.lockstep.sql.tree.Parser;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The parts of an INSERT. A part that is absent is an empty range.
  *
- * @param tokens the whole INSERT
- * @param target the table name and its alias
- * @param columns the content of the column list
- * @param overriding the OVERRIDING clause
- * @param source VALUES, DEFAULT VALUES or a query
+ * @param query VALUES, DEFAULT VALUES or another query
  * @param rows the values of each row of a plain VALUES list; one empty row for DEFAULT VALUES; no
- *     rows for any other source
- * @param suffix the ON CONFLICT and RETURNING clauses
+ *     rows for any other query
  */
-public record InsertStatement(
-    TokenRange tokens,
-    TokenRange target,
-    TokenRange columns,
-    TokenRange overriding,
-    TokenRange source,
-    List<List<TokenRange>> rows,
-    TokenRange suffix) {
-
-  /** Parses {@code tokens}, which start with INSERT. */
+public record InsertStatement(Node node, Node query, List<List<Node>> rows) {
+  /** Parses {@code tokens}; throws 42601 unless they start with INSERT. */
   public static InsertStatement parseInsert(TokenRange tokens) {
-    TokenCursor cursor = new TokenCursor(tokens);
-    cursor.expectWords("insert", "into");
-    cursor.readName();
-    if (cursor.acceptWords("as")) {
-      cursor.readIdentifier();
-    }
-    int targetEnd = cursor.getIndex();
-    boolean hasColumns =
-        cursor.peekToken().isSymbol("(")
-            && tokens.get(targetEnd + 1).isIdentifier()
-            && !Expressions.isQuery(tokens.getGroupContent(targetEnd));
-    TokenRange columns = hasColumns ? cursor.readGroup() : tokens.slice(0, 0);
-    int overridingLength = cursor.peekToken().isWord("overriding") ? 3 : 0;
-    TokenRange remainder = cursor.getRemainder().sliceFrom(overridingLength);
-    int suffixIndex = remainder.findTopLevel(index -> startsSuffix(remainder, index));
-    TokenRange source = remainder.slice(0, suffixIndex);
-    if (source.isEmpty() || source.containsKeywords("into")) {
-      throw source.createSyntaxError(source.findKeywords("into"));
-    }
-    return new InsertStatement(
-        tokens,
-        tokens.slice(2, targetEnd),
-        columns,
-        cursor.getRemainder().slice(0, overridingLength),
-        source,
-        parseRows(source),
-        remainder.sliceFrom(suffixIndex));
+    new TokenCursor(tokens).expectWords("insert");
+    return fromNode(Parser.parseStatement(tokens));
   }
 
-  private static boolean startsSuffix(TokenRange tokens, int index) {
-    return tokens.isKeyword(index, "returning")
-        || (tokens.matchesWords(index, "on", "conflict")
-            && (tokens.get(index + 2).isSymbol("(")
-                || tokens.get(index + 2).isWord("on")
-                || tokens.get(index + 2).isWord("do")));
-  }
-
-  private static List<List<TokenRange>> parseRows(TokenRange source) {
-    if (source.size() == 2 && source.matchesWords(0, "default", "values")) {
-      return List.of(List.of());
-    } else if (!source.get(0).isWord("values")) {
-      return List.of();
-    }
-    List<List<TokenRange>> rows = new ArrayList<>();
-    for (TokenRange row : source.sliceFrom(1).splitAtCommas()) {
-      if (!row.isParenthesized()) {
-        return List.of();
-      } else if (row.size() == 2) {
-        throw row.createSyntaxError(1);
+  public static InsertStatement fromNode(Node insert) {
+    for (Node child : insert.getChildren()) {
+      if (QueryBlock.isStatement(child)) {
+        return new InsertStatement(insert, child, findRows(child));
       }
-      rows.add(row.getGroupContent(0).splitAtCommas());
+    }
+    throw new IllegalArgumentException("node of kind " + insert.getKind() + " has no query");
+  }
+
+  private static List<List<Node>> findRows(Node query) {
+    List<List<Node>> rows = new ArrayList<>(query.getChildren().size());
+    for (Node row : query.getChildren()) {
+      if (!row.hasKind(NodeKind.ROW) || row.hasChild(NodeKind.WILDCARD)) {
+        return List.of();
+      }
+      rows.add(row.getChildren());
     }
     return rows;
   }
 
-  public InsertStatement withSuffix(TokenRange newSuffix) {
-    return new InsertStatement(tokens, target, columns, overriding, source, rows, newSuffix);
+  private TokenRange getClause(NodeKind kind) {
+    return new QueryBlock(node).getClause(kind);
+  }
+
+  /** Returns the table name and its alias. */
+  public TokenRange getTarget() {
+    return getClause(NodeKind.RELATION);
+  }
+
+  /** Returns the content of the column list. */
+  public TokenRange getColumnList() {
+    return getClause(NodeKind.TARGET_COLUMNS);
+  }
+
+  /**
+   * Returns the columns of {@code table} that a row of {@code valueCount} values is assigned to.
+   */
+  public List<String> getColumnNames(Table table, int valueCount) {
+    List<Node> columns = node.getClauseItems(NodeKind.TARGET_COLUMNS);
+    return columns.isEmpty()
+        ? table.schema().columns().stream().limit(valueCount).map(TableSchema.Column::name).toList()
+        : columns.stream().map(Node::getName).toList();
+  }
+
+  public TokenRange getOverridingClause() {
+    return getClause(NodeKind.OVERRIDING);
+  }
+
+  /** Returns the ON CONFLICT and RETURNING clauses. */
+  public TokenRange getSuffix() {
+    return node.getTokens().sliceAfter(query.getTokens());
+  }
+
+  public List<Node> getSuffixClauses() {
+    List<Node> children = node.getChildren();
+    return children.subList(children.indexOf(query) + 1, children.size());
+  }
+
+  /** Returns {@code nothing}, {@code update} or, without ON CONFLICT, an empty string. */
+  public String getConflictAction() {
+    Node clause = node.findChild(NodeKind.ON_CONFLICT);
+    return clause == null ? "" : clause.getName();
   }
 
   public boolean hasReturning() {
-    return suffix.containsKeywords("returning");
+    return node.hasChild(NodeKind.OUTPUTS);
   }
 }

@@ -10,6 +10,8 @@ import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -82,9 +84,13 @@ public final class NameResolver {
     return null;
   }
 
-  /** Parses a query, after replacing {@code public} by the live namespace in managed names. */
   public ResolvedQuery resolveQuery(TokenRange tokens) {
-    ParsedQuery query = ParsedQuery.parseQuery(rewriteNames(tokens));
+    return resolveQuery(ParsedQuery.parseQuery(tokens));
+  }
+
+  /** Identifies the managed relations, and replaces {@code public} by their live namespaces. */
+  public ResolvedQuery resolveQuery(ParsedQuery original) {
+    ParsedQuery query = rewriteNames(original);
     List<ResolvedQuery.Source> sources = new ArrayList<>();
     for (RelationReference reference : query.relations()) {
       ManagedRelation relation = findRelation(reference.name());
@@ -97,25 +103,48 @@ public final class NameResolver {
     return new ResolvedQuery(query, List.copyOf(sources));
   }
 
-  /**
-   * Replaces {@code public} by the live namespace wherever it qualifies a managed relation, and
-   * removes it from column references.
-   */
-  public TokenRange rewriteNames(TokenRange tokens) {
-    SqlEditor editor = new SqlEditor(tokens);
-    for (int index = 0; index + 2 < tokens.size(); index++) {
-      Token schema = tokens.get(index);
-      if (schema.isIdentifier()
-          && schema.value().equals("public")
-          && tokens.get(index + 1).isSymbol(".")) {
-        ManagedRelation relation = relations.get(tokens.get(index + 2).value());
-        if (relation != null && tokens.get(index + 3).isSymbol(".")) {
-          editor.replaceTokens(tokens.slice(index, index + 2), " ");
-        } else if (relation != null) {
-          editor.replaceToken(schema, Sql.quoteIdentifier(relation.table().getNamespace()));
-        }
+  private ParsedQuery rewriteNames(ParsedQuery query) {
+    SqlEditor editor = new SqlEditor(query.tokens());
+    for (Node node :
+        query
+            .tree()
+            .findNodes(NodeKind.RELATION_NAME, NodeKind.TYPE, NodeKind.COLUMN, NodeKind.WILDCARD)) {
+      List<String> parts = node.getNames();
+      int nameIndex = parts.size() - (node.hasKind(NodeKind.COLUMN) ? 2 : 1);
+      ManagedRelation relation =
+          nameIndex < 1
+              ? null
+              : findRelation(
+                  new QualifiedName(parts.get(nameIndex - 1), parts.get(nameIndex), 0, 0));
+      if (relation == null) {
+        continue;
+      }
+      String namespace = relation.table().getNamespace();
+      if (node.hasKind(NodeKind.COLUMN) || node.hasKind(NodeKind.WILDCARD)) {
+        // A schema cannot qualify the alias of a copy of the relation.
+        checkUnambiguous(query, parts.get(nameIndex));
+        editor.replaceTokens(node.getTokens().slice(0, 2 * nameIndex), " ");
+      } else if (!parts.get(nameIndex - 1).equals(namespace)) {
+        List<Token> identifiers =
+            node.getTokens().asList().stream()
+                .filter(token -> token.isIdentifier() && !token.isWord("only"))
+                .toList();
+        editor.replaceToken(identifiers.get(nameIndex - 1), Sql.quoteIdentifier(namespace));
       }
     }
-    return editor.renderTokens();
+    return editor.hasEdits() ? ParsedQuery.parseQuery(editor.renderTokens()) : query;
+  }
+
+  private void checkUnambiguous(ParsedQuery query, String relationName) {
+    if (query.tree().findNodes(NodeKind.ALIAS, NodeKind.WITH_QUERY).stream()
+            .anyMatch(alias -> alias.getNames().getFirst().equals(relationName))
+        || query.relations().stream()
+            .map(RelationReference::name)
+            .anyMatch(name -> name.name().equals(relationName) && findRelation(name) == null)) {
+      throw SqlException.createUnsupported(
+          "a column of sharded relation \"%s\" cannot be schema-qualified if another relation of the query has that name"
+              .formatted(relationName),
+          "Give the relations different aliases.");
+    }
   }
 }

@@ -1,26 +1,20 @@
 package dev.lockstep.sql.query;
 
-import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
-import dev.lockstep.sql.TokenCursor;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.Words;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
+import dev.lockstep.sql.tree.Parser;
 import java.util.List;
 import java.util.Set;
 
 /**
  * The structure of a query, independent of the catalog.
  *
- * @param tokens the whole statement
- * @param body the main statement, after the EXPLAIN and WITH prefixes
  * @param relations every table or view reference at any depth; WITH query names are excluded
  */
-public record ParsedQuery(TokenRange tokens, TokenRange body, List<RelationReference> relations) {
-  private static final Set<String> EXPLAIN_OPTIONS = Set.of("analyze", "analyse", "verbose");
-
-  private static final Set<String> UTILITY_COMMANDS =
-      Set.of("create", "declare", "execute", "refresh");
-  private static final Set<String> LOCK_STRENGTHS = Set.of("update", "share", "no", "key");
-
+public record ParsedQuery(Node tree, List<RelationReference> relations) {
   private static final Set<String> QUERY_COMMANDS =
       Words.parseSet("select values table with insert update delete merge explain");
 
@@ -31,41 +25,41 @@ public record ParsedQuery(TokenRange tokens, TokenRange body, List<RelationRefer
 
   /** Parses the tokens of a {@code Statement.Query}. */
   public static ParsedQuery parseQuery(TokenRange tokens) {
-    TokenCursor cursor = new TokenCursor(tokens);
-    if (cursor.acceptWords("explain")) {
-      if (cursor.peekToken().isSymbol("(")
-          && !Expressions.isQuery(tokens.getGroupContent(1).stripParentheses())) {
-        cursor.readGroup();
-      }
-      while (cursor.peekToken().isAnyWord(EXPLAIN_OPTIONS)) {
-        cursor.readToken();
-      }
-      if (cursor.peekToken().isAnyWord(UTILITY_COMMANDS)) {
-        throw SqlException.createUnsupported(
-            "EXPLAIN of a utility statement is not supported", "Explain its query instead.");
-      }
-    }
-    RelationScanner scanner = new RelationScanner();
-    TokenRange body = scanner.scanStatement(cursor.getRemainder(), Set.of());
-    return new ParsedQuery(tokens, body, scanner.getReferences());
+    Node tree = Parser.parseStatement(tokens);
+    return new ParsedQuery(tree, RelationScanner.findReferences(tree));
+  }
+
+  public static ParsedQuery parseQuery(String sql) {
+    return parseQuery(TokenRange.tokenize(sql));
+  }
+
+  public TokenRange tokens() {
+    return tree.getTokens();
+  }
+
+  /** Returns the statement without EXPLAIN. */
+  public Node getStatement() {
+    return isExplain() ? tree.getChild(0) : tree;
   }
 
   public Command getCommand() {
-    return Command.fromToken(body.get(0));
+    return Command.fromStatement(getStatement());
   }
 
   /** Returns whether any query block has a FOR UPDATE or FOR SHARE clause. */
   public boolean locksRows() {
-    return tokens.containsIndex(
-        index -> tokens.isKeyword(index, "for") && tokens.get(index + 1).isAnyWord(LOCK_STRENGTHS));
+    return tree.containsKind(NodeKind.LOCKING);
   }
 
   public boolean isExplain() {
-    return tokens.get(0).isWord("explain");
+    return tree.hasKind(NodeKind.EXPLAIN);
   }
 
   /** Returns whether the statement or one of its WITH queries modifies a table. */
   public boolean isWrite() {
-    return relations.stream().anyMatch(RelationReference::writeTarget);
+    return tree.containsKind(NodeKind.INSERT)
+        || tree.containsKind(NodeKind.UPDATE)
+        || tree.containsKind(NodeKind.DELETE)
+        || tree.containsKind(NodeKind.MERGE);
   }
 }

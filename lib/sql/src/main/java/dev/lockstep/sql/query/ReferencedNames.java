@@ -2,6 +2,7 @@ package dev.lockstep.sql.query;
 
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.Words;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -4,6 +4,7 @@ import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.tree.NodeKind;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,13 +25,11 @@ public record ResolvedQuery(ParsedQuery syntax, List<Source> sources) {
     if (!block.isJoinColumn(columnName)) {
       return false;
     }
-    TokenRange from = block.getClause("from");
     boolean joinsOnlyManagedRelations =
         !hasUnmanagedRelations()
-            && !block.hasClause("using")
-            && !syntax.tokens().containsIndex(index -> syntax.tokens().isKeyword(index, "with"))
-            && !from.containsIndex(
-                index -> from.get(index).isSymbol("(") && !from.get(index - 1).isWord("using"));
+            && !syntax.tree().containsKind(NodeKind.WITH)
+            && !block.node().containsKind(NodeKind.FROM_ITEM)
+            && sources.stream().noneMatch(other -> other.reference().columnsRenamed());
     return !joinsOnlyManagedRelations
         || getTables().stream()
                 .flatMap(table -> table.schema().columns().stream())

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.ParameterMapper;
-import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.key.KeyEvaluator;
 import dev.lockstep.sql.key.KeyExpression;
+import dev.lockstep.sql.tree.Parser;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,25 +55,38 @@ public final class ArrayInsert {
   private final String sql;
 
   private ArrayInsert(
-      InsertTarget target, List<Integer> typeOids, int keyIndex, List<Parameter> clientParameters) {
+      InsertTarget target,
+      List<Integer> typeOids,
+      int keyIndex,
+      List<Parameter> clientParameters,
+      RoutingContext context) {
     this.target = target;
     this.typeOids = typeOids;
     this.keyIndex = keyIndex;
     ParameterMapper mapper = new ParameterMapper(clientParameters);
-    String suffix = mapper.renderText(target.insert().suffix());
+    String suffix = mapper.renderText(target.insert().getSuffix());
     this.suffixParameters = mapper.getParameters();
+    Map<String, String> defaults =
+        target.relation().renderClockDefaults(ClockResolver.createConstants(context));
+    target.getColumnNames(typeOids.size()).forEach(defaults::remove);
     StringJoiner text =
         new StringJoiner(
-            ", ", target.renderHeader(typeOids.size(), List.of()) + " SELECT ", " " + suffix);
+            ", ",
+            target.renderHeader(typeOids.size(), List.copyOf(defaults.keySet())) + " SELECT ",
+            " " + suffix);
     for (int number = 1; number <= typeOids.size(); number++) {
       text.add("pg_catalog.unnest($" + (suffixParameters.size() + number) + ")");
     }
+    defaults.values().forEach(text::add);
     this.sql = text.toString();
   }
 
   /** Returns null if the key is a default, or a column of the source has no usable array type. */
   public static @Nullable ArrayInsert planInsert(
-      InsertTarget target, List<Integer> typeOids, List<Parameter> clientParameters) {
+      InsertTarget target,
+      List<Integer> typeOids,
+      List<Parameter> clientParameters,
+      RoutingContext context) {
     List<String> columns = target.getColumnNames(typeOids.size());
     int keyIndex = columns.indexOf(target.getTable().keyColumn());
     boolean supported =
@@ -84,7 +97,9 @@ public final class ArrayInsert {
                     index ->
                         typeOids.get(index) != TEXT_OID
                             || isStringColumn(target, columns.get(index)));
-    return supported ? new ArrayInsert(target, typeOids, keyIndex, clientParameters) : null;
+    return supported
+        ? new ArrayInsert(target, typeOids, keyIndex, clientParameters, context)
+        : null;
   }
 
   /** For any other column, a text value was a string constant, which has no assignment cast. */
@@ -98,7 +113,7 @@ public final class ArrayInsert {
   public Route routeRows(List<List<byte @Nullable []>> rows, RoutingContext context) {
     while (keyPlaceholders.size() < rows.size()) {
       keyPlaceholders.add(
-          new KeyExpression(TokenRange.tokenize("$" + (keyPlaceholders.size() + 1))));
+          new KeyExpression(Parser.parseExpression("$" + (keyPlaceholders.size() + 1))));
     }
     List<Parameter> keys =
         rows.stream()

@@ -1,9 +1,7 @@
 package dev.lockstep.sql.route;
 
 import dev.lockstep.sql.Parameter;
-import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.key.KeyEvaluator;
-import dev.lockstep.sql.merge.Functions;
 import dev.lockstep.sql.query.ResolvedQuery;
 import java.util.BitSet;
 import java.util.List;
@@ -34,13 +32,7 @@ final class FilterResolver implements RouteResolver {
       return new Route.CrossShard(
           query, filters.toShardLists(shardIdsBySource), parameters, evaluator);
     }
-    filters.checkMultiShardWrite(shardIds);
-    if (Functions.containsVolatileSubquery(
-        query.syntax().tokens(), query.sources().getFirst().reference().getExposedName())) {
-      throw SqlException.createUnsupported(
-          "a write on several shards cannot have an uncorrelated subquery with a volatile function",
-          "Pass its value as a parameter, or qualify its references to the table's columns.");
-    }
+    SplitWriteChecker.checkWrite(query, shardIds.cardinality());
     return new Route.MultiShardWrite(
         shardIds.stream()
             .mapToObj(shardId -> new ShardStatement(shardId, sql, parameters))

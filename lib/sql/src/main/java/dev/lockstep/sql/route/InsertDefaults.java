@@ -5,19 +5,19 @@ import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.key.KeyExpression;
 import dev.lockstep.sql.query.ClockFunctions;
-import dev.lockstep.sql.query.ParsedQuery;
-import java.util.ArrayList;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
 import java.util.List;
-import java.util.StringJoiner;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
- * Writes the defaults that routing depends on into an {@code INSERT ... VALUES}: the default of the
- * partition key and, if the key reads the clock, every other default that does, so that all columns
- * of a row get the same time.
+ * Writes column defaults into an {@code INSERT ... VALUES}, where the gateway can evaluate them.
  */
 final class InsertDefaults {
   private final InsertTarget target;
-  private final List<List<TokenRange>> rows;
+  private final List<List<Node>> rows;
   private final List<String> columns;
   private final String keyColumn;
   private final int keyIndex;
@@ -31,7 +31,7 @@ final class InsertDefaults {
     rows.forEach(this::checkValueCount);
   }
 
-  private void checkValueCount(List<TokenRange> row) {
+  private void checkValueCount(List<Node> row) {
     if (row.size() != rows.getFirst().size()) {
       throw SqlException.createSyntaxError("VALUES lists must all be the same length");
     } else if (row.size() > columns.size()) {
@@ -43,76 +43,74 @@ final class InsertDefaults {
 
   /** Returns whether routing can replace the key of a row by a value that it has computed. */
   boolean hasComputedKey() {
-    return (usesDefault(keyColumn) && target.findDeclaredDefault(keyColumn) == null)
-        || (keyIndex >= 0
-            && rows.stream()
-                .map(row -> row.get(keyIndex))
-                .anyMatch(
-                    key ->
-                        !key.isEmpty()
-                            && !isDefault(key)
-                            && !ClockFunctions.containsCall(key)
-                            && !new KeyExpression(key).isConstant()));
+    return (usesKeyDefault() && target.relation().findDefault(keyColumn) == null)
+        || containsKey(
+            key ->
+                !key.hasKind(NodeKind.DEFAULT)
+                    && !ClockFunctions.containsCall(key)
+                    && !new KeyExpression(key).isConstant());
   }
 
   boolean isKeyClockDependent() {
-    return (usesDefault(keyColumn) && isDefaultClockDependent(keyColumn))
-        || (keyIndex >= 0
-            && rows.stream().anyMatch(row -> ClockFunctions.containsCall(row.get(keyIndex))));
+    return containsKey(ClockFunctions::containsCall);
   }
 
-  /** Returns the columns whose defaults must be written into the statement. */
-  List<String> findColumnsToExpand() {
-    if (!isKeyClockDependent()) {
-      return usesDefault(keyColumn) ? List.of(keyColumn) : List.of();
+  private boolean containsKey(Predicate<Node> predicate) {
+    for (List<Node> row : rows) {
+      if (keyIndex >= 0 && predicate.test(row.get(keyIndex))) {
+        return true;
+      }
     }
-    return target.relation().getColumnNames().stream()
-        .filter(column -> column.equals(keyColumn) || isDefaultClockDependent(column))
-        .filter(this::usesDefault)
-        .toList();
+    return false;
   }
 
-  private boolean usesDefault(String column) {
-    int index = columns.indexOf(column);
-    return index < 0 || rows.stream().anyMatch(row -> isDefault(row.get(index)));
+  boolean usesKeyDefault() {
+    return keyIndex < 0 || containsKey(key -> key.hasKind(NodeKind.DEFAULT));
   }
 
-  private static boolean isDefault(TokenRange value) {
-    TokenRange content = value.stripParentheses();
-    return content.size() == 1 && content.get(0).isWord("default");
+  void expandKeyDefault(SqlEditor editor) {
+    expandDefaults(Map.of(keyColumn, target.getKeyDefault()), editor);
   }
 
-  private boolean isDefaultClockDependent(String column) {
-    return ClockFunctions.containsCall(TokenRange.tokenize(target.getDefaultExpression(column)));
-  }
-
-  /** Returns {@code query} with explicit values for {@code expandedColumns}. */
-  TokenRange expandDefaults(ParsedQuery query, List<String> expandedColumns) {
+  /** Gives the columns in {@code expressions} those values wherever a row uses their default. */
+  void expandDefaults(Map<String, String> expressions, SqlEditor editor) {
     List<String> addedColumns =
-        expandedColumns.stream().filter(column -> !columns.contains(column)).toList();
+        expressions.keySet().stream().filter(column -> !columns.contains(column)).toList();
+    Node query = target.insert().query();
+    if (expressions.isEmpty()
+        || (addedColumns.isEmpty() && !query.containsKind(NodeKind.DEFAULT))) {
+      return;
+    }
     String header = target.renderHeader(columns.size(), addedColumns);
-    if (keyIndex >= 0
-        && target.insert().overriding().isEmpty()
-        && target.findDeclaredDefault(keyColumn) == null
-        && rows.stream().allMatch(row -> isDefault(row.get(keyIndex)))) {
+    if (expressions.containsKey(keyColumn)
+        && keyIndex >= 0
+        && target.insert().getOverridingClause().isEmpty()
+        && target.relation().findDefault(keyColumn) == null
+        && !containsKey(key -> !key.hasKind(NodeKind.DEFAULT))) {
       header += "OVERRIDING SYSTEM VALUE";
     }
-    StringJoiner text = new StringJoiner("), (", header + " VALUES (", ")");
-    for (List<TokenRange> row : rows) {
-      List<String> values = new ArrayList<>();
-      for (int index = 0; index < row.size(); index++) {
-        String column = columns.get(index);
-        boolean isExpanded = isDefault(row.get(index)) && expandedColumns.contains(column);
-        values.add(isExpanded ? target.getDefaultExpression(column) : row.get(index).getText());
-      }
-      addedColumns.forEach(column -> values.add(target.getDefaultExpression(column)));
-      text.add(String.join(", ", values));
-    }
-    SqlEditor editor = new SqlEditor(query.tokens());
+    TokenRange beforeTarget =
+        target.insert().node().getTokens().sliceBefore(target.insert().getTarget());
     editor.replaceText(
-        target.insert().tokens().getStartOffset(),
-        target.insert().source().getEndOffset(),
-        text.toString());
-    return editor.renderTokens();
+        beforeTarget.get(beforeTarget.size() - 2).start(),
+        query.getTokens().getStartOffset(),
+        header + " ");
+    String addedValues =
+        addedColumns.stream().map(expressions::get).collect(Collectors.joining(", "));
+    if (columns.isEmpty()) {
+      editor.replaceTokens(query.getTokens(), "VALUES (" + addedValues + ")");
+      return;
+    }
+    for (Node row : query.getChildren()) {
+      for (int index = 0; index < columns.size(); index++) {
+        String expression = expressions.get(columns.get(index));
+        if (expression != null && row.getChild(index).hasKind(NodeKind.DEFAULT)) {
+          editor.replaceTokens(row.getChild(index).getTokens(), expression);
+        }
+      }
+      if (!addedColumns.isEmpty()) {
+        editor.replaceToken(row.getTokens().asList().getLast(), ", " + addedValues + ")");
+      }
+    }
   }
 }

@@ -8,9 +8,11 @@ import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.key.KeyCodec;
 import dev.lockstep.sql.key.KeyEvaluator;
 import dev.lockstep.sql.key.KeyExpression;
-import dev.lockstep.sql.query.Expressions;
+import dev.lockstep.sql.query.Calls;
 import dev.lockstep.sql.query.InsertStatement;
 import dev.lockstep.sql.query.ResolvedQuery;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
 import java.util.BitSet;
 import java.util.List;
 import java.util.StringJoiner;
@@ -44,14 +46,18 @@ final class InsertResolver implements RouteResolver {
     this.keysConstant = keys.stream().allMatch(KeyExpression::isConstant);
   }
 
-  private static KeyExpression parseKey(TokenRange value) {
-    if (value.isEmpty()) {
-      throw value.createSyntaxError(0);
-    } else if (Expressions.containsSubquery(value)) {
+  private static KeyExpression parseKey(Node value) {
+    if (value.containsKind(NodeKind.SUBQUERY) || value.containsNode(Calls::returnsSet)) {
       throw SqlException.createUnsupported(
-          "a subquery is not supported as the partition key in VALUES", "Use INSERT ... SELECT.");
+          "a subquery or set-returning function is not supported as the partition key in VALUES",
+          "Use INSERT ... SELECT.");
     }
     return new KeyExpression(value);
+  }
+
+  @Override
+  public boolean maySplitComputedKeys() {
+    return !keysConstant && keys.size() > 1;
   }
 
   @Override
@@ -68,27 +74,27 @@ final class InsertResolver implements RouteResolver {
               ? new ShardStatement(rows.getFirst().shardId(), sql, parameters)
               : renderStatement(rows, parameters));
     }
-    filters.checkMultiShardWrite(shardIds);
+    SplitWriteChecker.checkWrite(query, shardIds.cardinality());
     return RoutedRow.splitRows(insert, rows, shardRows -> renderStatement(shardRows, parameters));
   }
 
   private ShardStatement renderStatement(List<RoutedRow> rows, List<Parameter> parameters) {
     ParameterMapper mapper = new ParameterMapper(parameters);
     TokenRange tokens = query.syntax().tokens();
-    String prefix = mapper.renderText(tokens.sliceBefore(insert.source()));
+    String prefix = mapper.renderText(tokens.sliceBefore(insert.query().getTokens()));
     StringJoiner text = new StringJoiner(", ", prefix + " VALUES ", " ");
     rows.forEach(row -> text.add(renderRow(row, mapper)));
-    String suffix = mapper.renderText(tokens.sliceAfter(insert.source()));
+    String suffix = mapper.renderText(tokens.sliceAfter(insert.query().getTokens()));
     return new ShardStatement(
         rows.getFirst().shardId(), (text + suffix).stripTrailing(), mapper.getParameters());
   }
 
   private String renderRow(RoutedRow row, ParameterMapper mapper) {
-    List<TokenRange> values = insert.rows().get(row.index());
+    List<Node> values = insert.rows().get(row.index());
     StringJoiner text = new StringJoiner(", ", "(", ")");
     for (int index = 0; index < values.size(); index++) {
       if (index != keyIndex || keys.get(row.index()).isConstant()) {
-        text.add(mapper.renderText(values.get(index)));
+        text.add(mapper.renderText(values.get(index).getTokens()));
       } else {
         text.add(
             row.key().isEmpty() ? "NULL" : KeyCodec.formatConstant(keyType, row.key().getAsLong()));

@@ -4,34 +4,43 @@ import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
-import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.key.KeyCodec;
 import dev.lockstep.sql.key.KeyPrecision;
 import dev.lockstep.sql.key.KeyTypes;
 import dev.lockstep.sql.query.InsertStatement;
 import dev.lockstep.sql.query.ManagedRelation;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** An INSERT into a managed table, with the table's column order and defaults. */
 public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
+  /** Throws 0A000 if PostgreSQL may ignore the key by which a row would be routed. */
+  void checkOverridingClause() {
+    Node clause = insert.node().findChild(NodeKind.OVERRIDING);
+    if (clause != null
+        && clause.getName().equals("user")
+        && KeyTypes.isInteger(getTable().keyType())
+        && relation.findDefault(getTable().keyColumn()) == null) {
+      throw SqlException.createUnsupported(
+          "OVERRIDING USER VALUE is not supported if the partition key can be an identity column",
+          "Omit the clause and the values of the identity columns.");
+    }
+  }
+
   public Table getTable() {
     return relation.table();
   }
 
   /** Returns the columns that a source row with {@code valueCount} values is assigned to. */
   public List<String> getColumnNames(int valueCount) {
-    if (insert.columns().isEmpty()) {
-      List<String> names = relation.getColumnNames();
-      return names.subList(0, Math.min(valueCount, names.size()));
-    }
-    return insert.columns().splitAtCommas().stream().map(column -> column.get(0).value()).toList();
+    return insert.getColumnNames(getTable(), valueCount);
   }
 
   /**
@@ -70,27 +79,18 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
                     : KeyCodec.formatText(getTable().keyType(), key.getAsLong())));
   }
 
-  /** Returns the expression that DEFAULT stands for in {@code columnName}. */
-  public String getDefaultExpression(String columnName) {
-    String expression = findDeclaredDefault(columnName);
+  /** Returns the expression that DEFAULT stands for in the partition key. */
+  String getKeyDefault() {
+    String columnName = getTable().keyColumn();
+    String expression = relation.findDefault(columnName);
     boolean mayOwnSequence =
-        columnName.equals(getTable().keyColumn())
-            && KeyTypes.isInteger(getTable().keyType())
+        KeyTypes.isInteger(getTable().keyType())
             && (expression == null || expression.matches("nextval\\('[^']*'::regclass\\)"));
     if (mayOwnSequence) {
       return "pg_catalog.nextval(pg_catalog.pg_get_serial_sequence(%s, %s))"
           .formatted(Sql.quoteLiteral(relation.getParentName()), Sql.quoteLiteral(columnName));
     }
     return expression == null ? "NULL" : expression;
-  }
-
-  @Nullable String findDeclaredDefault(String columnName) {
-    for (TableSchema.Column column : getTable().schema().columns()) {
-      if (column.name().equals(columnName) && !column.generated()) {
-        return column.defaultExpression();
-      }
-    }
-    return null;
   }
 
   /**
@@ -101,30 +101,25 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
    */
   public String renderHeader(int valueCount, List<String> addedColumns) {
     String columns =
-        insert.columns().isEmpty()
+        insert.getColumnList().isEmpty()
             ? Sql.joinIdentifiers(getColumnNames(valueCount))
-            : insert.columns().getText();
+            : insert.getColumnList().getText();
     String separator = columns.isEmpty() || addedColumns.isEmpty() ? "" : ", ";
     String keyColumn = getTable().keyColumn();
     boolean addsIdentityKey =
-        addedColumns.contains(keyColumn) && findDeclaredDefault(keyColumn) == null;
-    if (addsIdentityKey && insert.overriding().containsKeywords("user")) {
-      throw SqlException.createUnsupported(
-          "OVERRIDING USER VALUE is not supported if the partition key is an identity column",
-          "Omit the clause and the values of the identity columns.");
-    }
+        addedColumns.contains(keyColumn) && relation.findDefault(keyColumn) == null;
     return "INSERT INTO %s (%s) %s"
         .formatted(
-            insert.target().getText(),
+            insert.getTarget().getText(),
             columns + separator + Sql.joinIdentifiers(addedColumns),
-            addsIdentityKey ? "OVERRIDING SYSTEM VALUE" : insert.overriding().getText());
+            addsIdentityKey ? "OVERRIDING SYSTEM VALUE" : insert.getOverridingClause().getText());
   }
 
   /** Returns the statement with rows of consecutive placeholders as its source. */
   String renderBatch(int rowCount, int columnCount, int firstNumber) {
     StringJoiner text =
         new StringJoiner(
-            ",", renderHeader(columnCount, List.of()) + " VALUES ", " " + insert.suffix());
+            ",", renderHeader(columnCount, List.of()) + " VALUES ", " " + insert.getSuffix());
     for (int row = 0; row < rowCount; row++) {
       int start = firstNumber + row * columnCount;
       text.add(

@@ -3,13 +3,13 @@ package dev.lockstep.sql.route;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.SqlException;
-import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.key.KeyEvaluator;
 import dev.lockstep.sql.key.KeyExpression;
 import dev.lockstep.sql.key.KeyPrecision;
 import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.RelationReference;
 import dev.lockstep.sql.query.ResolvedQuery.Source;
+import dev.lockstep.sql.tree.Node;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -24,35 +24,11 @@ record KeyAssignment(Table table, KeyExpression value) {
     if (!reference.writeTarget()) {
       return null;
     }
-    for (TokenRange assignment : reference.block().getClause("set").splitAtCommas()) {
-      TokenRange value = findAssignedValue(assignment, table.keyColumn());
-      if (value != null
-          && !table
-              .keyColumn()
-              .equals(Expressions.findColumnName(value, reference.getExposedName()))) {
-        return new KeyAssignment(table, new KeyExpression(value));
-      }
-    }
-    return null;
-  }
-
-  private static @Nullable TokenRange findAssignedValue(TokenRange assignment, String column) {
-    TokenRange value = assignment.sliceFrom(assignment.skipGroup(0) + 1);
-    if (!assignment.get(0).isSymbol("(")) {
-      return assignment.get(0).value().equals(column) ? value : null;
-    }
-    List<String> columns =
-        assignment.getGroupContent(0).splitAtCommas().stream()
-            .map(name -> name.get(0).value())
-            .toList();
-    if (!columns.contains(column)) {
-      return null;
-    }
-    TokenRange row = value.sliceFrom(value.get(0).isWord("row") ? 1 : 0);
-    List<TokenRange> fields = row.stripParentheses().splitAtCommas();
-    return fields.size() == columns.size() && !Expressions.containsSubquery(row)
-        ? fields.get(columns.indexOf(column))
-        : value;
+    Node value = reference.block().findAssignedValues().get(table.keyColumn());
+    return value == null
+            || Expressions.isColumn(value, reference.getExposedName(), table.keyColumn())
+        ? null
+        : new KeyAssignment(table, new KeyExpression(value));
   }
 
   /** Refuses the UPDATE if a row on one of {@code shardIds} could move to another shard. */

@@ -1,9 +1,8 @@
 package dev.lockstep.sql.route;
 
 import dev.lockstep.sql.Parameter;
-import dev.lockstep.sql.Statement;
-import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.key.KeyEvaluator;
+import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.query.ResolvedQuery;
 import java.util.List;
 
@@ -74,7 +73,7 @@ public sealed interface Route {
     /** Plans the INSERT with a VALUES list of placeholders, numbered after the client's. */
     public QueryPlan planBatch(int rowCount, int columnCount) {
       String sql = target.renderBatch(rowCount, columnCount, source.parameters().size() + 1);
-      return router.planQuery(new Statement.Query(sql, TokenRange.tokenize(sql)));
+      return router.planBatch(ParsedQuery.parseQuery(sql));
     }
   }
 }

@@ -31,7 +31,7 @@ record RoutedRow(int index, OptionalLong key, int shardId) {
       Function<List<RoutedRow>, ShardStatement> renderer) {
     // DO UPDATE needs all rows of a shard in one statement, to reject a key that occurs twice.
     // DO NOTHING omits rows from RETURNING, so only sending them in order preserves their order.
-    if (!insert.hasReturning() || !insert.suffix().containsKeywords("do", "nothing")) {
+    if (!insert.hasReturning() || !insert.getConflictAction().equals("nothing")) {
       rows.sort(Comparator.comparingInt(RoutedRow::shardId));
     }
     List<ShardStatement> statements = new ArrayList<>();

@@ -3,28 +3,27 @@ package dev.lockstep.sql.route;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.sql.Parameter;
-import dev.lockstep.sql.ParameterMapper;
 import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.catalog.CatalogRewriter;
-import dev.lockstep.sql.key.KeyCodec;
 import dev.lockstep.sql.key.KeyEvaluator;
-import dev.lockstep.sql.key.KeyTypes;
+import dev.lockstep.sql.query.Calls;
 import dev.lockstep.sql.query.ClockFunctions;
-import dev.lockstep.sql.query.Command;
-import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.InsertStatement;
 import dev.lockstep.sql.query.ManagedRelation;
 import dev.lockstep.sql.query.NameResolver;
 import dev.lockstep.sql.query.ParsedQuery;
+import dev.lockstep.sql.query.QueryBlock;
 import dev.lockstep.sql.query.RelationReference;
 import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.query.ResolvedQuery.Source;
-import java.util.ArrayList;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -66,12 +65,8 @@ public final class Router {
    *
    * @throws SqlException if the query is invalid, or unsupported for all parameter values
    */
-  public QueryPlan planQuery(Statement.Query statement) {
-    return planTokens(statement.tokens());
-  }
-
-  private QueryPlan planTokens(TokenRange tokens) {
-    ResolvedQuery query = names.resolveQuery(tokens);
+  public QueryPlan planQuery(ParsedQuery syntax) {
+    ResolvedQuery query = names.resolveQuery(syntax);
     if (query.syntax().relations().stream().anyMatch(Router::isChangesView)) {
       return new QueryPlan(
           query,
@@ -101,20 +96,29 @@ public final class Router {
         _ -> new ShardStatement(0, query.renderWithParents(), List.of()));
   }
 
+  /** Plans one of the statements that an {@code INSERT ... SELECT} is divided into. */
+  QueryPlan planBatch(ParsedQuery syntax) {
+    ResolvedQuery query = expandKeyDefault(names.resolveQuery(syntax));
+    return new QueryPlan(
+        query,
+        query.getTables(),
+        createClockResolver(query),
+        _ -> new ShardStatement(0, query.renderWithParents(), List.of()));
+  }
+
   /**
    * Has PostgreSQL analyze the client's INSERT ... VALUES where a rewritten one would differ: a
    * computed key bypasses the checks of its type and of identity columns, and each part of a split
    * statement would infer the type of a repeated parameter by itself.
    */
   private static RouteResolver addInsertAnalysis(ResolvedQuery query, RouteResolver resolver) {
-    Source source = query.sources().stream().filter(Router::isRoutedInsert).findAny().orElse(null);
-    if (source == null) {
+    InsertTarget target = findInsertTarget(query);
+    if (target == null) {
       return resolver;
     }
-    InsertStatement insert = InsertStatement.parseInsert(source.reference().block().tokens());
+    InsertStatement insert = target.insert();
     boolean hasComputedKey =
-        !insert.rows().isEmpty()
-            && new InsertDefaults(new InsertTarget(insert, source.relation())).hasComputedKey();
+        !insert.rows().isEmpty() && new InsertDefaults(target).hasComputedKey();
     Set<Integer> repeatedNumbers =
         insert.rows().size() > 1 ? SourceFilters.findRepeatedParameters(query) : Set.of();
     if (!hasComputedKey && repeatedNumbers.isEmpty()) {
@@ -163,74 +167,112 @@ public final class Router {
     query.syntax().relations().stream()
         .filter(Router::isChangesView)
         .forEach(reference -> reference.replaceSource(editor, source));
-    return planTokens(editor.renderTokens());
+    return planQuery(ParsedQuery.parseQuery(editor.renderTokens()));
   }
 
-  private RouteResolver createResolver(ResolvedQuery query) {
-    List<Source> inserts = query.sources().stream().filter(Router::isRoutedInsert).toList();
-    if (inserts.size() > 1) {
-      throw SqlException.createUnsupported(
-          "a statement cannot contain " + inserts.size() + " INSERTs into partitioned tables",
-          "Run them as separate statements in one transaction.");
-    } else if (inserts.size() == 1) {
-      return createInsertResolver(query, inserts.getFirst());
-    } else if (query.sources().stream().anyMatch(Router::needsGatewayClock)) {
-      return bindClock(
-          query, query.sources().stream().map(source -> source.reference().getFilter()).toList());
-    }
-    return new FilterResolver(query);
-  }
-
-  private static boolean isRoutedInsert(Source source) {
-    return source.reference().block().getCommand() == Command.INSERT
-        && source.relation().partition() == null;
-  }
-
-  /** Returns whether the clock selects partitions or is part of rows that shards return. */
-  private static boolean needsGatewayClock(Source source) {
-    String keyColumn = source.relation().table().keyColumn();
-    for (TokenRange conjunct : Expressions.splitConjuncts(source.reference().getFilter())) {
-      if (ClockFunctions.containsCall(conjunct)
-          && conjunct.containsIndex(index -> conjunct.get(index).value().equals(keyColumn))) {
-        return true;
+  /** Returns the INSERT whose rows are routed by their keys, or null. */
+  private static @Nullable InsertTarget findInsertTarget(ResolvedQuery query) {
+    InsertTarget target = null;
+    for (Source source : query.sources()) {
+      Node block = source.reference().block().node();
+      if (block.hasKind(NodeKind.INSERT) && source.relation().partition() == null) {
+        if (target != null) {
+          throw SqlException.createUnsupported(
+              "a statement cannot contain several INSERTs into partitioned tables",
+              "Run them as separate statements in one transaction.");
+        }
+        target = new InsertTarget(InsertStatement.fromNode(block), source.relation());
+        target.checkOverridingClause();
       }
     }
-    return ClockFunctions.containsCall(source.reference().block().getClause("select"));
+    return target;
   }
 
-  private RouteResolver createInsertResolver(ResolvedQuery query, Source source) {
-    InsertStatement insert = InsertStatement.parseInsert(source.reference().block().tokens());
-    InsertTarget target = new InsertTarget(insert, source.relation());
-    if (insert.rows().isEmpty()) {
-      return createInsertSelectResolver(query, target);
+  private ResolvedQuery expandKeyDefault(ResolvedQuery query) {
+    InsertTarget target = findInsertTarget(query);
+    InsertDefaults defaults =
+        target == null || target.insert().rows().isEmpty() ? null : new InsertDefaults(target);
+    if (defaults == null || !defaults.usesKeyDefault()) {
+      return query;
     }
-    InsertDefaults defaults = new InsertDefaults(target);
-    List<String> columns = defaults.findColumnsToExpand();
-    if (!columns.isEmpty()) {
-      return createResolver(names.resolveQuery(defaults.expandDefaults(query.syntax(), columns)));
+    SqlEditor editor = new SqlEditor(query.syntax().tokens());
+    defaults.expandKeyDefault(editor);
+    return names.resolveQuery(editor.renderTokens());
+  }
+
+  private RouteResolver createResolver(ResolvedQuery original) {
+    ResolvedQuery query = expandKeyDefault(original);
+    if (query.sources().isEmpty()
+        && (query.hasUnmanagedRelations()
+            || query.syntax().tree().containsNode(Calls::isUnknown))) {
+      // The defaults, views and routines of shard 0 read its own clock.
+      return createPlainResolver(query);
+    } else if (routesByClock(query)) {
+      return createClockResolver(query);
     }
-    return defaults.isKeyClockDependent()
-        ? bindClock(query, List.of(insert.source()))
+    return new AutocommitResolver(createPlainResolver(query), () -> bindClock(query));
+  }
+
+  private static boolean routesByClock(ResolvedQuery query) {
+    if (!ClockFunctions.containsCall(query.syntax().tree())) {
+      return false;
+    }
+    InsertTarget target = findInsertTarget(query);
+    return (target != null
+            && (target.insert().rows().isEmpty()
+                || new InsertDefaults(target).isKeyClockDependent()))
+        || query.sources().stream().anyMatch(Router::comparesKeyWithClock);
+  }
+
+  private static boolean comparesKeyWithClock(Source source) {
+    String keyColumn = source.relation().table().keyColumn();
+    Node assignedKey = source.reference().block().findAssignedValues().get(keyColumn);
+    return (assignedKey != null && ClockFunctions.containsCall(assignedKey))
+        || source.reference().getConjuncts().stream()
+            .anyMatch(
+                conjunct ->
+                    ClockFunctions.containsCall(conjunct)
+                        && conjunct.containsNode(node -> node.getName().equals(keyColumn)));
+  }
+
+  private RouteResolver createClockResolver(ResolvedQuery query) {
+    return bindClock(query).orElseGet(() -> createPlainResolver(query));
+  }
+
+  private Optional<RouteResolver> bindClock(ResolvedQuery query) {
+    return ClockResolver.bindClock(
+        query, tokens -> createPlainResolver(names.resolveQuery(tokens)));
+  }
+
+  private RouteResolver createPlainResolver(ResolvedQuery query) {
+    InsertTarget target = findInsertTarget(query);
+    if (target == null) {
+      return new FilterResolver(query);
+    }
+    return target.insert().rows().isEmpty()
+        ? createInsertSelectResolver(query, target)
         : new InsertResolver(query, target);
   }
 
   private RouteResolver createInsertSelectResolver(ResolvedQuery query, InsertTarget target) {
     ParsedQuery syntax = query.syntax();
-    if (syntax.isExplain()
-        || syntax.body().size() != target.insert().tokens().size()
+    InsertStatement insert = target.insert();
+    if (!syntax.tree().equals(insert.node())
         || syntax.relations().stream().filter(RelationReference::writeTarget).count() > 1
-        || syntax.getCommand() != Command.INSERT
-        || Expressions.containsSubquery(target.insert().suffix())) {
+        || insert.getSuffixClauses().stream()
+            .anyMatch(clause -> clause.containsKind(NodeKind.SUBQUERY))) {
       throw SqlException.createUnsupported(
           "INSERT ... SELECT into a partitioned table cannot be combined with EXPLAIN, a"
               + " data-modifying WITH query or a subquery in ON CONFLICT or RETURNING",
           "Run the INSERT as a separate statement.");
     }
-    String withClause = syntax.tokens().sliceBefore(syntax.body()).getText();
-    TokenRange rows = target.insert().source();
-    boolean hasTwoWithClauses = !withClause.isEmpty() && rows.get(0).isWord("with");
+    insert.getSuffixClauses().forEach(SplitWriteChecker::checkServerFunctions);
+    TokenRange withClause = new QueryBlock(insert.node()).getClause(NodeKind.WITH);
+    Node rows = insert.query();
+    boolean hasTwoWithClauses =
+        !withClause.isEmpty() && rows.getTokens().stripParentheses().get(0).isWord("with");
     String sourceSql =
-        hasTwoWithClauses ? "SELECT * FROM (" + rows + ") AS source" : rows.getText();
+        hasTwoWithClauses ? "SELECT * FROM (" + rows + ") AS source" : rows.toString();
     ResolvedQuery source = names.resolveQuery(TokenRange.tokenize(withClause + " " + sourceSql));
     SourceFilters filters = new SourceFilters(source, source.sources());
     return (parameters, context) -> {
@@ -238,21 +280,6 @@ public final class Router {
       List<List<Integer>> shardIds = filters.toShardLists(filters.findShards(evaluator, context));
       return new Route.InsertSelect(
           this, query, target, new Route.CrossShard(source, shardIds, parameters, evaluator));
-    };
-  }
-
-  /** Replaces the clock functions by an additional parameter, the transaction's start time. */
-  private RouteResolver bindClock(ResolvedQuery query, List<TokenRange> keyRanges) {
-    TokenRange tokens = query.syntax().tokens();
-    int parameterCount = ParameterMapper.countParameters(tokens);
-    RouteResolver resolver =
-        createResolver(
-            names.resolveQuery(ClockFunctions.replaceCalls(tokens, parameterCount + 1, keyRanges)));
-    return (parameters, context) -> {
-      List<Parameter> extended = new ArrayList<>(parameters.subList(0, parameterCount));
-      byte[] time = KeyCodec.encodeTimestamp(context.getTransactionTime());
-      extended.add(new Parameter(KeyTypes.TIMESTAMPTZ_OID, true, time));
-      return resolver.resolveRoute(extended, context);
     };
   }
 }

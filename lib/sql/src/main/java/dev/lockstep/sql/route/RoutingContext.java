@@ -11,6 +11,14 @@ public interface RoutingContext extends CatalogContext {
   /** Returns the start time of the client's transaction; in autocommit mode, the current time. */
   Instant getTransactionTime();
 
+  /** Returns whether the statement is the only one of its transaction. */
+  boolean isSingleStatement();
+
+  /** Returns the value of {@code statement_timestamp()}; call it once per statement. */
+  default Instant getStatementTime() {
+    return isSingleStatement() ? getTransactionTime() : Instant.now();
+  }
+
   /** Returns a SELECT without parameters that yields the rows of {@code lockstep.changes}. */
   String getChangesQuery();
 

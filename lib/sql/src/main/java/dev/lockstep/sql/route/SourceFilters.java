@@ -2,13 +2,11 @@ package dev.lockstep.sql.route;
 
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.sql.ParameterMapper;
-import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.key.KeyEvaluator;
 import dev.lockstep.sql.key.PartitionFilter;
 import dev.lockstep.sql.key.PartitionFilter.Selection;
 import dev.lockstep.sql.query.InsertStatement;
-import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.query.ResolvedQuery.Source;
 import java.util.ArrayList;
@@ -36,7 +34,7 @@ final class SourceFilters {
     return new SourceFilters(
         query,
         query.sources().stream()
-            .filter(source -> !insert.target().containsToken(source.reference().tokens().get(0)))
+            .filter(source -> !insert.getTarget().containsToken(source.reference().tokens().get(0)))
             .toList());
   }
 
@@ -64,7 +62,7 @@ final class SourceFilters {
         new PartitionFilter(
             source.relation().table(),
             source.reference().getExposedName(),
-            source.reference().getFilter(),
+            source.reference().getConjuncts(),
             repeatedParameters,
             query.mayWidenColumn(source, source.relation().table().keyColumn()));
     KeyAssignment assignment = KeyAssignment.findAssignment(source);
@@ -106,19 +104,5 @@ final class SourceFilters {
     return shardIdsBySource.stream()
         .map(shardIds -> shardIds.isEmpty() ? fallback : shardIds.stream().boxed().toList())
         .toList();
-  }
-
-  /** Refuses a write unless each shard can execute its part without the rows of another. */
-  void checkMultiShardWrite(BitSet shardIds) {
-    ParsedQuery syntax = query.syntax();
-    if (syntax.tokens().size() > syntax.body().size()
-        || syntax.relations().size() > 1
-        || syntax.body().get(0).isWord("merge")) {
-      throw SqlException.createUnsupported(
-          "a write on %d shards cannot read another table or use WITH, MERGE or EXPLAIN"
-              .formatted(shardIds.cardinality()),
-          "Restrict each partitioned table to one partition key value, or read the rows first and"
-              + " write them in a second statement. Unpartitioned tables are on shard 0.");
-    }
   }
 }

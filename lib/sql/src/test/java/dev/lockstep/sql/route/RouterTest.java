@@ -70,6 +70,8 @@ class RouterTest {
         "SELECT 1 FROM t, u WHERE u.day = '2000-01-02'",
         "SELECT 1 AS where FROM t",
         "SELECT x.as FROM t x",
+        "SELECT id case FROM t UNION ALL SELECT 1 end",
+        "SELECT x.is distinct FROM t x(\"is\")",
         "SELECT 1 AS as FROM t"
       })
   void findsUnconstrainedReference(String sql) {
@@ -91,19 +93,19 @@ class RouterTest {
     var route =
         (Route.MultiShardWrite)
             fixture.resolveRoute(
-                "INSERT INTO t VALUES ($1, '2000-01-04'), ($2, '2000-01-02') ON CONFLICT DO"
-                    + " NOTHING",
+                "INSERT INTO t VALUES ($1, '2000-01-04', NULL), ($2, '2000-01-02', NULL) ON"
+                    + " CONFLICT DO NOTHING",
                 first,
                 second);
     assertThat(route.statements())
         .containsExactly(
             new ShardStatement(
                 1,
-                "INSERT INTO t VALUES ($1, '2000-01-02') ON CONFLICT DO NOTHING",
+                "INSERT INTO t VALUES ($1, '2000-01-02', NULL) ON CONFLICT DO NOTHING",
                 List.of(second)),
             new ShardStatement(
                 3,
-                "INSERT INTO t VALUES ($1, '2000-01-04') ON CONFLICT DO NOTHING",
+                "INSERT INTO t VALUES ($1, '2000-01-04', NULL) ON CONFLICT DO NOTHING",
                 List.of(first)));
   }
 

@@ -7,10 +7,9 @@ import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableDefinition;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.core.model.TableSchema.Column;
-import dev.lockstep.sql.Analyzer;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SqlException;
-import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.query.ParsedQuery;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
@@ -45,9 +44,7 @@ final class RoutingFixture implements RoutingContext {
   }
 
   Route resolveRoute(String sql, Parameter... parameters) {
-    return ROUTER
-        .planQuery((Statement.Query) Analyzer.analyzeStatement(sql))
-        .resolveRoute(List.of(parameters), this);
+    return ROUTER.planQuery(ParsedQuery.parseQuery(sql)).resolveRoute(List.of(parameters), this);
   }
 
   @Override
@@ -58,6 +55,11 @@ final class RoutingFixture implements RoutingContext {
   @Override
   public List<Parameter> analyzeInsert(String sql, List<Parameter> parameters) {
     return parameters;
+  }
+
+  @Override
+  public boolean isSingleStatement() {
+    return true;
   }
 
   @Override

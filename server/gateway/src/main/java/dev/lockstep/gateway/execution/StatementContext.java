@@ -68,6 +68,11 @@ record StatementContext(Session session, Versions versions) implements QueryCont
   }
 
   @Override
+  public boolean isSingleStatement() {
+    return session.getTransaction().isSingleStatement();
+  }
+
+  @Override
   public String getChangesQuery() {
     return ChangesView.buildQuery(session.getServices());
   }

@@ -20,7 +20,9 @@ import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.LinkException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /** Dispatches a client's messages, runs the simple query protocol and recovers from errors. */
 final class MessageLoop {
@@ -139,15 +141,29 @@ final class MessageLoop {
       executeStatement(session.getServices().statements().analyzeStatement(script), true);
       return;
     }
-    List<AnalyzedStatement> statements =
-        texts.stream().map(session.getServices().statements()::analyzeStatement).toList();
+    List<AnalyzedStatement> statements = new ArrayList<>();
+    forEachStatement(
+        script,
+        texts,
+        index ->
+            statements.add(session.getServices().statements().analyzeStatement(texts.get(index))));
     executor.checkScriptSyntax(script, statements);
+    forEachStatement(
+        script,
+        texts,
+        index -> {
+          session.getTransaction().markMultiStatement();
+          executeStatement(statements.get(index), index == statements.size() - 1);
+        });
+  }
+
+  /** Calls {@code action} with each index, and makes error positions relative to {@code script}. */
+  private static void forEachStatement(String script, List<String> texts, IntConsumer action) {
     int offset = 0;
-    for (int index = 0; index < statements.size(); index++) {
+    for (int index = 0; index < texts.size(); index++) {
       offset = script.indexOf(texts.get(index), offset);
-      session.getTransaction().markMultiStatement();
       try {
-        executeStatement(statements.get(index), index == statements.size() - 1);
+        action.accept(index);
       } catch (PostgresException error) {
         throw error.shiftPosition(script.codePointCount(0, offset));
       }

@@ -50,7 +50,10 @@ final class InsertBatcher {
 
   private @Nullable ArrayInsert planArrayInsert() {
     return ArrayInsert.planInsert(
-        route.target(), source.fields().stream().map(Field::typeOid).toList(), clientParameters);
+        route.target(),
+        source.fields().stream().map(Field::typeOid).toList(),
+        clientParameters,
+        context);
   }
 
   /** A text column can be a string constant, which an INSERT converts to the target's type. */

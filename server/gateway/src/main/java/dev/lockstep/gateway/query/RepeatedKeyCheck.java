@@ -1,13 +1,18 @@
 package dev.lockstep.gateway.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
+import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.SqlException;
-import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.query.InsertStatement;
 import dev.lockstep.sql.route.InsertTarget;
 import dev.lockstep.sql.route.Route;
 import dev.lockstep.sql.route.ShardStatement;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
+import dev.lockstep.sql.tree.Parser;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
@@ -45,30 +50,34 @@ final class RepeatedKeyCheck {
   }
 
   static boolean hasConflictUpdate(Route.InsertSelect route) {
-    return route.target().insert().suffix().containsKeywords("do", "update");
+    return route.target().insert().getConflictAction().equals("update");
   }
 
   /** Returns {@code route} with the check before the WHERE condition of its DO UPDATE. */
   static Route.InsertSelect addCondition(Route.InsertSelect route) {
     InsertStatement insert = route.target().insert();
-    int returningIndex = insert.suffix().findKeywords("returning");
-    TokenRange action = insert.suffix().slice(0, returningIndex);
-    int updateIndex = action.findKeywords("do", "update");
-    int whereIndex = updateIndex + action.sliceFrom(updateIndex).findKeywords("where");
+    Node action = requireNonNull(insert.node().findChild(NodeKind.ON_CONFLICT));
+    Node filter = action.findChild(NodeKind.WHERE);
     // An expression cannot raise an error of its choice, so the marker fails a cast.
-    String suffix =
+    String condition =
         """
-        %1$s WHERE CASE WHEN %2$s.xmin = pg_catalog.current_setting('lockstep.insert_xid')::xid
-          THEN ('%3$s ' || %2$s.xmin::text)::boolean ELSE (%4$s) END %5$s
+         CASE WHEN %1$s.xmin = pg_catalog.current_setting('lockstep.insert_xid')::xid
+        THEN ('%2$s ' || %1$s.xmin::text)::boolean ELSE (%3$s) END
         """
             .formatted(
-                action.slice(0, whereIndex),
-                Sql.quoteIdentifier(insert.target().asList().getLast().value()),
+                Sql.quoteIdentifier(insert.getTarget().asList().getLast().value()),
                 ERROR_MARKER,
-                whereIndex < action.size() ? action.sliceFrom(whereIndex + 1) : "true",
-                insert.suffix().sliceFrom(returningIndex));
+                filter == null ? "true" : filter);
+    SqlEditor editor = new SqlEditor(insert.node().getTokens());
+    if (filter == null) {
+      editor.insertAfter(action.getTokens(), " WHERE" + condition);
+    } else {
+      editor.replaceTokens(filter.getTokens(), condition);
+    }
     InsertTarget target =
-        new InsertTarget(insert.withSuffix(TokenRange.tokenize(suffix)), route.target().relation());
+        new InsertTarget(
+            InsertStatement.fromNode(Parser.parseStatement(editor.renderTokens())),
+            route.target().relation());
     return new Route.InsertSelect(route.router(), route.statement(), target, route.source());
   }
 

@@ -1,15 +1,21 @@
 package dev.lockstep.gateway.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.sql.ParameterMapper;
+import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.route.QueryPlan;
 import dev.lockstep.sql.route.Router;
+import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
 import org.jspecify.annotations.Nullable;
 
 /** A statement, with its plan for the catalog that it last ran against. Thread-safe. */
 public final class AnalyzedStatement {
   private final Statement statement;
+  private final @Nullable ParsedQuery syntax;
   private final StatementTraits traits;
   private final int parameterCount;
   private volatile @Nullable PlannedQuery lastPlan;
@@ -17,10 +23,19 @@ public final class AnalyzedStatement {
   public AnalyzedStatement(Statement statement) {
     this.statement = statement;
     this.parameterCount = countParameters(statement);
-    this.traits =
-        statement instanceof Statement.Query query
-            ? StatementTraits.scanTokens(query.tokens())
-            : StatementTraits.NONE;
+    this.syntax = statement instanceof Statement.Query query ? parseQuery(query) : null;
+    this.traits = syntax == null ? StatementTraits.NONE : StatementTraits.analyzeQuery(syntax);
+  }
+
+  private static ParsedQuery parseQuery(Statement.Query query) {
+    try {
+      return ParsedQuery.parseQuery(query.tokens());
+    } catch (SqlException error) {
+      throw error.getPosition() == 0
+          ? error
+          : new PostgresException(error.getSqlState(), String.valueOf(error.getMessage()))
+              .withField(PostgresException.POSITION_FIELD, Integer.toString(error.getPosition()));
+    }
   }
 
   private static int countParameters(Statement statement) {
@@ -48,7 +63,7 @@ public final class AnalyzedStatement {
   public PlannedQuery planQuery(Router router) {
     PlannedQuery planned = lastPlan;
     if (planned == null || planned.versions().catalogVersion() != router.getCatalog().version()) {
-      Statement.Query query = (Statement.Query) statement;
+      ParsedQuery query = requireNonNull(syntax);
       QueryPlan plan = router.planQuery(query);
       Access access =
           traits.locksExistingRows() ? Access.WRITE : plan.isWrite() ? Access.APPEND : Access.READ;
@@ -57,7 +72,7 @@ public final class AnalyzedStatement {
               plan,
               PlannedQuery.getVersions(router.getCatalog(), plan.getTables()),
               access,
-              BatchKey.analyzeWrite(query.tokens(), access, plan.getTables()));
+              BatchKey.analyzeWrite(query.tree(), access, plan.getTables()));
       lastPlan = planned;
     }
     return planned;

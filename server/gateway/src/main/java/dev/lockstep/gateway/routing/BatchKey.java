@@ -4,13 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.model.Table;
-import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.ParameterMapper;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.InsertStatement;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
 import dev.lockstep.wire.link.Access;
 import java.math.BigInteger;
 import java.util.HashMap;
@@ -36,31 +37,33 @@ public record BatchKey(List<Token> operands, List<Integer> comparedParameters) {
   private static final int UUID_BYTES = 16;
 
   /** Returns null if the statement needs a transaction of its own. */
-  static @Nullable BatchKey analyzeWrite(TokenRange tokens, Access access, List<Table> tables) {
-    if (access == Access.READ || tables.size() != 1 || Expressions.containsSubquery(tokens)) {
+  static @Nullable BatchKey analyzeWrite(Node write, Access access, List<Table> tables) {
+    if (access == Access.READ
+        || tables.size() != 1
+        || !write.hasChild(NodeKind.RELATION)
+        || write.hasChild(NodeKind.WITH)
+        || write.hasChild(NodeKind.FROM)
+        || write.containsKind(NodeKind.SUBQUERY)) {
       return null;
     }
     Table table = tables.getFirst();
-    SharedTransactionValues sharedValues = new SharedTransactionValues(tokens, table);
+    SharedTransactionValues sharedValues = new SharedTransactionValues(write, table);
     List<Token> operands = List.of();
-    if (tokens.get(0).isWord("insert")) {
-      InsertStatement insert = InsertStatement.parseInsert(tokens);
+    if (write.hasKind(NodeKind.INSERT)) {
+      InsertStatement insert = InsertStatement.fromNode(write);
       if (insert.rows().isEmpty() || (access != Access.APPEND && insert.rows().size() > 1)) {
         return null;
       }
-      Map<String, TokenRange> values = readInsertedValues(insert, table);
+      Map<String, Node> values = readInsertedValues(insert, table);
       if (access == Access.APPEND) {
         sharedValues.addInsertedRow(values);
       } else {
-        sharedValues.addUpsert(values, insert.suffix());
+        sharedValues.addUpsert(values);
         operands = findUniqueKey(table, values).orElse(operands);
       }
-    } else if ((tokens.get(0).isWord("update") && !tokens.containsKeywords("from"))
-        || (tokens.get(0).isWord("delete") && !tokens.containsKeywords("using"))) {
-      sharedValues.addModification(tokens);
-      operands = findUniqueKey(table, readEqualities(tokens)).orElse(null);
     } else {
-      return null;
+      sharedValues.addModification(write);
+      operands = findUniqueKey(table, readEqualities(write)).orElse(null);
     }
     List<Integer> comparedParameters = sharedValues.findComparedParameters();
     return operands == null || comparedParameters == null
@@ -78,13 +81,10 @@ public record BatchKey(List<Token> operands, List<Integer> comparedParameters) {
     return true;
   }
 
-  private static Map<String, TokenRange> readInsertedValues(InsertStatement insert, Table table) {
-    List<String> columns =
-        insert.columns().isEmpty()
-            ? table.schema().columns().stream().map(TableSchema.Column::name).toList()
-            : readColumnNames(insert.columns());
-    List<TokenRange> row = insert.rows().getFirst();
-    Map<String, TokenRange> values = new HashMap<>();
+  private static Map<String, Node> readInsertedValues(InsertStatement insert, Table table) {
+    List<Node> row = insert.rows().getFirst();
+    List<String> columns = insert.getColumnNames(table, row.size());
+    Map<String, Node> values = new HashMap<>();
     for (int index = 0; index < Math.min(columns.size(), row.size()); index++) {
       values.put(columns.get(index), row.get(index));
     }
@@ -92,26 +92,21 @@ public record BatchKey(List<Token> operands, List<Integer> comparedParameters) {
   }
 
   /** Returns the conjuncts of the WHERE clause that have the form {@code column = value}. */
-  private static Map<String, TokenRange> readEqualities(TokenRange tokens) {
-    TokenRange condition =
-        tokens.slice(tokens.findKeywords("where") + 1, tokens.findKeywords("returning"));
-    Map<String, TokenRange> values = new HashMap<>();
-    for (TokenRange conjunct : Expressions.splitConjuncts(condition.stripParentheses())) {
-      TokenRange equality = conjunct.stripParentheses();
-      int columnIndex = 0;
-      while (equality.get(columnIndex + 1).isSymbol(".")) {
-        columnIndex += 2;
-      }
-      if (equality.get(columnIndex).isIdentifier()
-          && equality.get(columnIndex + 1).isSymbol("=")
-          && !equality.get(columnIndex + 2).isAnyWord(Set.of("any", "some"))) {
-        values.put(equality.get(columnIndex).value(), equality.sliceFrom(columnIndex + 2));
+  private static Map<String, Node> readEqualities(Node write) {
+    Map<String, Node> values = new HashMap<>();
+    for (Node condition : write.getClauseItems(NodeKind.WHERE)) {
+      for (Node conjunct : Expressions.splitConjuncts(condition)) {
+        if (Expressions.getBinaryOperator(conjunct).equals("=")
+            && conjunct.getChild(0).hasKind(NodeKind.COLUMN)
+            && !conjunct.getChild(1).containsKind(NodeKind.COLUMN)) {
+          values.put(conjunct.getChild(0).getName(), conjunct.getChild(1));
+        }
       }
     }
     return values;
   }
 
-  private static Optional<List<Token>> findUniqueKey(Table table, Map<String, TokenRange> values) {
+  private static Optional<List<Token>> findUniqueKey(Table table, Map<String, Node> values) {
     return table.schema().indexes().stream()
         .filter(index -> index.definition().startsWith("CREATE UNIQUE"))
         .map(index -> TokenRange.tokenize(index.definition()))
@@ -127,10 +122,10 @@ public record BatchKey(List<Token> operands, List<Integer> comparedParameters) {
 
   /** Omits the partition key if it can, because a date has many representations. */
   private static List<Token> collectOperands(
-      List<String> columns, String partitionKey, Map<String, TokenRange> values) {
+      List<String> columns, String partitionKey, Map<String, Node> values) {
     return columns.stream()
         .filter(column -> columns.size() == 1 || !column.equals(partitionKey))
-        .flatMap(column -> requireNonNull(values.get(column)).asList().stream())
+        .flatMap(column -> requireNonNull(values.get(column)).getTokens().asList().stream())
         .filter(token -> OPERAND_KINDS.contains(token.kind()))
         .toList();
   }

@@ -4,15 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
+import dev.lockstep.sql.Lexer;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.ParameterMapper;
-import dev.lockstep.sql.Token;
-import dev.lockstep.sql.TokenRange;
-import dev.lockstep.sql.query.Words;
+import dev.lockstep.sql.Words;
+import dev.lockstep.sql.query.Calls;
+import dev.lockstep.sql.query.Expressions;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
+import dev.lockstep.sql.tree.Parser;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +39,7 @@ final class SharedTransactionValues {
           """);
 
   /** Functions of column defaults whose results do not depend on the transaction. */
-  private static final Set<String> DEFAULT_FUNCTIONS =
-      Words.parseSet("nextval timezone uuidv4 uuidv7 uuid_generate_v4");
+  private static final Set<String> DEFAULT_FUNCTIONS = Words.parseSet("nextval uuid_generate_v4");
 
   /** A unique index, or one whose access method is used for exclusion constraints. */
   private static final Pattern ARBITER_INDEX =
@@ -44,101 +48,96 @@ final class SharedTransactionValues {
   private static final Pattern NOW_INPUT =
       Pattern.compile("(?<![a-z])now(?![a-z])", Pattern.CASE_INSENSITIVE);
 
-  private final TokenRange statement;
+  private final Node statement;
   private final Table table;
-  private final List<TokenRange> comparedExpressions = new ArrayList<>();
-  private final List<TokenRange> evaluatedDefaults = new ArrayList<>();
+  private final List<Node> comparedExpressions = new ArrayList<>();
+  private final List<Node> evaluatedDefaults = new ArrayList<>();
 
-  SharedTransactionValues(TokenRange statement, Table table) {
+  SharedTransactionValues(Node statement, Table table) {
     this.statement = statement;
     this.table = table;
-    if (containsDefault(statement)) {
+    if (statement.containsKind(NodeKind.DEFAULT)) {
       table.schema().columns().forEach(this::addDefault);
     }
   }
 
   /** Adds an UPDATE, a DELETE or an ON CONFLICT clause. */
-  void addModification(TokenRange clause) {
-    TokenRange body = clause.slice(0, clause.findKeywords("returning"));
-    int whereIndex = body.findKeywords("where");
-    comparedExpressions.add(body.sliceFrom(whereIndex));
-    for (TokenRange item : body.slice(body.findKeywords("set") + 1, whereIndex).splitAtCommas()) {
-      TokenRange value = item.get(1).isSymbol("=") ? item.sliceFrom(2) : item;
-      if (value.containsIndex(index -> readsStoredValue(value, index))) {
-        comparedExpressions.add(value);
+  void addModification(Node modification) {
+    comparedExpressions.addAll(modification.getClauseItems(NodeKind.WHERE));
+    for (Node assignment : modification.getChildren(NodeKind.ASSIGNMENT)) {
+      if (assignment.containsKind(NodeKind.WILDCARD)
+          || !assignment.findNodes(NodeKind.COLUMN).stream().allMatch(this::isExcludedColumn)) {
+        comparedExpressions.add(assignment);
       }
     }
   }
 
-  private boolean readsStoredValue(TokenRange value, int index) {
-    String name = value.get(index).value();
-    // The words before SET include the table's name and alias, which denote the whole row.
-    TokenRange target = statement.slice(1, statement.findKeywords("set"));
-    return value.get(index).isIdentifier()
-        && !(value.get(index - 1).isSymbol(".") && value.get(index - 2).isWord("excluded"))
-        && (table.schema().columns().stream().anyMatch(column -> column.name().equals(name))
-            || target.findTopLevel(other -> target.get(other).value().equals(name))
-                < target.size());
+  private boolean isExcludedColumn(Node node) {
+    return node.getNames().size() == 2
+        && Expressions.isColumnOf(node, "excluded")
+        && table.schema().columns().stream()
+            .anyMatch(column -> column.name().equals(node.getName()));
   }
 
   /** Adds a row of an INSERT without ON CONFLICT. */
-  void addInsertedRow(Map<String, TokenRange> values) {
-    table.schema().columns().stream()
-        .filter(column -> !values.containsKey(column.name()))
-        .forEach(this::addDefault);
-  }
-
-  void addUpsert(Map<String, TokenRange> values, TokenRange conflictClause) {
-    addInsertedRow(values);
-    addModification(conflictClause);
-    boolean comparesWholeRow =
-        comparedExpressions.stream().anyMatch(SharedTransactionValues::readsWholeExcludedRow);
-    Set<String> comparedNames = findComparedNames();
+  void addInsertedRow(Map<String, Node> values) {
     for (TableSchema.Column column : table.schema().columns()) {
-      if (comparesWholeRow || comparedNames.contains(column.name())) {
-        TokenRange value = values.get(column.name());
-        comparedExpressions.add(
-            value == null || containsDefault(value) ? tokenizeDefault(column) : value);
+      if (!values.containsKey(column.name())) {
+        addDefault(column);
       }
     }
   }
 
-  private static boolean readsWholeExcludedRow(TokenRange tokens) {
-    return tokens.containsIndex(
-        index ->
-            tokens.get(index).value().equals("excluded")
-                && !(tokens.get(index + 1).isSymbol(".") && tokens.get(index + 2).isIdentifier()));
+  void addUpsert(Map<String, Node> values) {
+    addInsertedRow(values);
+    statement.getChildren(NodeKind.ON_CONFLICT).forEach(this::addModification);
+    boolean comparesWholeRow =
+        comparedExpressions.stream()
+            .anyMatch(expression -> expression.containsNode(this::readsWholeExcludedRow));
+    Set<String> comparedNames = findComparedNames();
+    for (TableSchema.Column column : table.schema().columns()) {
+      if (comparesWholeRow || comparedNames.contains(column.name())) {
+        Node value = values.get(column.name());
+        comparedExpressions.add(
+            value == null || value.hasKind(NodeKind.DEFAULT) ? parseDefault(column) : value);
+      }
+    }
+  }
+
+  private boolean readsWholeExcludedRow(Node node) {
+    return node.getNames().contains("excluded") && !isExcludedColumn(node);
   }
 
   private Set<String> findComparedNames() {
-    List<TokenRange> expressions = new ArrayList<>(comparedExpressions);
+    Set<String> names = new HashSet<>();
+    comparedExpressions.forEach(expression -> addColumnNames(expression, names));
     table.schema().indexes().stream()
         .map(TableSchema.Index::definition)
         .filter(ARBITER_INDEX.asPredicate())
-        .forEach(definition -> expressions.add(TokenRange.tokenize(definition)));
-    Set<String> names = new HashSet<>();
-    expressions.forEach(tokens -> tokens.asList().forEach(token -> names.add(token.value())));
+        .flatMap(definition -> Lexer.tokenize(definition).stream())
+        .forEach(token -> names.add(token.value()));
     for (TableSchema.Column column : table.schema().columns()) {
       if (column.generated() && names.contains(column.name())) {
-        tokenizeDefault(column).asList().forEach(token -> names.add(token.value()));
+        addColumnNames(parseDefault(column), names);
       }
     }
     return names;
   }
 
+  private static void addColumnNames(Node expression, Set<String> names) {
+    expression
+        .findNodes(NodeKind.COLUMN, NodeKind.FIELD)
+        .forEach(column -> names.add(column.getName()));
+  }
+
   private void addDefault(TableSchema.Column column) {
-    if (!column.generated()) {
-      evaluatedDefaults.add(tokenizeDefault(column));
+    if (!column.generated() && column.defaultExpression() != null) {
+      evaluatedDefaults.add(parseDefault(column));
     }
   }
 
-  private static TokenRange tokenizeDefault(TableSchema.Column column) {
-    String expression = column.defaultExpression();
-    return TokenRange.tokenize(expression == null ? "" : expression);
-  }
-
-  private static boolean containsDefault(TokenRange tokens) {
-    return tokens.containsIndex(index -> tokens.get(index).isWord("default"));
+  private static Node parseDefault(TableSchema.Column column) {
+    return Parser.parseExpression(Objects.requireNonNullElse(column.defaultExpression(), "NULL"));
   }
 
   /**
@@ -146,33 +145,53 @@ final class SharedTransactionValues {
    * or null if the write can observe a shared value with any parameters.
    */
   @Nullable List<Integer> findComparedParameters() {
-    List<Token> compared =
-        comparedExpressions.stream().flatMap(tokens -> tokens.asList().stream()).toList();
-    if (compared.stream().anyMatch(SharedTransactionValues::isClockToken)
-        || evaluatedDefaults.stream().anyMatch(SharedTransactionValues::callsUnknownFunction)
-        || statement.asList().stream()
-            .anyMatch(token -> token.isIdentifier() && SYSTEM_COLUMNS.contains(token.value()))) {
+    if (statement.containsNode(SharedTransactionValues::mayReadTransaction)) {
       return null;
     }
-    return compared.stream()
-        .filter(token -> token.kind() == Token.Kind.PARAMETER)
-        .map(token -> ParameterMapper.parseNumber(token) - 1)
-        .distinct()
-        .toList();
+    for (Node expression : evaluatedDefaults) {
+      if (expression.containsNode(
+          node -> mayReadTransaction(node) && !DEFAULT_FUNCTIONS.contains(node.getName()))) {
+        return null;
+      }
+    }
+    Set<Integer> indexes = new HashSet<>();
+    for (Node expression : comparedExpressions) {
+      if (expression.containsNode(SharedTransactionValues::readsStartTime)) {
+        return null;
+      }
+      expression
+          .findNodes(NodeKind.PARAMETER)
+          .forEach(
+              parameter ->
+                  indexes.add(ParameterMapper.parseNumber(parameter.getTokens().get(0)) - 1));
+    }
+    return List.copyOf(indexes);
   }
 
-  private static boolean callsUnknownFunction(TokenRange tokens) {
-    return tokens.containsIndex(
-        index ->
-            StatementTraits.isUnknownCall(tokens, index)
-                && !tokens.get(index).isAnyWord(DEFAULT_FUNCTIONS)
-                && !tokens.get(index).isAnyWord(CLOCK_FUNCTIONS));
+  /**
+   * Returns whether {@code node} can read more of its transaction or session than the start time.
+   */
+  private static boolean mayReadTransaction(Node node) {
+    return switch (Calls.getDependency(node)) {
+      case NONE ->
+          Calls.isCall(node)
+              ? node.getName().equals("current_setting") || Calls.returnsSet(node)
+              : SYSTEM_COLUMNS.contains(node.getName());
+      case CLOCK -> node.getName().equals("age");
+      case VOLATILE -> !Calls.isValueGenerator(node);
+      case SERVER, STORAGE -> true;
+    };
   }
 
-  private static boolean isClockToken(Token token) {
-    return token.isIdentifier()
-        ? CLOCK_FUNCTIONS.contains(token.value())
-        : NOW_INPUT.matcher(token.value()).find();
+  private static boolean readsStartTime(Node node) {
+    return Calls.isCall(node)
+        ? CLOCK_FUNCTIONS.contains(node.getName())
+        : node.getChildren().isEmpty()
+            && !node.hasKind(NodeKind.COLUMN)
+            && NOW_INPUT
+                .matcher(
+                    node.hasKind(NodeKind.STRING) ? Expressions.getValue(node) : node.toString())
+                .find();
   }
 
   /** Returns whether PostgreSQL could read {@code parameter} as the timestamp input "now". */

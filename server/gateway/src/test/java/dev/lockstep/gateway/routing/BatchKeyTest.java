@@ -7,7 +7,7 @@ import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableDefinition;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.sql.Parameter;
-import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.wire.link.Access;
 import java.util.List;
 import java.util.Map;
@@ -106,7 +106,9 @@ class BatchKeyTest {
     Access access =
         sql.contains("UPDATE") || sql.contains("CONFLICT") ? Access.WRITE : Access.APPEND;
 
-    assertThat(BatchKey.analyzeWrite(TokenRange.tokenize(sql), access, List.of(table)) != null)
+    assertThat(
+            BatchKey.analyzeWrite(ParsedQuery.parseQuery(sql).tree(), access, List.of(table))
+                != null)
         .isEqualTo(expected);
   }
 
@@ -121,6 +123,6 @@ class BatchKeyTest {
   }
 
   private static BatchKey analyzeWrite(String sql) {
-    return BatchKey.analyzeWrite(TokenRange.tokenize(sql), Access.WRITE, List.of(TABLE));
+    return BatchKey.analyzeWrite(ParsedQuery.parseQuery(sql).tree(), Access.WRITE, List.of(TABLE));
   }
 }

@@ -2,7 +2,7 @@ package dev.lockstep.gateway.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.query.ParsedQuery;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,7 +27,7 @@ class StatementTraitsTest {
   }
 
   private static StatementTraits scanUpdate(String expression) {
-    return StatementTraits.scanTokens(
-        TokenRange.tokenize("UPDATE items SET amount = " + expression));
+    return StatementTraits.analyzeQuery(
+        ParsedQuery.parseQuery("UPDATE items SET amount = " + expression));
   }
 }

@@ -37,7 +37,7 @@ final class InsertMerger {
     maxWriteCount =
         Math.min(
             MAX_MERGED_ROWS / insert.rows().size(),
-            MAX_MERGED_VALUES_LENGTH / insert.source().getText().length());
+            MAX_MERGED_VALUES_LENGTH / insert.query().getTokens().getText().length());
     String commandTag = formatCommandTag(insert.rows().size());
     singleResult =
         List.of(Message.encode(BackendType.COMMAND_COMPLETE, body -> body.writeString(commandTag)));
@@ -47,10 +47,10 @@ final class InsertMerger {
   static @Nullable InsertMerger analyzeTemplate(StatementTemplate template) {
     try {
       InsertStatement insert = InsertStatement.parseInsert(TokenRange.tokenize(template.sql()));
-      return insert.suffix().isEmpty()
+      return insert.getSuffix().isEmpty()
               && !insert.rows().isEmpty()
-              && insert.source().get(0).isWord("values")
-              && ParameterMapper.countParameters(insert.columns()) == 0
+              && !insert.rows().getFirst().isEmpty()
+              && ParameterMapper.countParameters(insert.getColumnList()) == 0
           ? new InsertMerger(template, insert)
           : null;
     } catch (SqlException notAnInsert) {
@@ -82,9 +82,9 @@ final class InsertMerger {
   }
 
   private StatementTemplate buildTemplate(int writeCount) {
-    StringBuilder sql = new StringBuilder(insert.tokens().getText());
+    StringBuilder sql = new StringBuilder(insert.node().toString());
     List<Integer> types = new ArrayList<>(template.parameterTypes());
-    TokenRange rows = insert.source().sliceFrom(1);
+    TokenRange rows = insert.query().getTokens().sliceFrom(1);
     for (int index = 1; index < writeCount; index++) {
       SqlEditor editor = new SqlEditor(rows);
       for (Token token : rows.asList()) {

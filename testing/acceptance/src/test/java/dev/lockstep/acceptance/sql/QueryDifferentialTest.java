@@ -34,7 +34,14 @@ class QueryDifferentialTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"queries.sql", "writes.sql", "evaluation.sql"})
+  @ValueSource(
+      strings = {
+        "queries.sql",
+        "writes.sql",
+        "evaluation.sql",
+        "syntax.sql",
+        "statement-values.sql"
+      })
   void runsScript(String resourceName) throws Exception {
     try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
       session.compareScript(resourceName);

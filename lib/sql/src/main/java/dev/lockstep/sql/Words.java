@@ -1,4 +1,4 @@
-package dev.lockstep.sql.query;
+package dev.lockstep.sql;
 
 import java.util.Set;
 

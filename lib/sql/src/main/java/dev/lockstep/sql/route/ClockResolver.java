@@ -1,0 +1,120 @@
+package dev.lockstep.sql.route;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.ParameterMapper;
+import dev.lockstep.sql.SqlEditor;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.key.KeyCodec;
+import dev.lockstep.sql.key.KeyTypes;
+import dev.lockstep.sql.query.ClockFunctions;
+import dev.lockstep.sql.query.InsertStatement;
+import dev.lockstep.sql.query.ResolvedQuery;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Routes a statement after replacing the clock functions in it, and in the column defaults that it
+ * uses, by the gateway's start times. All shards of a transaction then see one value.
+ */
+final class ClockResolver implements RouteResolver {
+  private final int parameterCount;
+  private final boolean readsStatementTime;
+  private final RouteResolver resolver;
+
+  private ClockResolver(int parameterCount, boolean readsStatementTime, RouteResolver resolver) {
+    this.parameterCount = parameterCount;
+    this.readsStatementTime = readsStatementTime;
+    this.resolver = resolver;
+  }
+
+  /**
+   * Returns empty if {@code query} does not read the clock.
+   *
+   * @param planner plans the rewritten statement
+   */
+  static Optional<RouteResolver> bindClock(
+      ResolvedQuery query, Function<TokenRange, RouteResolver> planner) {
+    int count = ParameterMapper.countParameters(query.syntax().tokens());
+    SqlEditor editor =
+        replaceClock(query, new ClockFunctions("$" + (count + 1), "$" + (count + 2)));
+    if (!editor.hasEdits()) {
+      return Optional.empty();
+    } else if (count + 2 > ParameterMapper.MAX_PARAMETER_COUNT) {
+      return Optional.of(
+          (parameters, context) ->
+              planner
+                  .apply(replaceClock(query, createConstants(context)).renderTokens())
+                  .resolveRoute(parameters, context));
+    }
+    TokenRange tokens = editor.renderTokens();
+    return Optional.of(
+        new ClockResolver(
+            count, ParameterMapper.countParameters(tokens) == count + 2, planner.apply(tokens)));
+  }
+
+  /** Returns the start times as string constants. */
+  static ClockFunctions createConstants(RoutingContext context) {
+    return new ClockFunctions(
+        formatConstant(context.getTransactionTime()), formatConstant(context.getStatementTime()));
+  }
+
+  private static String formatConstant(Instant time) {
+    return Sql.quoteLiteral(time.truncatedTo(ChronoUnit.MICROS).toString());
+  }
+
+  private static SqlEditor replaceClock(ResolvedQuery query, ClockFunctions clock) {
+    SqlEditor editor = new SqlEditor(query.syntax().tokens());
+    clock.replaceCalls(query.syntax().tree(), editor);
+    for (ResolvedQuery.Source source : query.sources()) {
+      if (source.reference().writeTarget()) {
+        replaceDefaults(source, source.relation().renderClockDefaults(clock), editor);
+      }
+    }
+    return editor;
+  }
+
+  private static void replaceDefaults(
+      ResolvedQuery.Source target, Map<String, String> defaults, SqlEditor editor) {
+    Node write = target.reference().block().node();
+    if (write.hasKind(NodeKind.INSERT)) {
+      InsertStatement insert = InsertStatement.fromNode(write);
+      if (!insert.rows().isEmpty()) {
+        new InsertDefaults(new InsertTarget(insert, target.relation()))
+            .expandDefaults(defaults, editor);
+      }
+    }
+    target
+        .reference()
+        .block()
+        .findAssignedValues()
+        .forEach(
+            (column, value) -> {
+              String expression = defaults.get(column);
+              if (expression != null && value.hasKind(NodeKind.DEFAULT)) {
+                editor.replaceTokens(value.getTokens(), "(" + expression + ")");
+              }
+            });
+  }
+
+  @Override
+  public Route resolveRoute(List<Parameter> parameters, RoutingContext context) {
+    List<Parameter> extended = new ArrayList<>(parameters.subList(0, parameterCount));
+    extended.add(encodeTime(context.getTransactionTime()));
+    if (readsStatementTime) {
+      extended.add(encodeTime(context.getStatementTime()));
+    }
+    return resolver.resolveRoute(extended, context);
+  }
+
+  private static Parameter encodeTime(Instant time) {
+    return new Parameter(KeyTypes.TIMESTAMPTZ_OID, true, KeyCodec.encodeTimestamp(time));
+  }
+}
