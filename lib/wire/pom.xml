@@ -20,5 +20,9 @@
       <artifactId>lockstep-sql</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.ongres.scram</groupId>
+      <artifactId>scram-client</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -64,10 +64,13 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    System.setOut(new EscapingPrintStream(System.out, false));
+    System.setErr(new EscapingPrintStream(System.err, true));
     System.exit(
         createCommandLine(arguments.length == 0 ? "" : arguments[0])
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setExpandAtFiles(false)
+            .setColorScheme(CommandLine.Help.defaultColorScheme(CommandLine.Help.Ansi.OFF))
             .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command))
             .execute(arguments));
   }

@@ -1,18 +1,16 @@
 package dev.lockstep.wire;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
 
+import com.ongres.scram.common.ScramFunctions;
+import com.ongres.scram.common.StringPreparation;
 import dev.lockstep.core.SqlState;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Base64;
-import javax.crypto.Mac;
-import javax.crypto.SecretKeyFactory;
-import javax.crypto.spec.PBEKeySpec;
-import javax.crypto.spec.SecretKeySpec;
 
-/** The keys that SCRAM-SHA-256 derives from one password (RFC 5802), for both peers. Immutable. */
+/** The keys that SCRAM-SHA-256 derives from one password (RFC 5802), for a server. Immutable. */
 public final class ScramKeys {
   public static final String MECHANISM = "SCRAM-SHA-256";
 
@@ -29,16 +27,15 @@ public final class ScramKeys {
   private final byte[] serverKey;
 
   public ScramKeys(String password, byte[] salt, int iterationCount) {
-    try {
-      byte[] saltedPassword =
-          SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
-              .generateSecret(new PBEKeySpec(password.toCharArray(), salt, iterationCount, 256))
-              .getEncoded();
-      clientKey = computeHmac(saltedPassword, "Client Key");
-      serverKey = computeHmac(saltedPassword, "Server Key");
-    } catch (GeneralSecurityException failure) {
-      throw new IllegalStateException("PBKDF2WithHmacSHA256 is unavailable", failure);
-    }
+    byte[] saltedPassword =
+        ScramFunctions.saltedPassword(
+            SCRAM_SHA_256,
+            StringPreparation.POSTGRESQL_PREPARATION,
+            password.toCharArray(),
+            salt,
+            iterationCount);
+    clientKey = ScramFunctions.clientKey(SCRAM_SHA_256, saltedPassword);
+    serverKey = ScramFunctions.serverKey(SCRAM_SHA_256, saltedPassword);
   }
 
   /** Returns a verifier of {@code password} with a random salt, in the format of pg_authid. */
@@ -76,16 +73,17 @@ public final class ScramKeys {
 
   /** Returns the ClientProof in Base64. */
   public String computeClientProof(String authenticationMessage) {
-    byte[] proof = computeHmac(computeSha256(clientKey), authenticationMessage);
-    for (int index = 0; index < proof.length; index++) {
-      proof[index] ^= clientKey[index];
-    }
-    return Base64.getEncoder().encodeToString(proof);
+    byte[] signature =
+        ScramFunctions.clientSignature(
+            SCRAM_SHA_256, computeSha256(clientKey), authenticationMessage);
+    return Base64.getEncoder().encodeToString(ScramFunctions.clientProof(clientKey, signature));
   }
 
   /** Returns the ServerSignature in Base64. */
   public String computeServerSignature(String authenticationMessage) {
-    return Base64.getEncoder().encodeToString(computeHmac(serverKey, authenticationMessage));
+    return Base64.getEncoder()
+        .encodeToString(
+            ScramFunctions.serverSignature(SCRAM_SHA_256, serverKey, authenticationMessage));
   }
 
   public static byte[] computeSha256(byte[] input) {
@@ -93,16 +91,6 @@ public final class ScramKeys {
       return MessageDigest.getInstance("SHA-256").digest(input);
     } catch (GeneralSecurityException failure) {
       throw new IllegalStateException("SHA-256 is unavailable", failure);
-    }
-  }
-
-  private static byte[] computeHmac(byte[] key, String message) {
-    try {
-      Mac mac = Mac.getInstance("HmacSHA256");
-      mac.init(new SecretKeySpec(key, "HmacSHA256"));
-      return mac.doFinal(message.getBytes(UTF_8));
-    } catch (GeneralSecurityException failure) {
-      throw new IllegalStateException("HmacSHA256 is unavailable", failure);
     }
   }
 }

@@ -1,6 +1,11 @@
 package dev.lockstep.cli.change;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.lockstep.client.ChangeStatus;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintStream;
 import java.time.Duration;
 import picocli.CommandLine.Help.Ansi;
 
@@ -15,6 +20,10 @@ public final class ProgressDisplay implements AutoCloseable {
   private static final String DISABLE_WRAP = "\033[?7l";
   private static final String ENABLE_WRAP = "\033[?7h";
 
+  /** Receives only constants, because {@code System.err} escapes control sequences. */
+  private static final PrintStream TERMINAL =
+      new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8);
+
   private final boolean terminal = Ansi.AUTO.enabled();
   private String lastStage = "";
   private long lastLineNanos;
@@ -25,7 +34,9 @@ public final class ProgressDisplay implements AutoCloseable {
     if (terminal) {
       int filledWidth = Math.clamp((long) (status.percent() * BAR_WIDTH / 100), 0, BAR_WIDTH);
       String bar = "[" + "#".repeat(filledWidth) + "-".repeat(BAR_WIDTH - filledWidth) + "] ";
-      System.err.print(ERASE_LINE + DISABLE_WRAP + bar + text + ENABLE_WRAP);
+      TERMINAL.print(ERASE_LINE + DISABLE_WRAP);
+      System.err.print(bar + text.replace('\n', ' '));
+      TERMINAL.print(ENABLE_WRAP);
     } else if (!stage.equals(lastStage)
         || System.nanoTime() - lastLineNanos >= LINE_INTERVAL_NANOS) {
       System.err.println(text);
@@ -37,7 +48,7 @@ public final class ProgressDisplay implements AutoCloseable {
   @Override
   public void close() {
     if (terminal) {
-      System.err.print(ERASE_LINE);
+      TERMINAL.print(ERASE_LINE);
     }
   }
 }

@@ -22,17 +22,20 @@ import dev.lockstep.wire.Sockets;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 
 /** Takes client connections through TLS negotiation, cancel requests and login. Thread-safe. */
@@ -44,7 +47,17 @@ public final class ClientServer implements SocketListener.Handler {
 
   private static final int READ_BUFFER_BYTES = 4 << 10;
   private static final int MAX_STARTUP_PACKET_BYTES = 10_000;
+
+  /**
+   * libpq can have only 8 KiB of buffer free for a read. The rest of a larger record stays in its
+   * TLS library, while the client waits for the socket to become readable.
+   */
+  private static final int MAX_TLS_RECORD_BYTES = 8 << 10;
+
   private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final Set<InetAddress> LOOPBACK_ADDRESSES =
+      Set.of(InetAddress.ofLiteral("127.0.0.1"), InetAddress.ofLiteral("::1"));
 
   private final GatewayServices services;
   private final SSLContext sslContext;
@@ -95,13 +108,19 @@ public final class ClientServer implements SocketListener.Handler {
         int code = packet.readInt();
         if (code == FrontendType.SSL_REQUEST_CODE && !(socket instanceof SSLSocket)) {
           socket.getOutputStream().write('S');
-          socket = Sockets.acceptTls(socket, sslContext, false);
+          socket = startTls(socket);
         } else if (code == FrontendType.GSS_REQUEST_CODE) {
           socket.getOutputStream().write('N');
         } else if (code == FrontendType.CANCEL_REQUEST_CODE) {
           Optional.ofNullable(cancellations.get(packet.readLong()))
               .ifPresent(Cancellation::requestCancel);
           return;
+        } else if (!(socket instanceof SSLSocket) && !isLoopbackPeer(socket)) {
+          throw new SqlException(
+              SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+              "the connection from %s must use TLS"
+                  .formatted(socket.getInetAddress().getHostAddress()),
+              "Connect with sslmode=verify-full and the cluster's ca.crt as sslrootcert.");
         } else {
           serveClient(socket, code, packet, loginListener);
           return;
@@ -115,6 +134,19 @@ public final class ClientServer implements SocketListener.Handler {
               .toMessage(BackendType.ERROR_RESPONSE));
       writer.flush();
     }
+  }
+
+  private SSLSocket startTls(Socket socket) throws IOException {
+    SSLSocket tls = Sockets.acceptTls(socket, sslContext, false);
+    SSLParameters parameters = tls.getSSLParameters();
+    parameters.setMaximumPacketSize(MAX_TLS_RECORD_BYTES);
+    tls.setSSLParameters(parameters);
+    return tls;
+  }
+
+  /** Accepts 127.0.0.1 and ::1, like PostgreSQL's default rules. */
+  private static boolean isLoopbackPeer(Socket socket) {
+    return LOOPBACK_ADDRESSES.contains(socket.getInetAddress());
   }
 
   /**

@@ -2,6 +2,9 @@ package dev.lockstep.shard.backend;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.ongres.scram.client.ScramClient;
+import com.ongres.scram.common.StringPreparation;
+import com.ongres.scram.common.exception.ScramException;
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.wire.BackendType;
 import dev.lockstep.wire.FrontendType;
@@ -21,7 +24,7 @@ import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.sql.SQLException;
-import java.util.Base64;
+import java.util.List;
 import java.util.Properties;
 import javax.net.ssl.SSLSocket;
 import org.postgresql.jdbc.SslMode;
@@ -141,23 +144,28 @@ final class BackendStartup {
 
   private static void exchangeScram(String password, MessageReader reader, MessageWriter writer)
       throws IOException {
-    String clientFirst = "n=,r=" + ScramKeys.generateNonce();
+    if (password.isEmpty()) {
+      throw new ProtocolException("PostgreSQL requires a password, and the login has none");
+    }
+    ScramClient client =
+        ScramClient.builder()
+            .advertisedMechanisms(List.of(ScramKeys.MECHANISM))
+            .username("*")
+            .password(password.toCharArray())
+            .stringPreparation(StringPreparation.POSTGRESQL_PREPARATION)
+            .build();
     writer.beginMessage(FrontendType.SASL_RESPONSE).writeString(ScramKeys.MECHANISM);
-    writer.writeValue(("n,," + clientFirst).getBytes(UTF_8)).endMessage();
+    writer.writeValue(client.clientFirstMessage().toString().getBytes(UTF_8)).endMessage();
     writer.flush();
-    String serverFirst = readSaslData(reader);
-    ScramKeys keys =
-        new ScramKeys(
-            password,
-            Base64.getDecoder().decode(ScramKeys.getAttribute(serverFirst, 's')),
-            Integer.parseInt(ScramKeys.getAttribute(serverFirst, 'i')));
-    String clientFinal = "c=biws,r=" + ScramKeys.getAttribute(serverFirst, 'r');
-    String transcript = String.join(",", clientFirst, serverFirst, clientFinal);
-    String response = clientFinal + ",p=" + keys.computeClientProof(transcript);
-    writer.writeMessage(new Message(FrontendType.SASL_RESPONSE, response.getBytes(UTF_8)));
-    writer.flush();
-    if (!readSaslData(reader).equals("v=" + keys.computeServerSignature(transcript))) {
-      throw new ProtocolException("invalid SCRAM server signature");
+    try {
+      client.serverFirstMessage(readSaslData(reader));
+      writer.writeMessage(
+          new Message(
+              FrontendType.SASL_RESPONSE, client.clientFinalMessage().toString().getBytes(UTF_8)));
+      writer.flush();
+      client.serverFinalMessage(readSaslData(reader));
+    } catch (ScramException failure) {
+      throw new IOException("the SCRAM exchange failed: " + failure.getMessage(), failure);
     }
   }
 
