@@ -6,6 +6,7 @@ import dev.lockstep.client.ShardMethods;
 import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.NodeRole;
+import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.core.metadata.Query;
@@ -15,7 +16,6 @@ import dev.lockstep.postgres.server.PostgresRole;
 import dev.lockstep.rpc.Credentials;
 import dev.lockstep.rpc.NodeHealth;
 import dev.lockstep.rpc.NodeRelocation;
-import dev.lockstep.rpc.Passwords;
 import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcException;
 import java.io.IOException;
@@ -25,6 +25,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -99,13 +100,12 @@ public record ClusterConnection(
 
   /** Returns the operator's login at each gateway. */
   public List<SqlEndpoint> getOperatorEndpoints() {
-    return getGatewayEndpoints(Passwords.OPERATOR_LOGIN, credentials.getPasswords().operator());
+    return getGatewayEndpoints(ClientLogin.OPERATOR);
   }
 
   /** Returns the application's login at each gateway. */
   public List<SqlEndpoint> getApplicationEndpoints() {
-    return getGatewayEndpoints(
-        Passwords.APPLICATION_LOGIN, credentials.getPasswords().application());
+    return getGatewayEndpoints(ClientLogin.APPLICATION);
   }
 
   /** Connects to the primary of a shard, supervised or external, as the agent's role. */
@@ -179,14 +179,24 @@ public record ClusterConnection(
         node.getPostgresPort(shardId),
         PostgresRole.AGENT.getRoleName(),
         credentials.getPasswords().postgresAgent(),
-        credentials.getCaCertificateFile());
+        getTlsParameters());
   }
 
-  private List<SqlEndpoint> getGatewayEndpoints(String user, String password) {
-    Path caFile = credentials.getCaCertificateFile();
+  /** Returns {@code login} at each gateway. */
+  public List<SqlEndpoint> getGatewayEndpoints(ClientLogin login) {
+    String user = login.getName();
+    String password = credentials.getPasswords().getLoginPassword(login);
+
     return config().getNodes(NodeRole.GATEWAY).stream()
-        .map(node -> new SqlEndpoint(node.host(), node.getSqlPort(), user, password, caFile))
+        .map(
+            node ->
+                new SqlEndpoint(node.host(), node.getSqlPort(), user, password, getTlsParameters()))
         .toList();
+  }
+
+  private Map<String, String> getTlsParameters() {
+    return Map.of(
+        "sslmode", "verify-full", "sslrootcert", credentials.getCaCertificateFile().toString());
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.lockstep.cluster;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.Parallel;
+import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.failover.Election;
 import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.core.metadata.PlacementCommand.ElectionResult;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterStatus(
     List<String> gateways,
     List<String> applicationGateways,
+    List<String> readerGateways,
     List<String> dashboards,
     List<Node> nodes,
     List<Shard> shards) {
@@ -67,6 +69,7 @@ public record ClusterStatus(
     return new ClusterStatus(
         formatUrls(connection.getOperatorEndpoints(), includePasswords),
         formatUrls(connection.getApplicationEndpoints(), includePasswords),
+        formatUrls(connection.getGatewayEndpoints(ClientLogin.READER), includePasswords),
         connection.getDashboardUrls(),
         nodes,
         readShards(connection, nodes, includePasswords));

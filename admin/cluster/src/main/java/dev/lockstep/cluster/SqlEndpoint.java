@@ -2,14 +2,19 @@ package dev.lockstep.cluster;
 
 import dev.lockstep.postgres.ConnectionSource;
 import dev.lockstep.postgres.server.PostgresLogin;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 
-/** A login at a gateway or at a shard's PostgreSQL, over verified TLS. */
+/**
+ * A login at a gateway or at a shard's PostgreSQL, over verified TLS.
+ *
+ * @param tlsParameters the libpq parameters whose names start with "ssl"
+ */
 public record SqlEndpoint(
-    String host, int port, String user, String password, Path caCertificateFile)
+    String host, int port, String user, String password, Map<String, String> tlsParameters)
     implements ConnectionSource {
   private static final String DATABASE = "lockstep";
 
@@ -29,32 +34,41 @@ public record SqlEndpoint(
   }
 
   private PostgresLogin toLogin() {
-    return new PostgresLogin(
-        host,
-        port,
-        DATABASE,
-        user,
-        password,
-        Map.of("sslmode", "verify-full", "sslrootcert", caCertificateFile.toString()),
-        "");
+    return new PostgresLogin(host, port, DATABASE, user, password, tlsParameters, "");
   }
 
-  /** Returns the libpq URL. */
+  /** Returns the libpq URL, which verifies the server unless that is on loopback. */
   public String formatUrl(boolean includePassword) {
     String login = includePassword ? user + ":" + password : user;
-    return "postgresql://" + login + "@" + host + ":" + port + "/" + DATABASE;
+    return "postgresql://"
+        + login
+        + "@"
+        + host
+        + ":"
+        + port
+        + "/"
+        + DATABASE
+        + (PostgresLogin.isLoopbackHost(host) ? "" : "?" + toLogin().formatTlsParameters());
   }
 
   /** Returns the environment variables that direct a libpq client here. */
   public Map<String, String> getLibpqEnvironment() {
-    return Map.of(
-        "PGHOST", host,
-        "PGPORT", Integer.toString(port),
-        "PGDATABASE", DATABASE,
-        "PGUSER", user,
-        "PGPASSWORD", password,
-        "PGSSLMODE", "verify-full",
-        "PGSSLROOTCERT", caCertificateFile.toString());
+    Map<String, String> environment =
+        new HashMap<>(
+            Map.of(
+                "PGHOST",
+                host,
+                "PGPORT",
+                Integer.toString(port),
+                "PGDATABASE",
+                DATABASE,
+                "PGUSER",
+                user,
+                "PGPASSWORD",
+                password));
+    tlsParameters.forEach(
+        (name, value) -> environment.put("PG" + name.toUpperCase(Locale.ROOT), value));
+    return environment;
   }
 
   @Override

@@ -1,10 +1,17 @@
 package dev.lockstep.rpc;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lockstep.core.ClientLogin;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+
 /**
  * The generated passwords of a cluster.
  *
- * @param operator of the gateway and dashboard login {@link #OPERATOR_LOGIN}
- * @param application of the gateway login {@link #APPLICATION_LOGIN}
+ * @param operator of the gateway and dashboard login
+ * @param application of the gateway login
  */
 public record Passwords(
     int formatVersion,
@@ -15,8 +22,27 @@ public record Passwords(
     String postgresAgent,
     String postgresApplication) {
   public static final int FORMAT_VERSION = 1;
-  public static final String OPERATOR_LOGIN = "operator";
-  public static final String APPLICATION_LOGIN = "application";
+
+  public String getLoginPassword(ClientLogin login) {
+    return switch (login) {
+      case OPERATOR -> operator;
+      case APPLICATION -> application;
+      case READER -> deriveReaderPassword();
+    };
+  }
+
+  /** The files of release 0.1.0 have no password for the reader, so it is a hash of another. */
+  private String deriveReaderPassword() {
+    try {
+      return HexFormat.of()
+          .formatHex(
+              MessageDigest.getInstance("SHA-256").digest(("reader:" + operator).getBytes(UTF_8)),
+              0,
+              16);
+    } catch (GeneralSecurityException failure) {
+      throw new IllegalStateException("SHA-256 is unavailable", failure);
+    }
+  }
 
   @Override
   public String toString() {

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.lockstep.rpc.Passwords;
+import dev.lockstep.core.ClientLogin;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Optional;
@@ -29,7 +29,7 @@ final class LoginSessions {
   /** Returns a new token if {@code user} and {@code password} are the operator's. */
   Optional<String> openSession(String user, String password) {
     if (!MessageDigest.isEqual(operatorPassword, password.getBytes(UTF_8))
-        || !user.equals(Passwords.OPERATOR_LOGIN)) {
+        || !user.equals(ClientLogin.OPERATOR.getName())) {
       return Optional.empty();
     }
     String token = UUID.randomUUID().toString();

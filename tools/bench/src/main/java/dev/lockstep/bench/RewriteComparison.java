@@ -140,7 +140,7 @@ public record RewriteComparison(
         replica.port(),
         PostgresRole.ADMIN.getRoleName(),
         cluster.credentials().getPasswords().postgresSuperuser(),
-        replica.caCertificateFile());
+        replica.tlsParameters());
   }
 
   /**

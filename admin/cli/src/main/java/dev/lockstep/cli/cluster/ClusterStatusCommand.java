@@ -33,6 +33,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
   private static void printText(ClusterStatus status) {
     status.gateways().forEach(url -> System.out.println("gateway         " + url));
     status.applicationGateways().forEach(url -> System.out.println("gateway         " + url));
+    status.readerGateways().forEach(url -> System.out.println("gateway         " + url));
     status.dashboards().forEach(url -> System.out.println("dashboard       " + url));
     for (ClusterStatus.Node node : status.nodes()) {
       System.out.printf(

@@ -1,14 +1,15 @@
 package dev.lockstep.postgres.external;
 
+import static dev.lockstep.postgres.server.PostgresLogin.encodeComponent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.server.PostgresLogin;
 import java.net.URLDecoder;
-import java.net.URLEncoder;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -26,14 +27,24 @@ import org.jspecify.annotations.Nullable;
  * One shard's PostgreSQL that Lockstep neither runs nor replicates.
  *
  * @param candidates the agent's login at each host that can become the primary
- * @param applicationUser the role under which gateways run client SQL
+ * @param applicationUser the role of the application login, and by default of the operator login
  * @param diskCapacityBytes the declared space for its databases and WAL, or 0
+ * @param otherRoles the roles of the operator and reader logins, where the URL names them
  */
 public record ExternalServer(
     List<PostgresLogin> candidates,
     String applicationUser,
     String applicationPassword,
-    @OptionalField long diskCapacityBytes) {
+    @OptionalField long diskCapacityBytes,
+    @OptionalField Map<ClientLogin, Role> otherRoles) {
+  /** The name and password of a role. */
+  public record Role(String user, String password) {
+    @Override
+    public String toString() {
+      return user;
+    }
+  }
+
   private static final Pattern SIZE = Pattern.compile("(?i)([1-9][0-9]{0,5})([MGT])i?B");
   private static final int DEFAULT_PORT = 5432;
   private static final Pattern URL =
@@ -42,7 +53,15 @@ public record ExternalServer(
       Pattern.compile("([\\w.-]+|\\[[\\p{XDigit}:.]+])(?::(\\d{1,5}))?");
   private static final List<String> PARAMETER_NAMES =
       List.of(
-          "application_user", "application_password", "sslmode", "sslrootcert", "disk_capacity");
+          "application_user",
+          "application_password",
+          "operator_user",
+          "operator_password",
+          "reader_user",
+          "reader_password",
+          "sslmode",
+          "sslrootcert",
+          "disk_capacity");
 
   /**
    * Parses a libpq URL. An error message never contains a part of it, which could be a password.
@@ -65,7 +84,7 @@ public record ExternalServer(
           "the parameter application_user must name a role other than the agent's");
     }
     long diskCapacityBytes = parseCapacity(parameters.remove("disk_capacity"));
-    parameters.putIfAbsent("sslmode", "prefer");
+    Map<ClientLogin, Role> otherRoles = removeOtherRoles(parameters, user);
     List<PostgresLogin> candidates = new ArrayList<>();
     for (String address : parts.group(3).split(",", -1)) {
       Matcher host = HOST.matcher(address);
@@ -79,10 +98,36 @@ public record ExternalServer(
               decodeComponent(parts.group(4)),
               user,
               decodeComponent(Objects.requireNonNullElse(parts.group(2), "")),
-              Map.copyOf(parameters),
+              addDefaultSslMode(parameters, host.group(1)),
               ""));
     }
-    return new ExternalServer(candidates, applicationUser, applicationPassword, diskCapacityBytes);
+    return new ExternalServer(
+        candidates, applicationUser, applicationPassword, diskCapacityBytes, otherRoles);
+  }
+
+  private static Map<ClientLogin, Role> removeOtherRoles(
+      Map<String, String> parameters, String agentUser) {
+    Map<ClientLogin, Role> roles = new HashMap<>();
+    for (ClientLogin login : List.of(ClientLogin.OPERATOR, ClientLogin.READER)) {
+      String user = parameters.remove(login.getName() + "_user");
+      String password = parameters.remove(login.getName() + "_password");
+      if (user != null && !user.equals(agentUser)) {
+        roles.put(login, new Role(user, Objects.requireNonNullElse(password, "")));
+      } else if (user != null || password != null) {
+        throw new IllegalArgumentException(
+            "the parameter %s_user must name a role other than the agent's"
+                .formatted(login.getName()));
+      }
+    }
+    return roles;
+  }
+
+  private static Map<String, String> addDefaultSslMode(
+      Map<String, String> parameters, String host) {
+    Map<String, String> tlsProperties = new HashMap<>(parameters);
+    tlsProperties.putIfAbsent(
+        "sslmode", PostgresLogin.isLoopbackHost(host) ? "prefer" : "verify-full");
+    return Map.copyOf(tlsProperties);
   }
 
   private static long parseCapacity(@Nullable String text) {
@@ -154,29 +199,42 @@ public record ExternalServer(
   /** Returns the libpq URL of the agent's login. */
   public String formatUrl(boolean includePassword) {
     PostgresLogin login = candidates.getFirst();
-    return "postgresql://%s%s@%s/%s?target_session_attrs=primary"
+    return "postgresql://%s%s@%s/%s?%s&target_session_attrs=primary"
         .formatted(
             encodeComponent(login.user()),
             includePassword ? ":" + encodeComponent(login.password()) : "",
             candidates.stream()
                 .map(candidate -> candidate.host() + ":" + candidate.port())
                 .collect(Collectors.joining(",")),
-            encodeComponent(login.database()));
+            encodeComponent(login.database()),
+            candidates.stream()
+                .filter(candidate -> !PostgresLogin.isLoopbackHost(candidate.host()))
+                .findFirst()
+                .orElse(login)
+                .formatTlsParameters());
   }
 
-  private static String encodeComponent(String text) {
-    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
-  }
-
-  public PostgresLogin getApplicationLogin(PostgresLogin agentLogin) {
-    return new PostgresLogin(
-        agentLogin.host(),
-        agentLogin.port(),
-        agentLogin.database(),
-        applicationUser,
-        applicationPassword,
-        agentLogin.tlsProperties(),
-        "");
+  /** Returns the logins of client SQL at the host of {@code agentLogin}. */
+  public Map<ClientLogin, PostgresLogin> getClientLogins(
+      PostgresLogin agentLogin, String connectScript) {
+    Map<ClientLogin, Role> roles = new HashMap<>(otherRoles);
+    Role application = new Role(applicationUser, applicationPassword);
+    roles.put(ClientLogin.APPLICATION, application);
+    roles.putIfAbsent(ClientLogin.OPERATOR, application);
+    Map<ClientLogin, PostgresLogin> logins = new HashMap<>();
+    roles.forEach(
+        (login, role) ->
+            logins.put(
+                login,
+                new PostgresLogin(
+                    agentLogin.host(),
+                    agentLogin.port(),
+                    agentLogin.database(),
+                    role.user(),
+                    role.password(),
+                    agentLogin.tlsProperties(),
+                    connectScript)));
+    return logins;
   }
 
   @Override

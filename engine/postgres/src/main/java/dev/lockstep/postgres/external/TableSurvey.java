@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What one external server holds of a table that is to be adopted.
@@ -100,7 +101,9 @@ public record TableSurvey(
   public static TableSurvey surveyTable(
       ExternalServer server, Attachment attachment, TableDdl table) throws SQLException {
     PostgresLogin login = server.findPrimary();
-    server.getApplicationLogin(login).openConnection().close();
+    for (PostgresLogin clientLogin : Set.copyOf(server.getClientLogins(login, "").values())) {
+      clientLogin.openConnection().close();
+    }
     try (Connection connection = login.openConnection()) {
       Jdbc.execute(connection, "SET default_transaction_read_only = on; SET lock_timeout = '10s'");
       attachment.isInstalled(connection);

@@ -12,6 +12,8 @@ final class BootstrapScript {
   private static final String STATEMENTS =
       """
       CREATE ROLE lockstep_app LOGIN
+      CREATE ROLE operator
+      CREATE ROLE reader
       CREATE ROLE lockstep_agent LOGIN IN ROLE lockstep_app, pg_monitor, pg_signal_backend, pg_checkpoint
       CREATE ROLE lockstep_replication LOGIN REPLICATION
       ALTER ROLE lockstep_agent SET deadlock_timeout = '20ms'

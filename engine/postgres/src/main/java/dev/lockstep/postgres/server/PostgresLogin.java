@@ -8,8 +8,11 @@ import java.net.URLEncoder;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * One role's login to a shard's database.
@@ -38,6 +41,25 @@ public record PostgresLogin(
 
   public PostgresLogin withConnectScript(String script) {
     return new PostgresLogin(host, port, database, user, password, tlsProperties, script);
+  }
+
+  public static boolean isLoopbackHost(String host) {
+    return List.of("localhost", "127.0.0.1", "[::1]").contains(host);
+  }
+
+  /** Percent-encodes one component of a libpq URL. */
+  public static String encodeComponent(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+
+  /** Returns the TLS properties as the query of a libpq URL. */
+  public String formatTlsParameters() {
+    return new TreeMap<>(tlsProperties)
+        .entrySet().stream()
+            .map(
+                entry ->
+                    entry.getKey() + "=" + encodeComponent(entry.getValue()).replace("%2F", "/"))
+            .collect(Collectors.joining("&"));
   }
 
   /** Returns the JDBC URL, without credentials. */

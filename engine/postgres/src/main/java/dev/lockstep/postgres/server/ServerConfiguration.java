@@ -20,7 +20,7 @@ final class ServerConfiguration {
   private static final String PASSWORD_FILE = "pgpass";
   private static final String ACCESS_RULES =
       """
-      host lockstep lockstep_admin,lockstep_agent,lockstep_app,lockstep_routine 127.0.0.1/32 scram-sha-256
+      host lockstep lockstep_admin,lockstep_agent,lockstep_app,lockstep_procedure,operator,application,reader 127.0.0.1/32 scram-sha-256
       hostssl lockstep,replication lockstep_replication all scram-sha-256 clientcert=verify-ca
       hostssl lockstep lockstep_agent all scram-sha-256
       """;

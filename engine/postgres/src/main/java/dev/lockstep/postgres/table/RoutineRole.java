@@ -1,10 +1,8 @@
 package dev.lockstep.postgres.table;
 
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.postgres.server.PostgresLogin;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Map;
 
 /**
  * The role under which a Lockstep server runs all SQL that no gateway has routed. It owns the
@@ -15,6 +13,9 @@ import java.util.Map;
  */
 public final class RoutineRole {
   public static final String NAME = "lockstep_routine";
+
+  /** The login of code that commits. No other role may execute a procedure that commits. */
+  public static final String COMMITTING_LOGIN = "lockstep_procedure";
 
   /** PL/pgSQL with an inline handler that is SECURITY DEFINER for this role. */
   public static final String BLOCK_LANGUAGE = "lockstep_plpgsql";
@@ -37,16 +38,10 @@ public final class RoutineRole {
    */
   private static final String CREATE_ROLES =
       """
-      DO $$ BEGIN
-        EXECUTE format('CREATE ROLE lockstep_routine ROLE lockstep_app LOGIN PASSWORD %L',
-          (SELECT rolpassword FROM pg_authid WHERE rolname = 'lockstep_app'));
-      END $$;
+      CREATE ROLE lockstep_routine ROLE lockstep_app;
       CREATE ROLE lockstep_library IN ROLE lockstep_routine;
       ALTER DEFAULT PRIVILEGES FOR ROLE lockstep_library GRANT ALL ON TABLES TO lockstep_routine;
       ALTER DEFAULT PRIVILEGES FOR ROLE lockstep_library GRANT ALL ON SEQUENCES TO lockstep_routine;
-      GRANT USAGE, CREATE ON SCHEMA public TO lockstep_routine;
-      ALTER ROLE lockstep_app SET lo_compat_privileges = on;
-      ALTER ROLE lockstep_routine SET lo_compat_privileges = on;
       CREATE SCHEMA lockstep_isolation;
       """;
 
@@ -79,7 +74,7 @@ public final class RoutineRole {
    */
   private static final String CREATE_EVENT_TRIGGER =
       """
-      CREATE FUNCTION lockstep_isolation.isolate_routines() RETURNS event_trigger
+      CREATE OR REPLACE FUNCTION lockstep_isolation.isolate_routines() RETURNS event_trigger
       LANGUAGE plpgsql SECURITY DEFINER
       SET search_path = pg_catalog, pg_temp SET session_replication_role = replica SET jit = off AS $$
       DECLARE
@@ -102,14 +97,15 @@ public final class RoutineRole {
           SELECT p.oid::regprocedure AS signature, target.* FROM pg_proc p
           JOIN pg_language l ON l.oid = prolang JOIN pg_namespace n ON n.oid = pronamespace,
           LATERAL (SELECT p.oid NOT IN (TABLE lockstep_isolation.committing_procedure) AS is_definer,
-            CASE WHEN pg_has_role('lockstep_app', proowner, 'MEMBER') THEN 'lockstep_routine'::regrole
+            CASE WHEN pg_has_role('operator', proowner, 'MEMBER') THEN 'lockstep_routine'::regrole
               ELSE 'lockstep_library'::regrole END AS owner) target
           WHERE p.oid >= 16384 AND prokind IN ('f', 'p') AND prorettype <> 'event_trigger'::regtype
             AND (prosecdef, proowner) <> (target.is_definer, target.owner)
             AND NOT (lanname IN ('c', 'internal') AND provolatile = 'i')
             AND concat(probin) !~ '/(pageinspect|pg_prewarm|pg_repack|pg_stat_statements|pg_surgery|pgrowlocks)$'
-            AND has_function_privilege('lockstep_app', p.oid, 'EXECUTE')
-            AND has_schema_privilege('lockstep_app', n.oid, 'USAGE')
+            AND (has_function_privilege('operator', p.oid, 'EXECUTE')
+              OR has_function_privilege('lockstep_procedure', p.oid, 'EXECUTE'))
+            AND has_schema_privilege('operator', n.oid, 'USAGE')
             AND NOT (proowner = 'lockstep_agent'::regrole AND nspname ~ '^(lockstep|pg_temp)')
         LOOP
           -- Without the REVOKE, clients could use the owner's privilege through query_to_xml.
@@ -117,17 +113,57 @@ public final class RoutineRole {
               || 'REVOKE ALL ON ROUTINE %1$s FROM lockstep_library',
             routine.signature, routine.owner, CASE WHEN routine.is_definer THEN 'DEFINER' ELSE 'INVOKER' END);
         END LOOP;
+        -- A procedure that commits runs with its caller's privileges, so no client role may call it.
+        FOR routine IN
+          SELECT oid::regprocedure AS signature, prosecdef FROM pg_proc
+          WHERE oid >= 16384 AND prokind = 'p' AND proowner::regrole::text IN ('lockstep_routine', 'lockstep_library')
+            AND CASE WHEN prosecdef THEN 'lockstep_procedure'::regrole IN (SELECT grantee FROM aclexplode(proacl))
+              ELSE has_function_privilege('operator', oid, 'EXECUTE') END
+        LOOP
+          EXECUTE format(CASE WHEN routine.prosecdef
+            THEN 'REVOKE ALL ON PROCEDURE %1$s FROM lockstep_procedure;'
+              || 'GRANT EXECUTE ON PROCEDURE %1$s TO lockstep_routine'
+            ELSE 'REVOKE ALL ON PROCEDURE %1$s FROM PUBLIC, lockstep_routine, lockstep_app, operator, application, reader CASCADE;'
+              || 'GRANT EXECUTE ON PROCEDURE %1$s TO lockstep_procedure' END, routine.signature);
+        END LOOP;
       END $$;
+      -- CREATE OR REPLACE requires EXECUTE, which isolate_routines revokes within the same command.
+      CREATE FUNCTION lockstep_isolation.allow_replacement() RETURNS event_trigger
+      LANGUAGE plpgsql SECURITY DEFINER
+      SET search_path = pg_catalog, pg_temp SET session_replication_role = replica AS $$
+      DECLARE
+        signature regprocedure;
+      BEGIN
+        FOR signature IN
+          SELECT oid FROM pg_proc
+          WHERE oid >= 16384 AND prokind = 'p' AND NOT prosecdef AND proowner = 'lockstep_routine'::regrole
+            AND strpos(lower(current_query()), lower(proname)) > 0
+        LOOP
+          EXECUTE format('GRANT EXECUTE ON PROCEDURE %s TO lockstep_routine', signature);
+        END LOOP;
+      END $$;
+      CREATE EVENT TRIGGER lockstep_allow_replacement ON ddl_command_start
+      WHEN TAG IN ('CREATE PROCEDURE') EXECUTE FUNCTION lockstep_isolation.allow_replacement();
+      CREATE FUNCTION lockstep_isolation.assign_owner() RETURNS event_trigger
+      LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+      BEGIN
+        IF session_user = 'lockstep_procedure' THEN
+          REASSIGN OWNED BY lockstep_procedure TO lockstep_routine;
+        END IF;
+      END $$;
+      CREATE EVENT TRIGGER lockstep_assign_owner ON ddl_command_end
+      EXECUTE FUNCTION lockstep_isolation.assign_owner();
       CREATE EVENT TRIGGER lockstep_isolate_routines ON ddl_command_end
       WHEN TAG IN ('CREATE FUNCTION', 'ALTER FUNCTION', 'CREATE PROCEDURE', 'ALTER PROCEDURE',
         'ALTER ROUTINE', 'CREATE EXTENSION', 'ALTER EXTENSION', 'GRANT', 'DROP OWNED')
       EXECUTE FUNCTION lockstep_isolation.isolate_routines();
+      -- Fires the trigger for the existing routines.
+      GRANT USAGE, CREATE ON SCHEMA public TO lockstep_routine;
       """;
 
   /**
    * PostgreSQL ignores SECURITY DEFINER for the OID of a built-in function, so copies replace them.
    * Those that export a schema or database get no copy, because they would omit sharded tables.
-   * Creating a copy fires the event trigger, which also converts the existing functions.
    */
   private static final String REPLACE_QUERY_FUNCTIONS =
       """
@@ -147,20 +183,12 @@ public final class RoutineRole {
 
   private RoutineRole() {}
 
-  /**
-   * Creates the role unless it exists, and gives it the objects that clients created before. Call
-   * it before a primary serves. The commit replicates with the first later write.
-   */
-  public static void installRole(PostgresLogin superuser) throws SQLException {
-    try (Connection connection = superuser.openConnection(Map.of("currentSchema", "pg_catalog"))) {
-      Jdbc.execute(connection, "SET synchronous_commit = local; SET lock_timeout = '2s'; BEGIN");
-      if (Jdbc.queryOne(
-          connection, "SELECT to_regrole(?) IS NULL", row -> row.getBoolean(1), NAME)) {
-        Jdbc.execute(
-            connection,
-            CREATE_ROLES + CREATE_PROCEDURE_VIEW + CREATE_EVENT_TRIGGER + REPLACE_QUERY_FUNCTIONS);
-      }
-      Jdbc.execute(connection, "REASSIGN OWNED BY lockstep_app TO lockstep_routine; COMMIT");
-    }
+  static void createRole(Connection superuser) throws SQLException {
+    Jdbc.execute(superuser, CREATE_ROLES + CREATE_PROCEDURE_VIEW + REPLACE_QUERY_FUNCTIONS);
+  }
+
+  /** Requires the {@link ClientRoles}. */
+  static void createEventTriggers(Connection superuser) throws SQLException {
+    Jdbc.execute(superuser, CREATE_EVENT_TRIGGER);
   }
 }

@@ -12,7 +12,6 @@ import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.plan.ReservedNames;
-import dev.lockstep.postgres.server.PostgresRole;
 import dev.lockstep.sql.Analyzer;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.key.KeyCodec;
@@ -21,9 +20,6 @@ import java.sql.SQLException;
 
 /** Creates and drops one managed table and its partitions, in the caller's transaction. */
 public record TableDdl(String namespace, String tableName) {
-  private static final String APPLICATION_ROLE = PostgresRole.APPLICATION.getRoleName();
-  private static final String GRANT_TABLE =
-      "GRANT SELECT, INSERT, UPDATE, DELETE, TRUNCATE ON %s TO " + APPLICATION_ROLE;
 
   private static final String QUERY_HAS_LONG_READER =
       """
@@ -63,8 +59,8 @@ public record TableDdl(String namespace, String tableName) {
     Jdbc.execute(
         connection, parseStatement(createStatement).table().replaceIn(createStatement, getTable()));
     VerbatimSql.executeAll(connection, reservedNames.buildDropStatements(namespace));
-    Jdbc.execute(connection, GRANT_TABLE.formatted(getTable()));
-    Jdbc.execute(connection, "GRANT USAGE ON SCHEMA " + schema + " TO " + APPLICATION_ROLE);
+    Jdbc.execute(connection, ClientRoles.buildTableGrants(getTable()));
+    Jdbc.execute(connection, ClientRoles.buildSchemaGrants(schema));
     for (String sequence :
         Jdbc.queryList(
             connection,
@@ -78,8 +74,7 @@ public record TableDdl(String namespace, String tableName) {
 
   /** Lets clients use the sequence with the quoted, qualified name {@code sequence}. */
   public static void grantSequence(Connection connection, String sequence) throws SQLException {
-    Jdbc.execute(
-        connection, "GRANT USAGE, SELECT ON SEQUENCE " + sequence + " TO " + APPLICATION_ROLE);
+    Jdbc.execute(connection, ClientRoles.buildSequenceGrants(sequence));
   }
 
   /** Creates a table and then attaches it, which unlike PARTITION OF waits for no reader. */
@@ -89,7 +84,7 @@ public record TableDdl(String namespace, String tableName) {
         connection,
         partition,
         keyType,
-        GRANT_TABLE.formatted(qualifyName(namespace, partition.name())));
+        ClientRoles.buildTableGrants(qualifyName(namespace, partition.name())));
   }
 
   /** Creates a partition of an adopted table, with the parent's owner, unless it exists. */

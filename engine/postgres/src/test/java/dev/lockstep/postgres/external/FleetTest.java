@@ -31,4 +31,15 @@ class FleetTest {
 
     assertThat(Fleet.readStored(directory).servers().getFirst().diskCapacityBytes()).isZero();
   }
+
+  @Test
+  void verifiesEveryServerExceptOnLoopback() {
+    String url = "postgresql://agent@localhost,db1/freight?application_user=app";
+    assertThat(ExternalServer.parseUrl(url).candidates())
+        .map(login -> login.tlsProperties().get("sslmode"))
+        .containsExactly("prefer", "verify-full");
+    assertThat(ExternalServer.parseUrl(url).formatUrl(false)).contains("sslmode=verify-full");
+    assertThat(ExternalServer.parseUrl(url + "&sslmode=disable").formatUrl(false))
+        .contains("sslmode=disable");
+  }
 }

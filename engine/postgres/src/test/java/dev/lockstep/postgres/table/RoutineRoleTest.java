@@ -1,11 +1,13 @@
 package dev.lockstep.postgres.table;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.plan.ReservedNames;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +16,7 @@ class RoutineRoleTest {
   void isolatesExistingFunctionsAndThoseOfExtensions() throws Exception {
     try (TemporaryPostgres postgres = new TemporaryPostgres().start();
         Connection agent = postgres.getAgentLogin().openConnection();
-        Connection client = postgres.getApplicationLogin().openConnection()) {
+        Connection client = openClientConnection(postgres)) {
       TableDdl.ofManagedTable(1, "items")
           .createTable(
               agent,
@@ -31,8 +33,9 @@ class RoutineRoleTest {
           SELECT execute_sql('TABLE lockstep_t1.items')
           """);
 
-      RoutineRole.installRole(postgres.getAdminLogin());
-      RoutineRole.installRole(postgres.getAdminLogin());
+      ClientRoles.installRoles(postgres.getAdminLogin());
+      ClientRoles.installRoles(postgres.getAdminLogin());
+      Jdbc.execute(client, "SET SESSION AUTHORIZATION operator");
 
       Jdbc.execute(
           client,
@@ -42,7 +45,7 @@ class RoutineRoleTest {
       assertThatThrownBy(() -> Jdbc.execute(client, "CALL reset_role()"))
           .hasMessageContaining("cannot set parameter \"role\"");
       try (Connection routine =
-          postgres.getApplicationLogin().withUser(RoutineRole.NAME).openConnection()) {
+          postgres.getApplicationLogin().withUser(RoutineRole.COMMITTING_LOGIN).openConnection()) {
         Jdbc.execute(routine, "CALL add_label()");
       }
       try (Connection admin = postgres.getAdminLogin().openConnection()) {
@@ -79,9 +82,10 @@ GRANT USAGE ON SCHEMA tools TO PUBLIC
   void revokeAppliesToTheFunctionsOfASuperuser() throws Exception {
     try (TemporaryPostgres postgres = new TemporaryPostgres().start();
         Connection admin = postgres.getAdminLogin().openConnection();
-        Connection client = postgres.getApplicationLogin().openConnection()) {
+        Connection client = openClientConnection(postgres)) {
       Jdbc.execute(admin, "CREATE FUNCTION public.get_old_value() RETURNS int RETURN 1");
-      RoutineRole.installRole(postgres.getAdminLogin());
+      ClientRoles.installRoles(postgres.getAdminLogin());
+      Jdbc.execute(client, "SET SESSION AUTHORIZATION operator");
       Jdbc.execute(admin, "CREATE FUNCTION public.get_new_value() RETURNS int RETURN 1");
 
       for (String function : List.of("public.get_old_value()", "public.get_new_value()")) {
@@ -99,6 +103,43 @@ GRANT USAGE ON SCHEMA tools TO PUBLIC
         Jdbc.execute(client, "SELECT " + function);
       }
     }
+  }
+
+  @Test
+  void migratesShardedTablesOnceNoChangeIsInProgress() throws Exception {
+    try (TemporaryPostgres postgres = new TemporaryPostgres().start();
+        Connection admin = postgres.getAdminLogin().openConnection()) {
+      Jdbc.execute(
+          admin,
+          """
+          SET ROLE lockstep_agent;
+          CREATE SCHEMA lockstep CREATE TABLE change_state (marked boolean);
+          INSERT INTO lockstep.change_state VALUES (true);
+          CREATE SCHEMA lockstep_t1 CREATE TABLE items (id serial);
+          GRANT USAGE ON SCHEMA lockstep_t1 TO lockstep_app;
+          GRANT SELECT, INSERT, UPDATE, DELETE, TRUNCATE ON lockstep_t1.items TO lockstep_app
+          """);
+      ClientRoles.installRoles(postgres.getAdminLogin());
+      assertThat(ClientRoles.migrateShardedTables(postgres.getAdminLogin())).isFalse();
+      Jdbc.execute(
+          admin,
+          "DELETE FROM lockstep.change_state; SET ROLE application; DELETE FROM lockstep_t1.items");
+
+      assertThat(ClientRoles.migrateShardedTables(postgres.getAdminLogin())).isTrue();
+      assertThatThrownBy(() -> Jdbc.execute(admin, "TRUNCATE lockstep_t1.items"))
+          .hasMessageContaining("permission denied");
+      Jdbc.execute(
+          admin, "SET ROLE reader; TABLE lockstep_t1.items; TABLE lockstep_t1.items_id_seq");
+      Jdbc.execute(admin, "SET ROLE operator; TRUNCATE lockstep_t1.items");
+    }
+  }
+
+  /** Returns a session of the role that all clients of release 0.1.0 share. */
+  private static Connection openClientConnection(TemporaryPostgres postgres) throws SQLException {
+    return postgres
+        .getAdminLogin()
+        .withConnectScript("SET SESSION AUTHORIZATION lockstep_app")
+        .openConnection();
   }
 
   private static void assertAccessDenied(Connection connection, String sql) {

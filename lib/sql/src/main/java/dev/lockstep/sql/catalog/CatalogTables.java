@@ -90,7 +90,7 @@ final class CatalogTables {
           """
           SELECT oid, relname, %s AS relnamespace, reltype, reloftype,
             CASE relowner WHEN (SELECT pg_catalog.to_regrole('lockstep_routine')::oid)
-              THEN pg_catalog.to_regrole('lockstep_app')::oid ELSE relowner END AS relowner,
+              THEN pg_catalog.to_regrole('operator')::oid ELSE relowner END AS relowner,
             relam, relfilenode,
             reltablespace, relpages, reltuples, relallvisible, reltoastrelid, relhasindex,
             relisshared, relpersistence, relkind, relnatts, relchecks, relhasrules, relhastriggers,

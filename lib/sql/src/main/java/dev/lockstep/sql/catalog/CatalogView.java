@@ -117,7 +117,7 @@ final class CatalogView {
             CatalogTables.renameNamespaces(
 """
 pg_catalog.replace(pg_catalog.json_strip_nulls(pg_catalog.to_json(%s))::text,
-  'owner":"lockstep_routine"', 'owner":"lockstep_app"')
+  'owner":"lockstep_routine"', 'owner":"operator"')
 """
                     .formatted(shardSequences.renderRow(relationName, "v"))),
             viewName,

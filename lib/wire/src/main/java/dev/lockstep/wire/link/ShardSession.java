@@ -61,6 +61,7 @@ public final class ShardSession implements AutoCloseable {
     this.connection = lease.connection();
     this.owner = owner;
     this.writer = new MessageWriter(connection.output());
+    sendSettings();
     this.heldSessionCount = owner.countOpenSessions();
     writer
         .beginMessage(LinkProtocol.CLIENT_ID)
@@ -228,13 +229,18 @@ public final class ShardSession implements AutoCloseable {
     }
   }
 
-  private void beginRequest(byte type, StatementTemplate template) {
+  /** The settings name the login, so they must precede any request that takes a connection. */
+  private void sendSettings() {
     Map<String, String> settings = owner.getSettings();
     if (!settings.equals(sentSettings)) {
       LinkProtocol.encodeSettings(writer.beginMessage(LinkProtocol.SETTINGS), settings);
       writer.endMessage();
       sentSettings = settings;
     }
+  }
+
+  private void beginRequest(byte type, StatementTemplate template) {
+    sendSettings();
     if (unsentStatementCount > 0 && template.versions().dependsOnCatalog()) {
       unsentStatementCount--;
     }

@@ -3,10 +3,10 @@ package dev.lockstep.gateway.execution;
 import dev.lockstep.client.SequenceMethods;
 import dev.lockstep.client.ShardClient;
 import dev.lockstep.client.ShardMethods;
+import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.session.Backoff;
 import dev.lockstep.gateway.session.Session;
-import dev.lockstep.rpc.Passwords;
 import dev.lockstep.rpc.RpcMethod;
 import dev.lockstep.sql.Lexer;
 import dev.lockstep.sql.SqlException;
@@ -39,7 +39,7 @@ record ShardedSequence(Session session, String schema, String name) {
 
   /** Makes every shard continue beyond {@code value}, or from it unless {@code isCalled}. */
   void advanceSequence(long value, boolean isCalled) {
-    if (!session.getLogin().equals(Passwords.OPERATOR_LOGIN)) {
+    if (session.getLogin() != ClientLogin.OPERATOR) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied for sequence " + name,

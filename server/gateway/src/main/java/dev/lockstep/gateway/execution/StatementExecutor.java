@@ -41,6 +41,7 @@ public final class StatementExecutor {
   /** Starts a statement; returns null if its completion was deferred on the client's channel. */
   public @Nullable Result executeStatement(Execution execution) {
     checkTransactionState(execution.statement().getStatement());
+    LoginPrivileges.checkStatement(session.getLogin(), execution.statement().getStatement());
     return dispatchStatement(
         execution.withStatement(
             new SearchPathResolver(session).qualifyNames(execution.statement())));
@@ -154,7 +155,7 @@ public final class StatementExecutor {
     return statement instanceof Statement.Commit || isTableDdl(statement);
   }
 
-  private static boolean isTableDdl(Statement statement) {
+  static boolean isTableDdl(Statement statement) {
     return switch (statement) {
       case Statement.CreatePartitionedTable _,
           Statement.CreatePartition _,

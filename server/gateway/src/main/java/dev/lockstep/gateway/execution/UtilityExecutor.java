@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.execution;
 
-import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.routing.PlannedQuery;
@@ -8,7 +7,6 @@ import dev.lockstep.gateway.schema.SchemaExecutor;
 import dev.lockstep.gateway.session.ClientErrors;
 import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.Session;
-import dev.lockstep.rpc.Passwords;
 import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
@@ -37,14 +35,9 @@ record UtilityExecutor(Session session) {
   private static final Set<String> AUTOCOMMIT_COMMANDS =
       Set.of("vacuum", "reindex", "cluster", "call", "do");
 
-  private static final Set<String> CODE_OBJECT_TYPES =
-      Set.of("function", "procedure", "routine", "operator", "cast", "domain", "extension");
-
   Result executeUtility(Execution execution) {
     Statement statement = execution.statement().getStatement();
-    if (statement instanceof Statement.Utility utility) {
-      checkPrivilege(utility.tokens());
-    }
+
     new SchemaExecutor(session).prepareForDataAccess(statement);
     return session.runWithRetry(
         router -> {
@@ -66,23 +59,6 @@ record UtilityExecutor(Session session) {
                   BoundStatement.encodeBindings(execution.parameters(), execution.resultFormats())),
               execution.rowLimit());
         });
-  }
-
-  /** Code in schema public could overload a name that the agent resolves, and run as its role. */
-  private void checkPrivilege(TokenRange tokens) {
-    boolean definesCode =
-        (tokens.get(0).isWord("create") || tokens.get(0).isWord("alter"))
-            && tokens.get(tokens.get(1).isWord("or") ? 3 : 1).isAnyWord(CODE_OBJECT_TYPES);
-    if ((definesCode || tokens.get(0).isWord("do"))
-        && !session.getLogin().equals(Passwords.OPERATOR_LOGIN)) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied: DO and the definition of routines, operators, casts, domains and"
-              + " extensions require the login \""
-              + Passwords.OPERATOR_LOGIN
-              + "\"",
-          null);
-    }
   }
 
   private Result executeOnHomeShard(BoundStatement statement, int rowLimit) {

@@ -2,6 +2,7 @@ package dev.lockstep.gateway.frontend;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.rpc.Passwords;
 import dev.lockstep.wire.BackendType;
@@ -15,8 +16,10 @@ import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** The server side of SCRAM-SHA-256 for the operator and application logins. Thread-safe. */
+/** The server side of SCRAM-SHA-256 for the gateway logins. Thread-safe. */
 final class Authenticator {
   private static final int ITERATION_COUNT = 4096;
   private static final int MAX_MESSAGE_BYTES = 1024;
@@ -29,11 +32,10 @@ final class Authenticator {
 
   Authenticator(Passwords passwords) {
     keysByLogin =
-        Map.of(
-            Passwords.OPERATOR_LOGIN,
-            deriveKeys(passwords.operator()),
-            Passwords.APPLICATION_LOGIN,
-            deriveKeys(passwords.application()));
+        Stream.of(ClientLogin.values())
+            .collect(
+                Collectors.toMap(
+                    ClientLogin::getName, login -> deriveKeys(passwords.getLoginPassword(login))));
   }
 
   private ScramKeys deriveKeys(String password) {

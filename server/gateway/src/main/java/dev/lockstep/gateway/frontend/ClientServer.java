@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.frontend;
 
+import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.session.Cancellation;
 import dev.lockstep.gateway.session.ClientChannel;
@@ -200,7 +201,8 @@ public final class ClientServer implements SocketListener.Handler {
 
   private void serveSession(StartupRequest request, ClientChannel channel) {
     long cancelKey = random.nextLong(Long.MAX_VALUE);
-    try (Session session = new Session(services, channel, request.login())) {
+    try (Session session =
+        new Session(services, channel, ClientLogin.findByName(request.login()).orElseThrow())) {
       cancellations.put(cancelKey, session.getCancellation());
       request.settings().forEach((name, value) -> session.assignSetting(name, value, false));
       session.setSessionSettings(new SessionSettings(session.getSettings()));

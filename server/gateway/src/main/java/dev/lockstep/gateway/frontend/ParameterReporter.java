@@ -42,7 +42,7 @@ final class ParameterReporter {
   ParameterReporter(Session session) {
     this.session = session;
     defaults.put("in_hot_standby", "off");
-    defaults.put("session_authorization", session.getLogin());
+    defaults.put("session_authorization", session.getLogin().getName());
     String serverVersion = session.getServices().settingValidator().getServerVersion(session);
     defaults.put("server_version", serverVersion);
     if (session.getServices().settingValidator().getServerMajorVersion(session) >= 18) {

@@ -8,7 +8,6 @@ import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.session.ClientErrors;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
-import dev.lockstep.rpc.Passwords;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.Lexer;
 import dev.lockstep.sql.QualifiedName;
@@ -54,13 +53,7 @@ public record SchemaExecutor(Session session) {
       return Optional.empty();
     }
     String commandTag = getCommandTag(statement);
-    if (!session.getLogin().equals(Passwords.OPERATOR_LOGIN)) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied: %s on a sharded table requires the login \"%s\""
-              .formatted(commandTag, Passwords.OPERATOR_LOGIN),
-          null);
-    } else if (transaction.isReadOnly()) {
+    if (transaction.isReadOnly()) {
       throw new SqlException(
           SqlState.READ_ONLY_SQL_TRANSACTION,
           "cannot execute " + commandTag + " in a read-only transaction",

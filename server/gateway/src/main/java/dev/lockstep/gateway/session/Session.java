@@ -1,6 +1,7 @@
 package dev.lockstep.gateway.session;
 
 import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.routing.PlannedQuery;
 import dev.lockstep.sql.Parameter;
@@ -36,20 +37,22 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
   private final GatewayServices services;
   private final long clientId = UUID.randomUUID().getLeastSignificantBits();
   private final ClientChannel channel;
-  private final String login;
+  private final ClientLogin login;
   private final RequestMetrics.Timer requestTimer;
   private final Cancellation cancellation = new Cancellation();
   private final SnapshotShards snapshotShards = new SnapshotShards();
-  private SessionSettings settings = new SessionSettings(Map.of());
+
+  private SessionSettings settings;
   private @Nullable Transaction transaction;
   private @Nullable ShardSession pinnedSession;
   private int retryCount;
   private boolean snapshotLost;
 
-  public Session(GatewayServices services, ClientChannel channel, String login) {
+  public Session(GatewayServices services, ClientChannel channel, ClientLogin login) {
     this.services = services;
     this.channel = channel;
     this.login = login;
+    this.settings = new SessionSettings(Map.of(ClientLogin.SETTING_NAME, login.getName()));
     this.requestTimer = services.metrics().createTimer();
   }
 
@@ -65,7 +68,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
     return channel;
   }
 
-  public String getLogin() {
+  public ClientLogin getLogin() {
     return login;
   }
 
@@ -83,6 +86,13 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
 
   /** Validates and applies SET, or RESET if {@code value} is null. */
   public void assignSetting(String name, @Nullable String value, boolean local) {
+    if (name.equals(ClientLogin.SETTING_NAME) || name.equals("role")) {
+      if (value != null && !value.equals(login.getName())) {
+        throw new PostgresException(
+            SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set session authorization");
+      }
+      return;
+    }
     settings =
         settings.withValue(
             name,

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.session;
 
+import dev.lockstep.core.ClientLogin;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ public final class SessionSettings {
   /** The settings under which a write can share a transaction with writes of other sessions. */
   private static final Set<String> BATCH_SETTINGS =
       Set.of(
+          ClientLogin.SETTING_NAME,
           "timezone",
           "datestyle",
           "intervalstyle",
@@ -47,6 +49,7 @@ public final class SessionSettings {
     this.values = Map.copyOf(values);
     Map<String, String> relevant = new HashMap<>(values);
     relevant.remove("application_name");
+    relevant.remove(ClientLogin.SETTING_NAME, ClientLogin.APPLICATION.getName());
     relevant.remove("default_transaction_isolation", "read committed");
     relevant.remove("default_transaction_read_only", "off");
     relevant
@@ -55,7 +58,11 @@ public final class SessionSettings {
             entry ->
                 entry.getKey().endsWith("_timeout")
                     && LONG_TIMEOUT.matcher(entry.getValue()).matches());
-    this.batchValues = BATCH_SETTINGS.containsAll(relevant.keySet()) ? Map.copyOf(relevant) : null;
+    this.batchValues =
+        BATCH_SETTINGS.containsAll(relevant.keySet())
+                && !ClientLogin.READER.getName().equals(values.get(ClientLogin.SETTING_NAME))
+            ? Map.copyOf(relevant)
+            : null;
   }
 
   /** Returns the values in effect that the client has set, by lower-case name. */

@@ -72,6 +72,10 @@ public final class BackendConnection implements AutoCloseable {
     }
   }
 
+  String getUser() {
+    return login.user();
+  }
+
   public int getBackendPid() {
     return new PayloadReader(cancelKey).readInt();
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.backend;
 
+import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.Sql;
 import dev.lockstep.sql.Lexer;
 import dev.lockstep.sql.Token;
@@ -56,6 +57,7 @@ final class BackendSettings {
     }
     Map<String, String> values = new HashMap<>();
     newSettings.forEach((name, value) -> values.put(name, Sql.quoteLiteral(value)));
+    values.remove(ClientLogin.SETTING_NAME);
     values.put(
         SEARCH_PATH,
         formatSearchPath(

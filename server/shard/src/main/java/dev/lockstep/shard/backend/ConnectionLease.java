@@ -1,5 +1,6 @@
 package dev.lockstep.shard.backend;
 
+import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.wire.link.LinkException;
 import java.io.IOException;
 import java.time.Duration;
@@ -35,16 +36,20 @@ public final class ConnectionLease implements AutoCloseable {
 
   public ConnectionLease(ConnectionPool pool, Admission admission)
       throws IOException, InterruptedException {
-    this(pool, admission, 0, ConnectionPool.ACQUIRE_TIMEOUT);
+    this(pool, pool.getDefaultLogin(), admission, 0, ConnectionPool.ACQUIRE_TIMEOUT);
   }
 
   /** Acquires a connection for a client that holds {@code heldSessionCount} other sessions. */
   public ConnectionLease(
-      ConnectionPool pool, Admission admission, int heldSessionCount, Duration timeout)
+      ConnectionPool pool,
+      PostgresLogin login,
+      Admission admission,
+      int heldSessionCount,
+      Duration timeout)
       throws IOException, InterruptedException {
     this.pool = pool;
     this.admission = admission;
-    this.connection = pool.acquireConnection(heldSessionCount, timeout);
+    this.connection = pool.acquireConnection(login, heldSessionCount, timeout);
   }
 
   public BackendConnection getConnection() {

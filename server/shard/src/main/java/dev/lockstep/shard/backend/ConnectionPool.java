@@ -5,12 +5,15 @@ import dev.lockstep.wire.link.LinkException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** A bounded LIFO pool of connections to the local PostgreSQL. Thread-safe. */
 public final class ConnectionPool implements AutoCloseable {
@@ -26,13 +29,14 @@ public final class ConnectionPool implements AutoCloseable {
   }
 
   private final int shardId;
-  private final PostgresLogin login;
+  private final PostgresLogin defaultLogin;
   private final TableGate gate;
   private final int capacity;
   private final PoolPermits permits;
   private final Map<BackendConnection, PoolPermits.Permit> heldPermits = new ConcurrentHashMap<>();
   private final Set<BackendConnection> connections = ConcurrentHashMap.newKeySet();
   private final Deque<IdleConnection> idleConnections = new ConcurrentLinkedDeque<>();
+  private final AtomicInteger openingCount = new AtomicInteger();
   private volatile long retirementNanos = System.nanoTime();
   private volatile boolean closed;
 
@@ -45,7 +49,7 @@ public final class ConnectionPool implements AutoCloseable {
       int shardId, PostgresLogin login, TableGate gate, int capacity, int reservedCount) {
     this.gate = gate;
     this.shardId = shardId;
-    this.login = login;
+    this.defaultLogin = login;
     this.capacity = capacity;
     this.permits = new PoolPermits(capacity, reservedCount);
   }
@@ -54,7 +58,11 @@ public final class ConnectionPool implements AutoCloseable {
     return capacity;
   }
 
-  BackendConnection acquireConnection(int heldSessionCount, Duration timeout)
+  PostgresLogin getDefaultLogin() {
+    return defaultLogin;
+  }
+
+  BackendConnection acquireConnection(PostgresLogin login, int heldSessionCount, Duration timeout)
       throws IOException, InterruptedException {
     PoolPermits.Permit permit = permits.acquirePermit(heldSessionCount, timeout);
     if (permit == null) {
@@ -63,7 +71,7 @@ public final class ConnectionPool implements AutoCloseable {
           "all %d sessions of shard %d have been in use for %d s"
               .formatted(capacity, shardId, timeout.toSeconds()));
     }
-    IdleConnection idle = idleConnections.pollFirst();
+    IdleConnection idle = pollIdleConnection(login.user());
     if (idle != null) {
       heldPermits.put(idle.connection(), permit);
       return idle.connection();
@@ -79,12 +87,32 @@ public final class ConnectionPool implements AutoCloseable {
     } catch (IOException | RuntimeException failure) {
       permits.releasePermit(permit);
       throw failure;
+    } finally {
+      openingCount.decrementAndGet();
     }
+  }
+
+  /** Returns an idle connection of {@code user}, or else null and makes room for a new one. */
+  private @Nullable IdleConnection pollIdleConnection(String user) {
+    for (Iterator<IdleConnection> iterator = idleConnections.iterator(); iterator.hasNext(); ) {
+      IdleConnection idle = iterator.next();
+      if (idle.connection().getUser().equals(user) && idleConnections.remove(idle)) {
+        return idle;
+      }
+    }
+    IdleConnection oldest =
+        connections.size() + openingCount.incrementAndGet() > capacity
+            ? idleConnections.pollLast()
+            : null;
+    if (oldest != null) {
+      discardConnection(oldest.connection());
+    }
+    return null;
   }
 
   public <T> T callWithConnection(ConnectionAction<T> action)
       throws IOException, InterruptedException {
-    BackendConnection connection = acquireConnection(0, ACQUIRE_TIMEOUT);
+    BackendConnection connection = acquireConnection(defaultLogin, 0, ACQUIRE_TIMEOUT);
     try {
       return action.apply(connection);
     } catch (IOException failure) {

@@ -1,7 +1,10 @@
 package dev.lockstep.shard.backend;
 
+import dev.lockstep.core.Sql;
+import dev.lockstep.postgres.state.StoredState;
 import dev.lockstep.wire.link.Versions;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 
 /** Decides whether a primary may serve a statement. Thread-safe. */
@@ -49,6 +52,12 @@ public interface ServingAuthority {
   /** Returns the live namespaces of all tables. Called for every statement. */
   List<String> getLiveNamespaces();
 
+  Collection<StoredState.StoredTable> getTables();
+
   /** Returns the quoted, qualified names of all tables. */
-  List<String> getTableNames();
+  default List<String> getTableNames() {
+    return getTables().stream()
+        .map(table -> Sql.qualifyName(table.getNamespace(), table.name()))
+        .toList();
+  }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.batch;
 
+import dev.lockstep.core.ClientLogin;
 import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.shard.backend.ConnectionLease;
 import dev.lockstep.shard.backend.ConnectionPool;
@@ -84,7 +85,14 @@ final class WriteBatch {
     Set<Long> tableIds = new HashSet<>();
     unanswered.forEach(
         request -> request.getVersions().tables().forEach(table -> tableIds.add(table.tableId())));
-    try (ConnectionLease lease = new ConnectionLease(pool, resources.getAdmission())) {
+    ClientLogin login = ClientLogin.fromSettings(settings, ClientLogin.APPLICATION);
+    try (ConnectionLease lease =
+        new ConnectionLease(
+            pool,
+            resources.getClientLogin(login),
+            resources.getAdmission(),
+            0,
+            ConnectionPool.ACQUIRE_TIMEOUT)) {
       resources.getAdmission().checkServing();
       returnUncheckedWrites();
       if (tableIds.stream().anyMatch(resources.getGate()::isClosed)) {

@@ -1,14 +1,15 @@
 package dev.lockstep.shard.control;
 
-import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.participant.VersionGate;
+import dev.lockstep.postgres.state.StoredState;
 import dev.lockstep.postgres.state.StoredState.StoredTable;
 import dev.lockstep.shard.backend.ServingAuthority;
 import dev.lockstep.shard.external.PartitionFollower;
 import dev.lockstep.shard.primary.Replication;
 import dev.lockstep.wire.link.Versions;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -102,10 +103,8 @@ record VersionAuthority(
   }
 
   @Override
-  public List<String> getTableNames() {
-    return state.getStored().tables().values().stream()
-        .map(table -> Sql.qualifyName(table.getNamespace(), table.name()))
-        .toList();
+  public Collection<StoredState.StoredTable> getTables() {
+    return state.getStored().tables().values();
   }
 
   @Override

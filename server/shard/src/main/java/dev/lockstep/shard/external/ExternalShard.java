@@ -118,7 +118,7 @@ public final class ExternalShard implements AutoCloseable {
                 attachment.shardId(),
                 TERM,
                 login,
-                server.getApplicationLogin(login).withConnectScript(instanceCheck),
+                server.getClientLogins(login, instanceCheck),
                 null,
                 null,
                 new ExternalReplication(login)));

@@ -6,7 +6,7 @@ import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.postgres.server.PostgresRole;
-import dev.lockstep.postgres.table.RoutineRole;
+import dev.lockstep.postgres.table.ClientRoles;
 import dev.lockstep.shard.primary.PrimaryContext;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -75,7 +75,8 @@ final class PrimaryRole extends ReplicaRole {
 
   private void serveTerm() throws Exception {
     AutoCloseable services = () -> {};
-    try (session) {
+    try (session;
+        PrivilegeMigration migration = new PrivilegeMigration(server, placement.shardId())) {
       startServer();
       environment.fingerprint().storeFingerprint();
       standbys = new StandbyRegistry(environment, placement, session);
@@ -87,6 +88,7 @@ final class PrimaryRole extends ReplicaRole {
         awaitEarlierLeases();
       }
       services = startServices(replication);
+      migration.start();
       state = ReplicaState.PRIMARY;
       setProblem(null);
       logEvent("serving as the primary");
@@ -163,13 +165,13 @@ final class PrimaryRole extends ReplicaRole {
             placement.shardId(),
             placement.term(),
             server.getLogin(PostgresRole.AGENT),
-            server.getLogin(PostgresRole.APPLICATION),
+            ClientRoles.getLogins(server.getLogin(PostgresRole.APPLICATION)),
             server.getLogin(PostgresRole.ADMIN),
             server.getDataDirectory(),
             replication);
     return retryWhileRunning(
         () -> {
-          RoutineRole.installRole(server.getLogin(PostgresRole.ADMIN));
+          ClientRoles.installRoles(server.getLogin(PostgresRole.ADMIN));
           return environment.lifecycle().start(context);
         });
   }

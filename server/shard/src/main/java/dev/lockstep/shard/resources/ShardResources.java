@@ -1,5 +1,6 @@
 package dev.lockstep.shard.resources;
 
+import dev.lockstep.core.ClientLogin;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.postgres.server.PostgresLogin;
@@ -11,6 +12,7 @@ import dev.lockstep.shard.backend.ServingAuthority;
 import dev.lockstep.shard.backend.TableGate;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.routine.IndirectAccessGuard;
+import dev.lockstep.shard.routine.UndeclaredTableCheck;
 import dev.lockstep.shard.transaction.CrossShardCommits;
 import dev.lockstep.shard.transaction.DecisionCollector;
 import dev.lockstep.shard.transaction.DecisionStore;
@@ -32,7 +34,7 @@ public final class ShardResources implements AutoCloseable {
   private static final int ROUTINE_CONNECTIONS = 8;
 
   private final int shardId;
-  private final PostgresLogin agentLogin;
+  private final PrimaryContext primary;
   private final WriteLatencyMonitor latencyMonitor;
   private final Admission admission;
   private final TableGate gate = new TableGate();
@@ -48,6 +50,7 @@ public final class ShardResources implements AutoCloseable {
   private final ConnectionPool catalogPool;
   private final ConnectionPool routinePool;
   private final @Nullable IndirectAccessGuard accessGuard;
+  private final UndeclaredTableCheck undeclaredTableCheck;
   private volatile boolean closed;
 
   public ShardResources(
@@ -66,20 +69,24 @@ public final class ShardResources implements AutoCloseable {
     }
     this.shardId = primary.shardId();
     this.hostsUserObjects = shardId == 0 || primary.isExternal();
-    this.agentLogin = primary.agentLogin();
+
     this.latencyMonitor = latencyMonitor;
     this.requestMemory = requestMemory;
     admission = new Admission(primary, authority);
-    PostgresLogin login = primary.applicationLogin();
+    this.primary = primary;
+    PostgresLogin login = primary.getClientLogin(ClientLogin.OPERATOR);
     int sessionCount =
         primary.isExternal()
             ? maxConnections / 4
             : Math.max(maxConnections / 4, maxConnections - RESERVED_CONNECTIONS);
     sessionPool = new ConnectionPool(shardId, login, gate, sessionCount, (sessionCount + 1) / 8);
+
     batchPool = new ConnectionPool(shardId, login, gate, batchConnectionCount);
     catalogPool = new ConnectionPool(shardId, login, gate, CATALOG_CONNECTIONS);
     routinePool =
-        new ConnectionPool(shardId, login.withUser(RoutineRole.NAME), gate, ROUTINE_CONNECTIONS);
+        new ConnectionPool(
+            shardId, login.withUser(RoutineRole.COMMITTING_LOGIN), gate, ROUTINE_CONNECTIONS);
+    undeclaredTableCheck = new UndeclaredTableCheck(catalogPool, authority);
     accessGuard = primary.isExternal() ? new IndirectAccessGuard(catalogPool, authority) : null;
     decisions = new DecisionStore(primary);
     PeerShards peers = new PeerShards(node);
@@ -106,7 +113,11 @@ public final class ShardResources implements AutoCloseable {
   }
 
   public PostgresLogin getAgentLogin() {
-    return agentLogin;
+    return primary.agentLogin();
+  }
+
+  public PostgresLogin getClientLogin(ClientLogin login) {
+    return primary.getClientLogin(login);
   }
 
   /** Returns whether clients' routines and tables can exist on this shard. */
@@ -159,7 +170,11 @@ public final class ShardResources implements AutoCloseable {
     return catalogPool;
   }
 
-  /** Returns the connections that log in as the {@link RoutineRole}. */
+  public UndeclaredTableCheck getUndeclaredTableCheck() {
+    return undeclaredTableCheck;
+  }
+
+  /** Returns the connections that log in as {@link RoutineRole#COMMITTING_LOGIN}. */
   public ConnectionPool getRoutinePool() {
     return routinePool;
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.session;
 
+import dev.lockstep.core.ClientLogin;
 import dev.lockstep.shard.backend.Admission;
 import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.shard.backend.ConnectionLease;
@@ -59,6 +60,7 @@ public final class GatedSession implements AutoCloseable {
 
   private long swapCountAtSnapshot = NO_SNAPSHOT;
   private int heldSessionCount;
+  private ClientLogin login = ClientLogin.OPERATOR;
   private boolean pinned;
   private boolean requiresReset;
   private volatile long clientId;
@@ -118,6 +120,15 @@ public final class GatedSession implements AutoCloseable {
     return silence;
   }
 
+  /** Selects the role of later requests. A gateway of release 0.1.0 names no login. */
+  void selectLogin(Map<String, String> settings) {
+    ClientLogin previousLogin = login;
+    login = ClientLogin.fromSettings(settings, ClientLogin.OPERATOR);
+    if (login != previousLogin) {
+      close();
+    }
+  }
+
   void pinConnection() {
     pinned = true;
   }
@@ -141,7 +152,11 @@ public final class GatedSession implements AutoCloseable {
     if (current == null) {
       current =
           new ConnectionLease(
-              resources.getSessionPool(), resources.getAdmission(), heldSessionCount, timeout);
+              resources.getSessionPool(),
+              resources.getClientLogin(login),
+              resources.getAdmission(),
+              heldSessionCount,
+              timeout);
       lease = current;
     }
     return current;
@@ -180,6 +195,9 @@ public final class GatedSession implements AutoCloseable {
         restartableTableIds.addAll(tableIds);
       }
     }
+    resources
+        .getUndeclaredTableCheck()
+        .checkStatement(template, settings, ddlExecuted ? holder.getConnection() : null);
     routines.prepareConnection(holder.getConnection(), template, settings, ddlExecuted);
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.session;
 
+import dev.lockstep.core.ClientLogin;
 import dev.lockstep.postgres.table.RoutineRole;
 import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.shard.resources.ShardResources;
@@ -28,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps the routines of one session from seeing only this shard's partitions, and detects their
  * writes. Functions switch to the {@link RoutineRole} by themselves; this class selects it for DO,
  * CALL and pass-through DDL, which therefore cannot depend on a sharded table either. Code could
- * reset that role, so DO and CALL also run either as SECURITY DEFINER or under that role's own
- * login. Not thread-safe.
+ * reset that role, so DO and CALL also run either as SECURITY DEFINER or under {@link
+ * RoutineRole#COMMITTING_LOGIN}. Not thread-safe.
  */
 final class RoutineIsolation {
   private static final String ROLE = "role";
@@ -89,7 +90,10 @@ final class RoutineIsolation {
         if (template.access() != Access.READ && !template.versions().tables().isEmpty()) {
           uncheckedWrite = template;
         }
-      } else if (!isQuery && !command.isWord("copy") && template.versions().tables().isEmpty()) {
+      } else if (!isQuery
+          && !command.isWord("copy")
+          && template.versions().tables().isEmpty()
+          && ClientLogin.fromSettings(settings, ClientLogin.OPERATOR) == ClientLogin.OPERATOR) {
         Map<String, String> routineSettings = new HashMap<>(settings);
         routineSettings.put(ROLE, RoutineRole.NAME);
         connection.applySettings(routineSettings, List.of());
@@ -131,16 +135,13 @@ final class RoutineIsolation {
    *
    * @throws SqlException 2D000 if it may, and {@code connection} is in a transaction
    */
-  boolean requiresRoutineLogin(BackendConnection connection)
-      throws IOException, InterruptedException {
+  boolean requiresRoutineLogin(BackendConnection connection) throws IOException {
     if (invocation == null) {
       return false;
     } else if (!connection.isInTransaction() || invocation.isBlock()) {
       return invocation.mayCommit(connection);
     }
-    // CALL also finds a procedure that is newer than the transaction's snapshot.
-    if (invocation.mayCommit(connection)
-        || resources.getCatalogPool().callWithConnection(invocation::mayCommit)) {
+    if (invocation.mayCommit(connection)) {
       throw new SqlException(
           INVALID_TRANSACTION_TERMINATION,
           "procedure \"%s\" can run COMMIT or ROLLBACK, so it cannot be called in a transaction block"

@@ -113,7 +113,10 @@ public final class SessionLinkHandler {
 
   private void dispatchRequest(Message request) throws InterruptedException {
     switch (request.type()) {
-      case LinkProtocol.SETTINGS -> settings = LinkProtocol.decodeSettings(request.openPayload());
+      case LinkProtocol.SETTINGS -> {
+        settings = LinkProtocol.decodeSettings(request.openPayload());
+        session.selectLogin(settings);
+      }
       case LinkProtocol.CLIENT_ID -> {
         PayloadReader payload = request.openPayload();
         session.setClient(payload.readLong(), payload.hasRemaining() ? payload.readInt() : 0);

@@ -2,8 +2,10 @@ package dev.lockstep.shard.transaction;
 
 import dev.lockstep.client.DdlTransactionId;
 import dev.lockstep.common.PeriodicTask;
+import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.rpc.RpcMethod;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.wire.link.GlobalTransactionId;
@@ -108,7 +110,7 @@ public final class PreparedTransactionResolver implements AutoCloseable {
     boolean resolvesAll = allExpired.getAndSet(false);
     Set<String> expired = Set.copyOf(expiredIds);
     expiredIds.removeAll(expired);
-    try (Connection connection = primary.applicationLogin().openConnection()) {
+    try (Connection connection = primary.agentLogin().openConnection()) {
       Set<String> endedIds = commits.getPreparedIds();
       Set<String> globalIds = DecisionStore.readPreparedIds(connection);
       endedIds.removeAll(globalIds);
@@ -142,12 +144,33 @@ public final class PreparedTransactionResolver implements AutoCloseable {
     }
   }
 
+  /** PostgreSQL lets only the role that prepared a transaction finish it. */
+  private void executeAsOwner(Connection agent, String globalId, String command)
+      throws SQLException {
+    for (String owner :
+        Jdbc.queryList(
+            agent,
+            "SELECT owner FROM pg_catalog.pg_prepared_xacts WHERE gid = ?",
+            row -> row.getString(1),
+            globalId)) {
+      PostgresLogin login =
+          primary.clientLogins().values().stream()
+              .filter(candidate -> candidate.user().equals(owner))
+              .findFirst()
+              .orElse(primary.getClientLogin(ClientLogin.OPERATOR));
+      try (Connection connection = login.openConnection()) {
+        Jdbc.execute(connection, "SET ROLE " + Sql.quoteIdentifier(owner));
+        Jdbc.execute(connection, command + " PREPARED " + Sql.quoteLiteral(globalId));
+      }
+    }
+  }
+
   private void finishTransaction(
       Connection connection, String globalId, CompletableFuture<Resolution> outcome) {
     try {
       String command = outcome.join().committed() ? "COMMIT" : "ROLLBACK";
       commits.awaitBarriers(globalId);
-      Jdbc.execute(connection, command + " PREPARED " + Sql.quoteLiteral(globalId));
+      executeAsOwner(connection, globalId, command);
       commits.endCommit(globalId);
       LOG.info("shard={} resolved transaction {}: {}", primary.shardId(), globalId, command);
     } catch (InterruptedException interruption) {

@@ -12,7 +12,8 @@ import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.postgres.server.TemporaryPostgres;
-import dev.lockstep.postgres.table.RoutineRole;
+import dev.lockstep.postgres.state.StoredState;
+import dev.lockstep.postgres.table.ClientRoles;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.shard.backend.ServingAuthority;
 import dev.lockstep.shard.primary.PrimaryContext;
@@ -40,6 +41,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -76,12 +78,13 @@ final class DataPathFixture
   private DataService service;
   private volatile long schemaVersion = 1;
   volatile boolean replicating = true;
+  volatile List<StoredState.StoredTable> tables = List.of();
   ShardLink link;
 
   @Override
   public void beforeAll(ExtensionContext context) throws Exception {
     postgres.start();
-    RoutineRole.installRole(postgres.getAdminLogin());
+    ClientRoles.installRoles(postgres.getAdminLogin());
     executeAsAdmin("GRANT CREATE ON DATABASE lockstep TO lockstep_app");
     ClusterLayout layout = ClusterLayout.ofLocalNodes(1, 1, 1, 1, 1);
     ports = new PortReservation(layout.getPortCount());
@@ -113,7 +116,7 @@ final class DataPathFixture
             0,
             1,
             postgres.getAgentLogin(),
-            postgres.getApplicationLogin(),
+            ClientRoles.getLogins(postgres.getApplicationLogin()),
             postgres.getAdminLogin(),
             directory,
             this);
@@ -294,8 +297,8 @@ final class DataPathFixture
   }
 
   @Override
-  public List<String> getTableNames() {
-    return List.of("live.items");
+  public Collection<StoredState.StoredTable> getTables() {
+    return tables;
   }
 
   @Override

@@ -118,6 +118,7 @@ class ClusterCommandTest {
     assertThat(unknownNode.exitCode()).isEqualTo(2);
     assertThat(unknownNode.stderr()).contains("no node named shard-9");
     assertThat(cluster.getNode("gateway-0").findProcess()).isPresent();
+    assertThat(cluster.runCli("cluster", "kill", "\033[2J").stderr()).contains("named \\u001b[2J");
     assertThat(cluster.runCli("cluster", "up", "--shards", "7").stderr())
         .contains("the existing cluster has 2");
   }

@@ -198,28 +198,6 @@ class JdbcSessionTest {
   }
 
   @Test
-  void restrictsTheApplicationLogin() throws Exception {
-    GATEWAY.createTable("guarded").close();
-    try (Connection application =
-        GATEWAY.getCluster().getConnection().getApplicationEndpoints().getLast().openConnection()) {
-      assertThat(Jdbc.update(application, "INSERT INTO guarded VALUES (1), (1001)")).isEqualTo(2);
-      for (String sql :
-          List.of(
-              "ALTER TABLE guarded ADD extra int",
-              "CREATE INDEX ON guarded (note)",
-              "DROP TABLE guarded_0",
-              "SELECT * FROM lockstep_transaction.decision_v1",
-              "CREATE OR REPLACE FUNCTION constant() RETURNS int RETURN 1",
-              "DO $$ BEGIN END $$",
-              "SET ROLE lockstep_agent")) {
-        assertSqlState("42501", () -> Jdbc.execute(application, sql));
-      }
-      assertThat(queryText(application, "SELECT has_schema_privilege('lockstep', 'USAGE')"))
-          .isEqualTo("f");
-    }
-  }
-
-  @Test
   void refusesAnOversizedStatementAndKeepsTheConnection() throws Exception {
     try (Connection connection = GATEWAY.openConnection(0)) {
       String text = "x".repeat(5 << 20);

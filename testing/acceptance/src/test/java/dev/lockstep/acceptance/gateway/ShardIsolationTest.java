@@ -238,7 +238,7 @@ class ShardIsolationTest {
           END $$
           """);
     }
-    assertSqlState("2D000", () -> Jdbc.execute(connection, "CALL scan_and_commit(false)"));
+    assertSqlState("42501", () -> Jdbc.execute(connection, "CALL scan_and_commit(false)"));
   }
 
   @Test

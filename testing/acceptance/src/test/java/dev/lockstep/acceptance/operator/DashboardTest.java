@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.bench.load.EventTable;
 import dev.lockstep.bench.load.LoadGenerator;
 import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.core.ClientLogin;
 import dev.lockstep.rpc.Passwords;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -44,10 +45,10 @@ class DashboardTest {
 
   @Test
   void onlyTheOperatorCanSignIn() {
-    submitLogin(Passwords.APPLICATION_LOGIN, passwords.application());
+    submitLogin(ClientLogin.APPLICATION.getName(), passwords.application());
     browser.waitForText("#login-error", "invalid user name or password");
 
-    submitLogin(Passwords.OPERATOR_LOGIN, passwords.operator());
+    submitLogin(ClientLogin.OPERATOR.getName(), passwords.operator());
     browser.waitForText("#node-note", "8 of 8 up");
 
     browser.findElement("#sign-out").click();
@@ -57,7 +58,7 @@ class DashboardTest {
   @Test
   void followsAChangeThroughATakeoverToItsCommit() throws Exception {
     EventTable table = fixture.createTable("events", PARTITION_COUNT, 1_000);
-    submitLogin(Passwords.OPERATOR_LOGIN, passwords.operator());
+    submitLogin(ClientLogin.OPERATOR.getName(), passwords.operator());
     try (var _ =
         new LoadGenerator(
             table, new LoadGenerator.Settings(50, 4, 1), connection.getApplicationEndpoints())) {
@@ -94,7 +95,7 @@ class DashboardTest {
     fixture.submitCopy(changeId, sql, "--postpone");
     fixture.runCli(0, "cancel", changeId);
     fixture.runCli(0, "alter", "--id=newer", "-c", "ALTER TABLE markup ADD other int");
-    submitLogin(Passwords.OPERATOR_LOGIN, passwords.operator());
+    submitLogin(ClientLogin.OPERATOR.getName(), passwords.operator());
     browser.waitForText("#change-id", "newer");
 
     browser.findElement("#history tr:nth-child(2) a").click();
@@ -109,7 +110,7 @@ class DashboardTest {
   void linkToAnUnsubmittedIdDoesNotAbortIt() throws Exception {
     fixture.createTable("linked", 1, 1);
     browser.driver().get(connection.getDashboardUrls().getFirst() + "#change=planned");
-    submitLogin(Passwords.OPERATOR_LOGIN, passwords.operator());
+    submitLogin(ClientLogin.OPERATOR.getName(), passwords.operator());
     browser.waitForText("#errors", "change planned is not recorded");
 
     fixture.runCli(0, "alter", "--id=planned", "-c", "ALTER TABLE linked ADD note text");
@@ -119,7 +120,7 @@ class DashboardTest {
 
   @Test
   void lostQuorumMarksChangesStaleAndStillShowsNodeHealth() throws Exception {
-    submitLogin(Passwords.OPERATOR_LOGIN, passwords.operator());
+    submitLogin(ClientLogin.OPERATOR.getName(), passwords.operator());
     fixture.runCli(0, "cluster", "kill", "metadata-0", "gateway-1");
     try {
       browser.waitForCount("[data-source=history].stale", 1);

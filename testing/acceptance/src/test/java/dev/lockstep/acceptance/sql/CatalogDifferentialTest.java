@@ -95,6 +95,7 @@ class CatalogDifferentialTest {
             "PGPASSWORD", reference.password());
     assertThat(
             runPsql(command, FIXTURE.getGateway().getLibpqEnvironment())
+                .replace("operator", reference.user())
                 .replace("lockstep_agent", reference.user()))
         .isEqualTo(runPsql(command, referenceEnvironment));
   }

@@ -1,6 +1,8 @@
 """Exercises psycopg 3 against the gateway that the libpq environment variables name."""
 
 from datetime import date
+from select import select as wait_for_sockets
+import time
 
 import psycopg
 
@@ -47,5 +49,16 @@ with psycopg.connect() as connection:
     with cursor.copy("COPY events (id) TO STDOUT (FORMAT binary)") as copy:
         copy.set_types(["int8"])
         assert sorted(row[0] for row in copy.rows()) == list(range(600))
+
+# A result that has arrived completely must not remain in libpq's TLS buffer.
+for byte_count in range(50_000, 58_000, 1000):
+    with psycopg.connect(autocommit=True) as connection:
+        libpq = connection.pgconn
+        libpq.send_query(b"SELECT repeat('x', n) FROM unnest(ARRAY[%d, 15000]) n" % byte_count)
+        time.sleep(0.2)
+        while libpq.is_busy() or libpq.get_result():
+            if libpq.is_busy():
+                assert wait_for_sockets([libpq.socket], [], [], 20)[0], byte_count
+                libpq.consume_input()
 
 print("passed")

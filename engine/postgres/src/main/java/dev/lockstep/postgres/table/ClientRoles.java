@@ -1,0 +1,187 @@
+package dev.lockstep.postgres.table;
+
+import dev.lockstep.core.ClientLogin;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.server.PostgresLogin;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The PostgreSQL roles of the {@link dev.lockstep.core.ClientLogin}s on a Lockstep server. The
+ * group lockstep_app holds the DML privileges of operator and application on sharded tables. See
+ * journal/login-roles.md.
+ */
+public final class ClientRoles {
+  private static final String CREATE_ROLES =
+      """
+      DO $$
+      DECLARE
+        role_name text;
+      BEGIN
+        FOREACH role_name IN ARRAY '{operator,application,reader,lockstep_procedure}'::text[] LOOP
+          IF to_regrole(role_name) IS NULL THEN
+            EXECUTE format('CREATE ROLE %I', role_name);
+          END IF;
+          EXECUTE format('ALTER ROLE %I LOGIN PASSWORD %L', role_name,
+            (SELECT rolpassword FROM pg_authid WHERE rolname = 'lockstep_app'));
+        END LOOP;
+      END $$;
+      REVOKE lockstep_routine FROM lockstep_app;
+      REVOKE CREATE ON SCHEMA public FROM lockstep_app;
+      GRANT lockstep_app TO application;
+      GRANT application, reader, lockstep_routine TO operator;
+      GRANT operator TO lockstep_agent;
+      GRANT lockstep_routine TO lockstep_procedure;
+      ALTER ROLE operator SET lo_compat_privileges = on;
+      ALTER ROLE application SET lo_compat_privileges = on;
+      ALTER ROLE lockstep_procedure SET lo_compat_privileges = on;
+      {defaults} GRANT USAGE ON SCHEMAS TO application, reader;
+      {defaults} GRANT SELECT ON TABLES TO application, reader;
+      {defaults} GRANT INSERT, UPDATE, DELETE ON TABLES TO application;
+      {defaults} GRANT SELECT ON SEQUENCES TO application, reader;
+      {defaults} GRANT USAGE ON SEQUENCES TO application;
+      ALTER DEFAULT PRIVILEGES FOR ROLE lockstep_routine, lockstep_procedure
+        REVOKE EXECUTE ON ROUTINES FROM PUBLIC;
+      ALTER DEFAULT PRIVILEGES FOR ROLE lockstep_routine, lockstep_procedure
+        GRANT EXECUTE ON ROUTINES TO application;
+      """
+          .replace(
+              "{defaults}",
+              "ALTER DEFAULT PRIVILEGES FOR ROLE lockstep_routine, lockstep_procedure,"
+                  + " lockstep_library");
+
+  /** Applies the default privileges. The query functions would run a client's text as the owner. */
+  private static final String GRANT_EXISTING_OBJECTS =
+      """
+      DO $$
+      DECLARE
+        script text;
+        owners oid[] := ARRAY['lockstep_routine', 'lockstep_library']::regrole[];
+      BEGIN
+        FOR script IN
+          SELECT format('GRANT USAGE ON SCHEMA %I TO application, reader', nspname)
+          FROM pg_namespace WHERE nspowner = ANY (owners)
+          UNION ALL
+          SELECT format('GRANT SELECT ON %1$s TO application, reader; GRANT %2$s ON %1$s TO application',
+            oid::regclass, CASE relkind WHEN 'S' THEN 'USAGE' ELSE 'INSERT, UPDATE, DELETE' END)
+          FROM pg_class
+          WHERE relowner = ANY (owners) AND relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relpersistence <> 't'
+          UNION ALL
+          SELECT format('REVOKE EXECUTE ON ROUTINE %1$s FROM PUBLIC; GRANT EXECUTE ON ROUTINE %1$s TO %2$s',
+            oid::regprocedure, CASE WHEN {is query function} THEN 'lockstep_routine' ELSE 'application' END)
+          FROM pg_proc WHERE (proowner = 'lockstep_routine'::regrole OR {is query function})
+            AND has_function_privilege('public', oid, 'EXECUTE')
+        LOOP
+          EXECUTE script;
+        END LOOP;
+      END $$;
+      """
+          .replace("{is query function}", RoutineRole.IS_QUERY_FUNCTION);
+
+  /** Lists the sharded relations that release 0.1.0 has created. */
+  private static final String QUERY_UNMIGRATED_RELATIONS =
+      """
+      SELECT c.oid::regclass, relkind = 'S', relnamespace::regnamespace
+      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE nspname ~ '^lockstep_t[0-9]+$' AND CASE relkind
+        WHEN 'S' THEN NOT has_schema_privilege('reader', n.oid, 'USAGE')
+        ELSE relkind IN ('r', 'p') AND has_table_privilege('lockstep_app', c.oid, 'TRUNCATE') END
+      """;
+
+  private ClientRoles() {}
+
+  /** Returns the GRANT statements for a sharded table or partition with a quoted name. */
+  public static String buildTableGrants(String table) {
+    return """
+    GRANT SELECT, INSERT, UPDATE, DELETE ON %1$s TO lockstep_app;
+    GRANT TRUNCATE ON %1$s TO operator; GRANT SELECT ON %1$s TO reader
+    """
+        .formatted(table);
+  }
+
+  public static String buildSchemaGrants(String schema) {
+    return "GRANT USAGE ON SCHEMA " + schema + " TO lockstep_app, reader";
+  }
+
+  public static String buildSequenceGrants(String sequence) {
+    return """
+    GRANT USAGE, SELECT ON SEQUENCE %1$s TO lockstep_app; GRANT SELECT ON SEQUENCE %1$s TO reader
+    """
+        .formatted(sequence);
+  }
+
+  /**
+   * Creates the roles unless they exist, and grants them the objects that clients created before.
+   * Call it before a primary serves. The commit replicates with the first later write.
+   */
+  public static void installRoles(PostgresLogin superuser) throws SQLException {
+    try (Connection connection = openTransaction(superuser)) {
+      if (isTrue(connection, "to_regrole('lockstep_procedure') IS NULL")) {
+        if (isTrue(connection, "to_regrole('lockstep_routine') IS NULL")) {
+          RoutineRole.createRole(connection);
+        }
+        Jdbc.execute(
+            connection,
+            "DROP EVENT TRIGGER IF EXISTS lockstep_isolate_routines; REASSIGN OWNED BY lockstep_app"
+                + " TO lockstep_routine;");
+        Jdbc.execute(connection, CREATE_ROLES + GRANT_EXISTING_OBJECTS);
+        RoutineRole.createEventTriggers(connection);
+      }
+      Jdbc.execute(connection, "COMMIT");
+    }
+  }
+
+  /**
+   * Gives the sharded tables of release 0.1.0 the privileges of new ones. Returns false, without an
+   * effect, while a change is in progress, because a GRANT would abort it.
+   */
+  public static boolean migrateShardedTables(PostgresLogin superuser) throws SQLException {
+    try (Connection connection = openTransaction(superuser)) {
+      List<String> scripts =
+          Jdbc.queryList(
+              connection,
+              QUERY_UNMIGRATED_RELATIONS,
+              row -> buildMigration(row.getString(1), row.getBoolean(2), row.getString(3)));
+      if (scripts.isEmpty()) {
+        return true;
+      }
+      Jdbc.execute(connection, "LOCK lockstep.change_state IN SHARE MODE NOWAIT");
+      if (isTrue(connection, "EXISTS (SELECT FROM lockstep.change_state WHERE marked)")) {
+        return false;
+      }
+      Jdbc.execute(connection, String.join(";", scripts) + "; COMMIT");
+      return true;
+    }
+  }
+
+  private static String buildMigration(String relation, boolean isSequence, String schema) {
+    return buildSchemaGrants(schema)
+        + ";"
+        + (isSequence
+            ? buildSequenceGrants(relation)
+            : "REVOKE TRUNCATE ON "
+                + relation
+                + " FROM lockstep_app;"
+                + buildTableGrants(relation));
+  }
+
+  /** Returns the logins of the roles, which have the password of {@code groupLogin}. */
+  public static Map<ClientLogin, PostgresLogin> getLogins(PostgresLogin groupLogin) {
+    return Stream.of(ClientLogin.values())
+        .collect(Collectors.toMap(login -> login, login -> groupLogin.withUser(login.getName())));
+  }
+
+  private static Connection openTransaction(PostgresLogin superuser) throws SQLException {
+    return superuser
+        .withConnectScript("SET synchronous_commit = local; SET lock_timeout = '2s'; BEGIN")
+        .openConnection(Map.of("currentSchema", "pg_catalog"));
+  }
+
+  private static boolean isTrue(Connection connection, String condition) throws SQLException {
+    return Jdbc.queryOne(connection, "SELECT " + condition, row -> row.getBoolean(1));
+  }
+}

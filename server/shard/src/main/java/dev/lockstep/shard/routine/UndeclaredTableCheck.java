@@ -1,0 +1,119 @@
+package dev.lockstep.shard.routine;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.postgres.state.StoredState;
+import dev.lockstep.shard.backend.BackendConnection;
+import dev.lockstep.shard.backend.ConnectionPool;
+import dev.lockstep.shard.backend.ServingAuthority;
+import dev.lockstep.sql.Lexer;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Token;
+import dev.lockstep.sql.query.ParsedQuery;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.StatementTemplate;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fails a query that references a sharded table which the gateway did not declare, and so did not
+ * route by. Only a query with an identifier that names such a table is examined, and PostgreSQL's
+ * own parser decides. A partition is whole on its shard, so its name needs no check. Thread-safe.
+ */
+public record UndeclaredTableCheck(ConnectionPool pool, ServingAuthority authority) {
+  private static final String QUERY_LOCKED_TABLES =
+      """
+      SELECT c.relname FROM pg_catalog.pg_locks l
+      JOIN pg_catalog.pg_class c ON c.oid = l.relation
+      JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+      WHERE l.pid = pg_catalog.pg_backend_pid() AND (n.nspname, c.relname) IN (%s)
+      """;
+
+  /**
+   * Throws XX000 if {@code template} references an undeclared table.
+   *
+   * @param ddlConnection the session's connection if it has uncommitted DDL. Otherwise another is
+   *     used, which holds no locks of earlier statements.
+   */
+  public void checkStatement(
+      StatementTemplate template,
+      Map<String, String> settings,
+      @Nullable BackendConnection ddlConnection)
+      throws IOException, InterruptedException {
+    List<StoredState.StoredTable> candidates = findCandidates(template);
+    if (candidates.isEmpty() || (ddlConnection != null && ddlConnection.isTransactionFailed())) {
+      return;
+    }
+    ConnectionPool.ConnectionAction<List<String>> probe =
+        connection -> {
+          connection.applySettings(settings, authority.getLiveNamespaces());
+          return findReferencedTables(connection, template, candidates);
+        };
+    List<String> tableNames =
+        ddlConnection == null ? pool.callWithConnection(probe) : probe.apply(ddlConnection);
+    if (!tableNames.isEmpty()) {
+      throw new SqlException(
+          "XX000",
+          "the statement references sharded table \"%s\", but the gateway did not route it by that table"
+              .formatted(tableNames.getFirst()),
+          "It was not executed, because it would see only one shard.");
+    }
+  }
+
+  private List<StoredState.StoredTable> findCandidates(StatementTemplate template) {
+    List<StoredState.StoredTable> undeclared = new ArrayList<>(authority.getTables());
+    template
+        .versions()
+        .tables()
+        .forEach(declared -> undeclared.removeIf(table -> table.tableId() == declared.tableId()));
+    if (undeclared.isEmpty() || !ParsedQuery.startsQuery(Lexer.readFirstToken(template.sql()))) {
+      return List.of();
+    }
+    Set<String> names =
+        Lexer.tokenize(template.sql()).stream()
+            .filter(Token::isIdentifier)
+            .map(Token::value)
+            .collect(Collectors.toSet());
+    undeclared.removeIf(table -> !names.contains(table.name()));
+    return undeclared;
+  }
+
+  /** Returns the {@code candidates} on which parsing takes a new lock. */
+  private static List<String> findReferencedTables(
+      BackendConnection connection,
+      StatementTemplate template,
+      List<StoredState.StoredTable> candidates)
+      throws IOException {
+    String lockQuery =
+        QUERY_LOCKED_TABLES.formatted(
+            candidates.stream()
+                .map(
+                    table ->
+                        "(%s, %s)"
+                            .formatted(
+                                Sql.quoteLiteral(table.getNamespace()),
+                                Sql.quoteLiteral(table.name())))
+                .collect(Collectors.joining(",")));
+    boolean isNested = connection.isInTransaction();
+    List<String> earlierLocks = isNested ? connection.queryValues(lockQuery) : List.of();
+    connection.runScript(
+        (isNested ? "SAVEPOINT lockstep_probe" : "BEGIN") + "; SET LOCAL lock_timeout = '1s'");
+    List<String> tableNames = new ArrayList<>();
+    try {
+      connection.sendUnnamedParse(template);
+      connection.sendSync();
+      connection.awaitReady();
+      tableNames.addAll(connection.queryValues(lockQuery));
+    } catch (PostgresException invalidStatement) {
+      // The execution reports the error.
+    }
+    connection.runScript(
+        isNested ? "ROLLBACK TO lockstep_probe; RELEASE lockstep_probe" : "ROLLBACK");
+    earlierLocks.forEach(tableNames::remove);
+    return tableNames;
+  }
+}

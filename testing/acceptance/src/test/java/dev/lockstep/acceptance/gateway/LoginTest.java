@@ -1,0 +1,191 @@
+package dev.lockstep.acceptance.gateway;
+
+import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
+import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
+import static dev.lockstep.core.ClientLogin.APPLICATION;
+import static dev.lockstep.core.ClientLogin.OPERATOR;
+import static dev.lockstep.core.ClientLogin.READER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.cluster.SqlEndpoint;
+import dev.lockstep.core.ClientLogin;
+import dev.lockstep.postgres.Jdbc;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The transport and the privileges of each gateway login. */
+@Timeout(180)
+class LoginTest {
+  @RegisterExtension static final GatewayFixture GATEWAY = new GatewayFixture();
+
+  @BeforeAll
+  static void createObjects() throws SQLException {
+    try (Connection operator = GATEWAY.createTable("items")) {
+      Jdbc.execute(
+          operator,
+          """
+          INSERT INTO items VALUES (1), (1001), (2001);
+          CREATE TABLE labels (id serial, owner text DEFAULT current_user);
+          CREATE FUNCTION add_label() RETURNS void LANGUAGE sql AS 'INSERT INTO labels DEFAULT VALUES';
+          CREATE PROCEDURE call_add_label() LANGUAGE sql AS 'SELECT add_label()'
+          """);
+    }
+  }
+
+  private static SqlEndpoint getEndpoint(ClientLogin login) {
+    return GATEWAY.getCluster().getConnection().getGatewayEndpoints(login).getFirst();
+  }
+
+  private static void executeAs(ClientLogin login, String sql) throws SQLException {
+    try (Connection connection = getEndpoint(login).openConnection()) {
+      Jdbc.execute(connection, sql);
+    }
+  }
+
+  private static String queryAs(ClientLogin login, String sql) throws SQLException {
+    try (Connection connection = getEndpoint(login).openConnection()) {
+      return queryText(connection, sql);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE items ADD extra int",
+        "CREATE INDEX ON items (note)",
+        "DROP TABLE items_0",
+        "TRUNCATE items",
+        "TRUNCATE labels",
+        "DROP TABLE labels",
+        "DROP FUNCTION add_label",
+        "CREATE TABLE other ()",
+        "GRANT ALL ON labels TO PUBLIC",
+        "SELECT * FROM lockstep_transaction.decision_v1",
+        "CREATE OR REPLACE FUNCTION constant() RETURNS int RETURN 1",
+        "DO $$ BEGIN END $$",
+        "SET ROLE lockstep_agent",
+        "SET session_authorization = 'operator'",
+        "SELECT set_config('role', 'operator', true)",
+        "SELECT query_to_xml('TABLE labels', true, true, '')"
+      })
+  void reservesStatementForTheOperator(String sql) {
+    assertSqlState("42501", () -> executeAs(APPLICATION, sql));
+    assertSqlState("42501", () -> executeAs(READER, sql));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO items VALUES (2)",
+        "INSERT INTO items VALUES (3), (1003)",
+        "UPDATE items SET amount = 1 WHERE id = 1001",
+        "DELETE FROM items_2 WHERE id = 2002",
+        "INSERT INTO labels DEFAULT VALUES",
+        "SELECT nextval('labels_id_seq')",
+        "SELECT add_label()",
+        "CALL call_add_label()"
+      })
+  void readerCannotWrite(String sql) throws SQLException {
+    assertSqlState("42501", () -> executeAs(READER, sql));
+    executeAs(APPLICATION, sql);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void runsAsTheRoleOfTheLogin(ClientLogin login) throws SQLException {
+    try (Connection connection = getEndpoint(login).openConnection()) {
+      Jdbc.execute(connection, "DISCARD ALL");
+      assertThat(queryText(connection, "SELECT DISTINCT current_user FROM items"))
+          .isEqualTo(login.getName());
+      assertThat(queryText(connection, "SELECT has_schema_privilege('lockstep', 'USAGE')"))
+          .isEqualTo("f");
+    }
+  }
+
+  @Test
+  void batchedWriteRunsAsTheRoleOfTheLogin() throws SQLException {
+    executeAs(
+        OPERATOR,
+        GatewayFixture.getTableDdl("audited")
+            .replace("note text", "note text DEFAULT current_user"));
+    assertThat(queryAs(OPERATOR, "INSERT INTO audited (id) VALUES (1) RETURNING note"))
+        .isEqualTo("operator");
+    assertThat(queryAs(APPLICATION, "INSERT INTO audited (id) VALUES (2) RETURNING note"))
+        .isEqualTo("application");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"session_authorization", "role"})
+  void startupOptionCannotSelectAnotherRole(String name) {
+    assertSqlState(
+        "42501",
+        () ->
+            getEndpoint(READER)
+                .openConnection(Map.of("options", "-c " + name + "=operator"))
+                .close());
+  }
+
+  @Test
+  void policiesAndRevokeApplyToTheApplication() throws SQLException {
+    executeAs(
+        OPERATOR,
+        """
+        CREATE TABLE notes AS SELECT unnest('{operator,application}'::text[]) AS owner;
+        ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY own_notes ON notes USING (owner = current_user)
+        """);
+    assertThat(queryAs(APPLICATION, "SELECT array_agg(owner) FROM notes"))
+        .isEqualTo("{application}");
+    executeAs(OPERATOR, "REVOKE SELECT ON notes FROM application");
+    assertSqlState("42501", () -> executeAs(APPLICATION, "TABLE notes"));
+  }
+
+  @Test
+  void applicationCannotReadOrCancelAQueryOfTheOperator() throws SQLException {
+    try (Connection operator = GATEWAY.openConnection(0)) {
+      operator.setAutoCommit(false);
+      String condition =
+          " FROM pg_stat_activity WHERE pid = "
+              + queryText(operator, "SELECT pg_backend_pid() FROM items WHERE id = 1");
+      assertThat(queryAs(APPLICATION, "SELECT query" + condition))
+          .isEqualTo("<insufficient privilege>");
+      assertSqlState(
+          "42501", () -> executeAs(APPLICATION, "SELECT pg_cancel_backend(pid)" + condition));
+    }
+  }
+
+  @Test
+  void objectsOfACommittingProcedureBelongToTheOperator() throws SQLException {
+    executeAs(
+        OPERATOR,
+        "CREATE PROCEDURE create_log() LANGUAGE plpgsql AS 'BEGIN CREATE TABLE entries (id serial);"
+            + " COMMIT; END'");
+    assertSqlState("42501", () -> executeAs(APPLICATION, "CALL create_log()"));
+    executeAs(OPERATOR, "CALL create_log()");
+    executeAs(APPLICATION, "INSERT INTO entries DEFAULT VALUES");
+    executeAs(OPERATOR, "DROP TABLE entries");
+    executeAs(OPERATOR, "CREATE OR REPLACE PROCEDURE create_log() LANGUAGE sql AS 'SELECT'");
+    executeAs(OPERATOR, "CALL create_log()");
+  }
+
+  @Test
+  void requiresTlsExceptFromLoopback() throws SQLException {
+    SqlEndpoint endpoint = getEndpoint(APPLICATION);
+    endpoint.openConnection(Map.of("sslmode", "disable")).close();
+    endpoint.openConnection(Map.of("localSocketAddress", "127.0.0.2")).close();
+    assertSqlState(
+        "28000",
+        () ->
+            endpoint
+                .openConnection(Map.of("sslmode", "disable", "localSocketAddress", "127.0.0.2"))
+                .close());
+  }
+}
