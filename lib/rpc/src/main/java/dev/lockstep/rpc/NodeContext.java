@@ -22,11 +22,13 @@ public record NodeContext(
     ClusterConfig cluster = ClusterConfig.readFile(clusterPath);
     NodeConfig node = cluster.getNode(nodeName);
     Credentials credentials = new Credentials(ClusterConfig.resolveFile(clusterPath), nodeName);
+    credentials.getPasswords().checkRole(node.role());
     return new NodeContext(
         node,
         Files.createDirectories(dataDirectory.toAbsolutePath()),
         credentials,
-        new RpcServer(node.getBindAddress(node.getRpcPort()), credentials),
+        new RpcServer(
+            node.getBindAddress(node.getRpcPort()), credentials, new CallerPolicy(cluster)),
         new RpcClient(cluster, credentials),
         new PrometheusRegistry());
   }

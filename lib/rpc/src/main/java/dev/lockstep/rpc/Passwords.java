@@ -2,10 +2,13 @@ package dev.lockstep.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.core.ClientLogin;
+import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.Set;
 
 /**
  * The generated passwords of a cluster.
@@ -22,6 +25,31 @@ public record Passwords(
     String postgresAgent,
     String postgresApplication) {
   public static final int FORMAT_VERSION = 1;
+
+  /** Returns a copy in which the passwords that {@code roles} do not use are empty. */
+  public Passwords restrictToRoles(Set<NodeRole> roles) {
+    boolean hasGateway = roles.contains(NodeRole.GATEWAY);
+    boolean hasShard = roles.contains(NodeRole.SHARD);
+    return new Passwords(
+        formatVersion,
+        hasGateway ? operator : "",
+        hasGateway ? application : "",
+        hasShard ? postgresSuperuser : "",
+        hasShard ? postgresReplication : "",
+        hasShard ? postgresAgent : "",
+        hasShard ? postgresApplication : "");
+  }
+
+  /** Throws unless the passwords that {@code role} uses are present. */
+  void checkRole(NodeRole role) throws IOException {
+    if ((role == NodeRole.GATEWAY && operator.isEmpty())
+        || (role == NodeRole.SHARD && postgresSuperuser.isEmpty())) {
+      throw new IOException(
+          "passwords.json lacks the passwords of the role "
+              + role
+              + "; run cluster export-host for this host");
+    }
+  }
 
   public String getLoginPassword(ClientLogin login) {
     return switch (login) {

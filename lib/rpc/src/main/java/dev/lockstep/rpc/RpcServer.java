@@ -1,5 +1,8 @@
 package dev.lockstep.rpc;
 
+import static java.util.Objects.requireNonNull;
+
+import io.grpc.Grpc;
 import io.grpc.HandlerRegistry;
 import io.grpc.Server;
 import io.grpc.ServerMethodDefinition;
@@ -34,10 +37,13 @@ public final class RpcServer implements AutoCloseable {
   private final Histogram durations =
       Metrics.createLatencyHistogram(
           "lockstep_rpc_duration_seconds", "Time spent serving control calls", "method", "outcome");
+  private final CallerPolicy policy;
   private final Server server;
 
   /** Starts listening. A call to a method that is not registered yet is {@code NOT_EXECUTED}. */
-  public RpcServer(InetSocketAddress address, Credentials credentials) throws IOException {
+  public RpcServer(InetSocketAddress address, Credentials credentials, CallerPolicy policy)
+      throws IOException {
+    this.policy = policy;
     server =
         NettyServerBuilder.forAddress(
                 address,
@@ -68,8 +74,18 @@ public final class RpcServer implements AutoCloseable {
         descriptor.getFullMethodName(),
         ServerMethodDefinition.create(
             descriptor,
-            ServerCalls.asyncUnaryCall(
-                (request, observer) -> serveCall(method, handler, request, observer))));
+            (call, headers) -> {
+              Handler<Q, R> checkedHandler =
+                  request -> {
+                    policy.checkCaller(
+                        requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION)),
+                        method.name());
+                    return handler.handleRequest(request);
+                  };
+              return ServerCalls.<Q, R>asyncUnaryCall(
+                      (request, observer) -> serveCall(method, checkedHandler, request, observer))
+                  .startCall(call, headers);
+            }));
   }
 
   void registerMetrics(PrometheusRegistry registry) {

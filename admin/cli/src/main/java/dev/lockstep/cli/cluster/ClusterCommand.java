@@ -2,10 +2,12 @@ package dev.lockstep.cli.cluster;
 
 import dev.lockstep.cli.option.ClusterOption;
 import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.HostExport;
 import dev.lockstep.cluster.LocalCluster;
 import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.common.Parallel;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,6 +70,19 @@ public final class ClusterCommand {
   void startNodes(@Mixin NodeSelection selection) throws IOException, InterruptedException {
     try (ClusterConnection connection = selection.cluster.openConnection()) {
       new LocalCluster(connection).startNodes(selection.getNodes(connection));
+    }
+  }
+
+  @Command(
+      name = "export-host",
+      description = "Writes the cluster file and only the secrets of HOST to a new directory.")
+  void exportHost(
+      @Mixin ClusterOption cluster,
+      @Parameters(paramLabel = "HOST") String host,
+      @Parameters(paramLabel = "DIRECTORY") Path outputDirectory)
+      throws IOException {
+    try (ClusterConnection connection = cluster.openConnection()) {
+      new HostExport(connection).exportHost(host, outputDirectory);
     }
   }
 }

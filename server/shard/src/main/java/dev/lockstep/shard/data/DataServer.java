@@ -3,6 +3,7 @@ package dev.lockstep.shard.data;
 import dev.lockstep.client.BackupMethods;
 import dev.lockstep.client.SequenceMethods;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
+import dev.lockstep.rpc.CallerPolicy;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.rpc.RpcServer;
@@ -36,6 +37,7 @@ public final class DataServer implements AutoCloseable {
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
 
   private final NodeContext node;
+  private final CallerPolicy callerPolicy;
   private final Map<Integer, DataService> services = new ConcurrentHashMap<>();
   private final RequestMemory requestMemory = new RequestMemory();
   private final DeadlockDetector deadlockDetector;
@@ -44,6 +46,7 @@ public final class DataServer implements AutoCloseable {
 
   public DataServer(NodeContext node) throws IOException {
     this.node = node;
+    this.callerPolicy = new CallerPolicy(node.cluster());
     registerMethods(node.rpcServer());
     listener =
         new SocketListener(
@@ -128,6 +131,7 @@ public final class DataServer implements AutoCloseable {
     socket.setSoTimeout(0);
     PayloadReader payload = opening.openPayload();
     try {
+      callerPolicy.checkCaller(tls.getSession(), "OpenDataLink");
       int version = payload.readInt();
       if (version < LinkProtocol.OLDEST_VERSION || version > LinkProtocol.VERSION) {
         throw new RequestDeclinedException(

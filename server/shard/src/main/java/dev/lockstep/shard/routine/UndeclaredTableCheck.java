@@ -30,7 +30,7 @@ public record UndeclaredTableCheck(ConnectionPool pool, ServingAuthority authori
       SELECT c.relname FROM pg_catalog.pg_locks l
       JOIN pg_catalog.pg_class c ON c.oid = l.relation
       JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
-      WHERE l.pid = pg_catalog.pg_backend_pid() AND (n.nspname, c.relname) IN (%s)
+      WHERE l.pid = pg_catalog.pg_backend_pid() AND (n.nspname, c.relname) IN ({tables})
       """;
 
   /**
@@ -89,7 +89,8 @@ public record UndeclaredTableCheck(ConnectionPool pool, ServingAuthority authori
       List<StoredState.StoredTable> candidates)
       throws IOException {
     String lockQuery =
-        QUERY_LOCKED_TABLES.formatted(
+        QUERY_LOCKED_TABLES.replace(
+            "{tables}",
             candidates.stream()
                 .map(
                     table ->

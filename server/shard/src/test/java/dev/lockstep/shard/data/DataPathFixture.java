@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.lockstep.cluster.ClusterInitializer;
 import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.cluster.PortReservation;
+import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.SwapGate;
@@ -14,6 +15,7 @@ import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import dev.lockstep.postgres.state.StoredState;
 import dev.lockstep.postgres.table.ClientRoles;
+import dev.lockstep.rpc.Credentials;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.shard.backend.ServingAuthority;
 import dev.lockstep.shard.primary.PrimaryContext;
@@ -74,6 +76,7 @@ final class DataPathFixture
   private PortReservation ports;
   private Path directory;
   private NodeContext node;
+  private Credentials gatewayCredentials;
   private DataServer server;
   private DataService service;
   private volatile long schemaVersion = 1;
@@ -91,6 +94,7 @@ final class DataPathFixture
     directory = Files.createTempDirectory("lockstep-data-path-");
     ClusterInitializer.initializeCluster(directory, layout.withBasePort(ports.getBasePort()));
     node = NodeContext.open(directory, NODE_NAME, directory.resolve(NODE_NAME));
+    gatewayCredentials = new Credentials(ClusterConfig.resolveFile(directory), "gateway-0");
     server = new DataServer(node);
   }
 
@@ -125,7 +129,7 @@ final class DataPathFixture
   }
 
   ShardLink createLink(SessionLinkBudget budget) {
-    return new ShardLink(0, node.node(), node.credentials().getSslContext(), budget);
+    return new ShardLink(0, node.node(), gatewayCredentials.getSslContext(), budget);
   }
 
   DataService getService() {

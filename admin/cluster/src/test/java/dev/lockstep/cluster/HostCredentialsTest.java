@@ -1,0 +1,80 @@
+package dev.lockstep.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lockstep.common.ClusterConfig;
+import dev.lockstep.rpc.Credentials;
+import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.Passwords;
+import dev.lockstep.rpc.RpcClient;
+import dev.lockstep.rpc.RpcMethod;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HostCredentialsTest {
+  @TempDir Path directory;
+
+  @Test
+  void exportsOnlyTheSecretsOfTheHost() throws IOException {
+    ClusterInitializer.initializeCluster(
+        directory,
+        new ClusterLayout(
+            1,
+            1,
+            List.of("db1"),
+            List.of("m1"),
+            List.of("m1"),
+            List.of("g1"),
+            ClusterLayout.DEFAULT_BASE_PORT));
+    try (ClusterConnection connection = ClusterConnection.open(directory)) {
+      for (String host : List.of("db1", "m1", "g1")) {
+        new HostExport(connection).exportHost(host, directory.resolve(host));
+      }
+      Passwords passwords = connection.credentials().getPasswords();
+      assertThat(directory.resolve("g1/credentials").toFile().list())
+          .containsExactlyInAnyOrder("ca.crt", "gateway-0.crt", "gateway-0.key", "passwords.json");
+      assertThat(readPasswords("g1"))
+          .contains(passwords.operator())
+          .doesNotContain(passwords.postgresAgent());
+      assertThat(readPasswords("db1"))
+          .contains(passwords.postgresAgent())
+          .doesNotContain(passwords.operator());
+      assertThat(readPasswords("m1")).doesNotContainPattern("[0-9a-f]{32}");
+    }
+  }
+
+  @Test
+  void onlyCoordinatorsAndOperatorsCanApplySteps() throws IOException {
+    ClusterLayout layout = ClusterLayout.ofLocalNodes(1, 1, 1, 1, 1);
+    try (PortReservation ports = new PortReservation(layout.getPortCount())) {
+      ClusterInitializer.initializeCluster(directory, layout.withBasePort(ports.getBasePort()));
+      try (NodeContext shard = NodeContext.open(directory, "shard-0", directory.resolve("data"))) {
+        var method = new RpcMethod<>("ApplyStep", String.class, String.class);
+        shard.rpcServer().register(method, request -> request);
+        assertThat(callAs("coordinator-0", method)).isEqualTo("step");
+        assertThat(callAs(Credentials.CLIENT_IDENTITY, method)).isEqualTo("step");
+        assertThatThrownBy(() -> callAs("gateway-0", method))
+            .hasMessageContaining("CN=gateway-0 may not call ApplyStep");
+      }
+    }
+  }
+
+  private String callAs(String identity, RpcMethod<String, String> method) throws IOException {
+    try (RpcClient client =
+        new RpcClient(
+            ClusterConfig.readFile(directory),
+            new Credentials(ClusterConfig.resolveFile(directory), identity))) {
+      return client.call("shard-0", method, "step", Duration.ofSeconds(30));
+    }
+  }
+
+  private String readPasswords(String host) throws IOException {
+    return Files.readString(directory.resolve(host + "/credentials/passwords.json"));
+  }
+}
