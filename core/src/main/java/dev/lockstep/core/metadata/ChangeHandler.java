@@ -60,19 +60,25 @@ final class ChangeHandler {
       case ChangeCommand.SetPaused(_, boolean paused, _) ->
           setControls(
               change,
-              new ChangeControls(paused, controls.maxRowsPerSecond(), controls.postponed()),
+              new ChangeControls(
+                  paused,
+                  controls.maxRowsPerSecond(),
+                  controls.postponed(),
+                  controls.latencyBudget()),
               paused ? "paused" : "resumed",
               timestamp);
       case ChangeCommand.SetThrottle(_, long rate, _) ->
           setControls(
               change,
-              new ChangeControls(controls.paused(), rate, controls.postponed()),
+              new ChangeControls(
+                  controls.paused(), rate, controls.postponed(), controls.latencyBudget()),
               rate == 0 ? "throttle: adaptive" : "throttle: " + rate + " rows/s per shard",
               timestamp);
       case ChangeCommand.Cutover _ ->
           setControls(
               change,
-              new ChangeControls(controls.paused(), controls.maxRowsPerSecond(), false),
+              new ChangeControls(
+                  controls.paused(), controls.maxRowsPerSecond(), false, controls.latencyBudget()),
               "cutover requested",
               timestamp);
       case ChangeCommand.Finish _ -> finishChange(change, timestamp);

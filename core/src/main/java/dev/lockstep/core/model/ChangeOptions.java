@@ -1,5 +1,7 @@
 package dev.lockstep.core.model;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The options of a submitted change.
  *
@@ -11,6 +13,11 @@ public record ChangeOptions(
     Strategy strategy, RecoveryPolicy recovery, long shardTimeoutMillis, ChangeControls controls) {
   public static final ChangeOptions DEFAULT =
       new ChangeOptions(Strategy.AUTO, RecoveryPolicy.RESUME, 45_000, ChangeControls.DEFAULT);
+
+  public ChangeOptions withLatencyBudget(@Nullable LatencyBudget budget) {
+    return new ChangeOptions(
+        strategy, recovery, shardTimeoutMillis, controls.withLatencyBudget(budget));
+  }
 
   /** Returns the default options with another strategy and rate limit. */
   public static ChangeOptions ofStrategy(Strategy strategy, long maxRowsPerSecond) {

@@ -8,9 +8,11 @@ import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.metadata.RejectionCode;
 import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.LatencyBudget;
 import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.Table;
@@ -100,7 +102,11 @@ public final class ChangeClient {
                     null);
               }
               return createSubmission(
-                  request, change.tableId(), change.sourceVersion(), change.plan());
+                  request,
+                  request.options(),
+                  change.tableId(),
+                  change.sourceVersion(),
+                  change.plan());
             });
   }
 
@@ -113,18 +119,24 @@ public final class ChangeClient {
       }
     }
     Table table = preview.table();
-    return createSubmission(request, table.tableId(), table.schemaVersion(), preview.plan());
+    ChangeOptions options =
+        request
+            .options()
+            .withLatencyBudget(
+                LatencyBudget.deriveBudget(
+                    request.options().controls().latencyBudget(), preview.writeRatesByLatency()));
+    return createSubmission(
+        request, options, table.tableId(), table.schemaVersion(), preview.plan());
   }
 
   private static ChangeCommand.Submit createSubmission(
-      ChangeRequest request, long tableId, long sourceVersion, ChangePlan plan) {
+      ChangeRequest request,
+      ChangeOptions options,
+      long tableId,
+      long sourceVersion,
+      ChangePlan plan) {
     return new ChangeCommand.Submit(
-        request.changeId(),
-        tableId,
-        sourceVersion,
-        plan,
-        request.options(),
-        System.currentTimeMillis());
+        request.changeId(), tableId, sourceVersion, plan, options, System.currentTimeMillis());
   }
 
   /** Applies a control command and returns the resulting status. */

@@ -54,11 +54,16 @@ record ChangePreflight(CatalogCache cache, ShardClient shards) {
       throw new UncheckedIOException(failure);
     }
     List<ShardEstimate> estimates = new ArrayList<>();
+    List<Map<Long, Double>> writeRates = new ArrayList<>();
     List<Integer> unreachableShardIds = new ArrayList<>();
     Map<String, Long> freeBytes = new HashMap<>();
     for (int shardId : shardIds) {
       switch (results.get(shardId).orElse(null)) {
-        case ShardMethods.Estimated(ShardEstimate estimate, Map<String, Long> standbyFreeBytes) -> {
+        case ShardMethods.Estimated(
+                ShardEstimate estimate,
+                Map<String, Long> standbyFreeBytes,
+                Map<Long, Double> rates) -> {
+          writeRates.add(rates);
           estimates.add(estimate);
           Optional.ofNullable(topology.getShard(shardId).primary())
               .ifPresent(primary -> freeBytes.merge(primary, estimate.freeDiskBytes(), Math::min));
@@ -69,7 +74,12 @@ record ChangePreflight(CatalogCache cache, ShardClient shards) {
       }
     }
     return new ChangePreview(
-        table, plan, estimates, unreachableShardIds, sumDiskByNode(topology, estimates, freeBytes));
+        table,
+        plan,
+        estimates,
+        unreachableShardIds,
+        sumDiskByNode(topology, estimates, freeBytes),
+        writeRates);
   }
 
   /** The candidates are spread over the shard ids, because adjacent shards share their nodes. */

@@ -1,9 +1,11 @@
 package dev.lockstep.client;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Table;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A validated change with the results of its preflight checks.
@@ -16,7 +18,8 @@ public record ChangePreview(
     ChangePlan plan,
     List<ShardEstimate> estimates,
     List<Integer> unreachableShardIds,
-    List<NodeDisk> nodes) {
+    List<NodeDisk> nodes,
+    @JsonIgnore List<Map<Long, Double>> writeRatesByLatency) {
   /**
    * The additional space for all replicas on a node, with WAL and sort files, the space that must
    * remain free besides, and the node's free space.

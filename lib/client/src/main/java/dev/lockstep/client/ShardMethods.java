@@ -87,7 +87,10 @@ public final class ShardMethods {
   public sealed interface EstimateResult {}
 
   /** {@code standbyFreeBytes} is by node name; {@code estimate} has the primary's free space. */
-  public record Estimated(ShardEstimate estimate, Map<String, Long> standbyFreeBytes)
+  public record Estimated(
+      ShardEstimate estimate,
+      Map<String, Long> standbyFreeBytes,
+      @OptionalField Map<Long, Double> writeRatesByLatency)
       implements EstimateResult {}
 
   /** {@code createStatement} is the client's text, with or without the qualifier {@code public}. */

@@ -10,7 +10,7 @@ import picocli.CommandLine.Model.CommandSpec;
 /** Expands {@code --reference} to the options of the reference run. Later options override them. */
 final class ReferenceDefaults implements IParameterPreprocessor {
   static final String OPTIONS =
-      "--partitions 2000 --rows 300000 --rate 60000 --connections 3000 --warmup 60 --cooldown 600"
+      "--partitions 2000 --rows 300000 --rate 60000 --connections 6000 --warmup 60 --cooldown 600"
           + " --kills 1 --kill-during-vote";
 
   @Override

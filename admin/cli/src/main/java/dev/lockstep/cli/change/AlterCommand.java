@@ -14,6 +14,7 @@ import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.LatencyBudget;
 import dev.lockstep.core.model.RecoveryPolicy;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.sql.Analyzer;
@@ -29,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -101,6 +103,13 @@ public final class AlterCommand extends ChangeClientCommand {
       paramLabel = "N",
       description = "The copy rate limit per shard; 0 selects the adaptive throttle.")
   long maxRowsPerSecond;
+
+  @Option(
+      names = "--max-write-p99",
+      paramLabel = "D",
+      converter = DurationConverter.class,
+      description = "The limit of write p99 on the shards; twice its value before by default.")
+  @Nullable Duration maxWriteP99;
 
   @Option(
       names = "--recovery",
@@ -180,7 +189,14 @@ public final class AlterCommand extends ChangeClientCommand {
         && Analyzer.analyzeStatement(statements.getLast()) instanceof Statement.Commit) {
       statements = statements.subList(1, statements.size() - 1);
     }
-    ChangeControls controls = new ChangeControls(false, maxRowsPerSecond, postpone);
+    ChangeControls controls =
+        new ChangeControls(
+            false,
+            maxRowsPerSecond,
+            postpone,
+            maxWriteP99 == null
+                ? null
+                : new LatencyBudget(TimeUnit.MICROSECONDS.convert(maxWriteP99), true, 0));
     return new ChangeRequest(
         changeId,
         statements,

@@ -1,6 +1,9 @@
 package dev.lockstep.postgres.change;
 
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.LatencyBudget;
 import java.time.Duration;
+import java.util.Map;
 
 /**
  * Feeds client write latency into a {@link WorkerAllowance}, and maintains the baseline against
@@ -12,7 +15,6 @@ import java.time.Duration;
 final class LatencyController {
   static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
 
-  private static final double TOLERATED_LATENCY_RATIO = 2;
   private static final long MIN_LIMIT_MICROS = 2_000;
   private static final long DEFAULT_BASELINE_MICROS = 10_000;
 
@@ -24,7 +26,7 @@ final class LatencyController {
   private static final Duration MEASUREMENT_TIME = Duration.ofSeconds(2);
 
   private final WriteLatencyMonitor monitor;
-  private final WriteLatencyMonitor.Cursor cursor;
+  private final WriteLatencyMonitor.Cursor cursor = new WriteLatencyMonitor.Cursor();
   private final WorkerAllowance allowance;
   private long baselineMicros;
   private boolean baselineRaised;
@@ -35,7 +37,7 @@ final class LatencyController {
   LatencyController(WriteLatencyMonitor monitor, int maxWorkerCount) {
     long measuredMicros = monitor.getBaselineP99Micros();
     this.monitor = monitor;
-    this.cursor = monitor.createCursor();
+
     this.baselineMicros = measuredMicros == 0 ? DEFAULT_BASELINE_MICROS : measuredMicros;
     this.idleTime = measuredMicros == 0 ? IDLE_TIME : Duration.ZERO;
     // A new primary has no baseline, and its clients are about to send their backlog.
@@ -55,15 +57,16 @@ final class LatencyController {
    * Takes one sample.
    *
    * @param elapsed the time since the previous sample
-   * @param hasRateLimit whether the operator has set a rate
+   * @param hostWrites see {@link ShardEnvironment#pollHostWrites}
    * @param hasRunningTask whether an index build or a verification is running
    */
-  void recordSample(Duration elapsed, boolean hasRateLimit, boolean hasRunningTask) {
-    long limitMicros =
-        Math.max(
-            hasRateLimit ? OVERLOAD_LIMIT_MICROS : MIN_LIMIT_MICROS,
-            (long) (baselineMicros * TOLERATED_LATENCY_RATIO));
-    WriteLatencyMonitor.Counts counts = cursor.countNewWrites(limitMicros);
+  void recordSample(
+      Duration elapsed,
+      Map<Integer, long[]> hostWrites,
+      ChangeControls controls,
+      boolean hasRunningTask) {
+    LatencyBudget budget = controls.latencyBudget();
+    WriteLatencyMonitor.Counts counts = cursor.countNewWrites(hostWrites, getLimitMicros(controls));
     idleTime = counts.writeCount() == 0 ? idleTime.plus(elapsed) : Duration.ZERO;
     if (idleTime.compareTo(IDLE_TIME) >= 0) {
       allowance.recordIdleInterval();
@@ -71,12 +74,27 @@ final class LatencyController {
     } else if (isMeasuringBaseline()) {
       continueMeasurement(elapsed, hasRunningTask);
     } else {
-      allowance.recordInterval(counts);
+      allowance.recordInterval(
+          counts,
+          budget == null
+              ? 0
+              : budget.meanWritesPerSecond() * hostWrites.size() * elapsed.toMillis() / 1e3);
       minimalTime = allowance.isMinimal() ? minimalTime.plus(elapsed) : Duration.ZERO;
       if (baselineRaised) {
         lowerBaseline();
       }
     }
+  }
+
+  private long getLimitMicros(ChangeControls controls) {
+    LatencyBudget budget = controls.latencyBudget();
+    if (budget != null && budget.explicit()) {
+      return budget.limitMicros();
+    }
+    long floorMicros = controls.maxRowsPerSecond() == 0 ? MIN_LIMIT_MICROS : OVERLOAD_LIMIT_MICROS;
+    return Math.max(
+        Math.max(floorMicros, budget == null ? 0 : budget.limitMicros()),
+        LatencyBudget.TOLERATED_RATIO * baselineMicros);
   }
 
   private void continueMeasurement(Duration elapsed, boolean hasRunningTask) {

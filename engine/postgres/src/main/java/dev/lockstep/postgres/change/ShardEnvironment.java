@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change;
 import dev.lockstep.postgres.ConnectionSource;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.Optional;
 
 /** What a change requires from the shard on which it runs. Implementations are thread-safe. */
@@ -28,6 +29,14 @@ public interface ShardEnvironment extends ConnectionSource {
 
   /** Returns the latencies of recent client writes. The same instance outlives every change. */
   WriteLatencyMonitor getWriteLatencyMonitor();
+
+  /**
+   * Returns, without blocking, the {@link WriteLatencyMonitor#getTotalCounts} of each primary that
+   * shares a host with a replica of this shard, by shard id. Bulk work delays all of them.
+   */
+  default Map<Integer, long[]> pollHostWrites() {
+    return Map.of(0, getWriteLatencyMonitor().getTotalCounts());
+  }
 
   /**
    * Restricts a sequence that the DDL created to values that no other shard generates.

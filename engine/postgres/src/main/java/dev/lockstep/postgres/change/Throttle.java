@@ -268,7 +268,7 @@ public final class Throttle {
     replicationDelay = connections.callWithConnection(environment::findReplicationDelay);
     stateLock.lock();
     try {
-      controller.recordSample(elapsed, controls.maxRowsPerSecond() != 0, busyWorkerCount > 0);
+      controller.recordSample(elapsed, environment.pollHostWrites(), controls, busyWorkerCount > 0);
     } finally {
       stateLock.unlock();
     }

@@ -16,13 +16,22 @@ final class WorkerAllowance {
 
   private static final double STREAMS_PER_LEVEL = 0.5;
 
-  /** The rest of the 1% is left to Prepare and Swap. */
-  private static final double TARGET_SLOW_FRACTION = 0.007;
+  /**
+   * Of the 1% of the table's writes that may be slow, this part is divided among the hosts by their
+   * write rates.
+   */
+  private static final double PROPORTIONAL_SLOW_FRACTION = 0.003;
+
+  /** This part is divided equally, which frees quiet hosts. The rest is left to the cutover. */
+  private static final double EQUAL_SLOW_FRACTION = 0.002;
 
   /** The relative increase per interval without slow writes. */
   private static final double GAIN = 0.015;
 
-  private static final double INITIAL_GAIN = 0.05;
+  /** The increase at the start, and after a stall up to a fraction of the earlier level. */
+  private static final double RECOVERY_GAIN = 0.05;
+
+  private static final double RECOVERY_FRACTION = 0.7;
 
   /** Bounds the effect of one stall, which need not come from the change. */
   private static final double MAX_DECREASE = 0.3;
@@ -36,7 +45,8 @@ final class WorkerAllowance {
   private final double maxLevel;
   private double minLevel = MIN_LEVEL;
   private double level;
-  private boolean hasDecreased;
+  private double recoveryLevel = Double.POSITIVE_INFINITY;
+  private boolean decreasing;
 
   /** Creates an allowance at {@code initialFraction} of the maximum. */
   WorkerAllowance(int maxWorkerCount, double initialFraction) {
@@ -45,13 +55,25 @@ final class WorkerAllowance {
     this.level = Math.max(MIN_LEVEL, maxLevel * initialFraction);
   }
 
-  /** Adjusts the level to the writes of one sampling interval. */
-  void recordInterval(WriteLatencyMonitor.Counts counts) {
-    double sampleSize = Math.max(FULL_WEIGHT_WRITE_COUNT, (double) counts.writeCount());
-    double weight = Math.max(MIN_WEIGHT, counts.writeCount() / sampleSize);
-    double error = weight - counts.slowCount() / sampleSize / TARGET_SLOW_FRACTION;
-    hasDecreased |= error < 0;
-    scaleLevel(1 + (hasDecreased ? Math.max(-MAX_DECREASE, GAIN * error) : INITIAL_GAIN));
+  /**
+   * Adjusts the level to the writes of one sampling interval.
+   *
+   * @param meanWriteCount the writes of the same number of average shards in that interval
+   */
+  void recordInterval(WriteLatencyMonitor.Counts counts, double meanWriteCount) {
+    double allowedCount =
+        PROPORTIONAL_SLOW_FRACTION * counts.writeCount() + EQUAL_SLOW_FRACTION * meanWriteCount;
+    double scale = Math.max(PROPORTIONAL_SLOW_FRACTION * FULL_WEIGHT_WRITE_COUNT, allowedCount);
+    double error = Math.max(MIN_WEIGHT, allowedCount / scale) - counts.slowCount() / scale;
+    if (error < 0 && !decreasing) {
+      recoveryLevel = RECOVERY_FRACTION * level;
+    }
+    decreasing = error < 0;
+    scaleLevel(
+        1
+            + (!decreasing && level < recoveryLevel
+                ? RECOVERY_GAIN
+                : Math.max(-MAX_DECREASE, GAIN * error)));
   }
 
   /** Raises the level after a sampling interval on a shard that has no client writes. */

@@ -1,11 +1,18 @@
 package dev.lockstep.postgres.change;
 
+import dev.lockstep.core.model.LatencyBudget;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,31 +37,34 @@ public final class WriteLatencyMonitor {
   /** The writes of one interval, of which {@code slowCount} exceeded a latency limit. */
   record Counts(long writeCount, double slowCount) {}
 
-  /** Reports each write once. Not thread-safe. */
-  final class Cursor {
-    private final long[] reportedCounts = new long[BUCKET_COUNT];
+  /** Reports each write of several monitors once. Not thread-safe. */
+  static final class Cursor {
+    private final Map<Integer, long[]> reportedTotals = new HashMap<>();
 
-    /** Counts the writes since the previous call. */
-    Counts countNewWrites(long limitMicros) {
+    /**
+     * Counts the writes since the previous call, from the {@link #getTotalCounts} of each shard.
+     */
+    Counts countNewWrites(Map<Integer, long[]> totals, long limitMicros) {
       long writeCount = 0;
       double slowCount = 0;
-      for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
-        long count = totalCounts.get(bucket) - reportedCounts[bucket];
-        reportedCounts[bucket] += count;
-        writeCount += count;
-        double upperMicros = getLowerBoundMicros(bucket + 1);
-        double width = upperMicros - getLowerBoundMicros(bucket);
-        slowCount += count * Math.clamp((upperMicros - limitMicros) / width, 0, 1);
+      for (Map.Entry<Integer, long[]> shard : totals.entrySet()) {
+        long[] previous = reportedTotals.put(shard.getKey(), shard.getValue());
+        for (int bucket = 0; previous != null && bucket < BUCKET_COUNT; bucket++) {
+          // A new primary counts from zero.
+          long count = Math.max(0, shard.getValue()[bucket] - previous[bucket]);
+          writeCount += count;
+          double upperMicros = getLowerBoundMicros(bucket + 1);
+          double width = upperMicros - getLowerBoundMicros(bucket);
+          slowCount += count * Math.clamp((upperMicros - limitMicros) / width, 0, 1);
+        }
       }
       return new Counts(writeCount, slowCount);
     }
   }
 
-  /** Returns a cursor that starts after the writes recorded so far. */
-  Cursor createCursor() {
-    Cursor cursor = new Cursor();
-    cursor.countNewWrites(0);
-    return cursor;
+  /** Returns the histogram of all writes so far. */
+  public long[] getTotalCounts() {
+    return IntStream.range(0, BUCKET_COUNT).mapToLong(totalCounts::get).toArray();
   }
 
   /** Records one client write, measured from its arrival at the shard to its reply. */
@@ -75,6 +85,10 @@ public final class WriteLatencyMonitor {
 
   /** Returns the 99th percentile over the last {@code window}, or 0 with too few samples. */
   public long getP99Micros(Duration window) {
+    return LatencyBudget.computeP99Micros(getRates(window));
+  }
+
+  private NavigableMap<Long, Double> getRates(Duration window) {
     long newest = getCurrentSlotNumber();
     long oldest = newest - Math.min(SLOT_COUNT - 1, window.toNanos() / SLOT_NANOS);
     long[] counts = new long[BUCKET_COUNT];
@@ -86,29 +100,34 @@ public final class WriteLatencyMonitor {
         }
       }
     }
-    long sampleCount = Arrays.stream(counts).sum();
-    if (sampleCount < MIN_SAMPLE_COUNT) {
-      return 0;
+    NavigableMap<Long, Double> rates = new TreeMap<>();
+    if (Arrays.stream(counts).sum() >= MIN_SAMPLE_COUNT) {
+      for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+        if (counts[bucket] > 0) {
+          rates.merge(
+              (long) getLowerBoundMicros(bucket + 1),
+              counts[bucket] * 1e3 / window.toMillis(),
+              Double::sum);
+        }
+      }
     }
-    int bucket = BUCKET_COUNT - 1;
-    for (long slowerCount = counts[bucket];
-        slowerCount <= sampleCount / 100;
-        slowerCount += counts[bucket]) {
-      bucket--;
-    }
-    return (long) getLowerBoundMicros(bucket + 1);
+    return rates;
   }
 
   /**
-   * Returns the usual 99th percentile: that of the last 4 or 15 seconds, whichever is lower, or 0
-   * with too few samples.
+   * Returns the usual writes per second by latency in microseconds: those of the last 4 or 15
+   * seconds, whichever has the lower 99th percentile. It is empty with too few samples.
    */
-  public long getBaselineP99Micros() {
-    return LongStream.of(4, 15)
-        .map(seconds -> getP99Micros(Duration.ofSeconds(seconds)))
-        .filter(micros -> micros > 0)
-        .min()
-        .orElse(0);
+  public NavigableMap<Long, Double> getBaselineRates() {
+    return Stream.of(15, 4)
+        .map(seconds -> getRates(Duration.ofSeconds(seconds)))
+        .filter(rates -> !rates.isEmpty())
+        .min(Comparator.comparingLong(LatencyBudget::computeP99Micros))
+        .orElseGet(TreeMap::new);
+  }
+
+  long getBaselineP99Micros() {
+    return LatencyBudget.computeP99Micros(getBaselineRates());
   }
 
   private static long getCurrentSlotNumber() {

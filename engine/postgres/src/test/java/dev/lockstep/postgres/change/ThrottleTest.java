@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.LatencyBudget;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.change.WriteLatencyMonitor.Counts;
 import dev.lockstep.postgres.server.TemporaryPostgres;
@@ -16,6 +17,8 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ThrottleTest {
   @RegisterExtension static final TemporaryPostgres POSTGRES = new TemporaryPostgres();
@@ -32,12 +35,12 @@ class ThrottleTest {
   @Test
   void allowanceFallsUnderHighLatencyWithoutStoppingAndRecovers() {
     WorkerAllowance allowance = new WorkerAllowance(8, 0.5);
-    IntStream.range(0, 200).forEach(_ -> allowance.recordInterval(new Counts(1000, 20)));
+    IntStream.range(0, 200).forEach(_ -> allowance.recordInterval(new Counts(1000, 20), 0));
     assertThat(allowance.getWorkerCount()).isEqualTo(1);
     assertThat(allowance.getStreamCount()).isEqualTo(1);
     assertThat(allowance.getIdleNanos(1000)).isEqualTo(1000);
     assertThat(allowance.getCopyNanos(1 << 20)).isEqualTo(100_000_000);
-    IntStream.range(0, 500).forEach(_ -> allowance.recordInterval(new Counts(1000, 2)));
+    IntStream.range(0, 500).forEach(_ -> allowance.recordInterval(new Counts(1000, 2), 1000));
     assertThat(allowance.getWorkerCount()).isEqualTo(8);
     assertThat(allowance.getCopyNanos(1 << 20)).isZero();
   }
@@ -46,7 +49,7 @@ class ThrottleTest {
   void allowanceStaysAboveTheMinimumRate() {
     WorkerAllowance allowance = new WorkerAllowance(8, 0.5);
     allowance.setMinimumRate(50 << 20);
-    IntStream.range(0, 200).forEach(_ -> allowance.recordInterval(new Counts(1000, 1000)));
+    IntStream.range(0, 200).forEach(_ -> allowance.recordInterval(new Counts(1000, 1000), 0));
     assertThat(allowance.getCopyNanos(1 << 20)).isEqualTo(20_000_000);
   }
 
@@ -70,10 +73,55 @@ class ThrottleTest {
     for (int millis : List.of(50, 900)) {
       for (int sample = 0; sample < 30; sample++) {
         recordWrites(monitor, Duration.ofMillis(millis));
-        controller.recordSample(LatencyController.SAMPLE_INTERVAL, true, false);
+        controller.recordSample(
+            LatencyController.SAMPLE_INTERVAL,
+            Map.of(0, monitor.getTotalCounts()),
+            new ChangeControls(false, 1000, false),
+            false);
       }
       assertThat(controller.getAllowance().getWorkerCount()).isEqualTo(millis == 50 ? 8 : 1);
     }
+  }
+
+  @Test
+  void budgetFollowsTheWritesOfAllShards() {
+    var busyShard = Map.of(10_000L, 9_700.0, 20_000L, 200.0);
+    var quietShard = Map.of(2_000L, 50.0, 900_000L, 50.0);
+
+    assertThat(LatencyBudget.deriveBudget(null, List.of(busyShard, quietShard)))
+        .isEqualTo(new LatencyBudget(40_000, false, 5_000));
+    assertThat(
+            LatencyBudget.deriveBudget(
+                new LatencyBudget(7, true, 0), List.of(busyShard, quietShard)))
+        .isEqualTo(new LatencyBudget(7, true, 5_000));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40000, false, 30, 3, 8", "40000, false, 3, 90, 1", "4000, true, 5, 3, 1"})
+  void bulkWorkFollowsTheBudgetOnAllHostsOfTheShard(
+      long limitMicros,
+      boolean explicit,
+      int ownMillis,
+      int neighborMillis,
+      int expectedWorkerCount) {
+    WriteLatencyMonitor own = new WriteLatencyMonitor();
+    WriteLatencyMonitor neighbor = new WriteLatencyMonitor();
+    recordWrites(own, Duration.ofMillis(3));
+    LatencyController controller = new LatencyController(own, 8);
+    ChangeControls controls =
+        ChangeControls.DEFAULT.withLatencyBudget(new LatencyBudget(limitMicros, explicit, 1000));
+
+    for (int sample = 0; sample < 30; sample++) {
+      recordWrites(own, Duration.ofMillis(ownMillis));
+      recordWrites(neighbor, Duration.ofMillis(neighborMillis));
+      controller.recordSample(
+          LatencyController.SAMPLE_INTERVAL,
+          Map.of(0, own.getTotalCounts(), 1, neighbor.getTotalCounts()),
+          controls,
+          false);
+    }
+
+    assertThat(controller.getAllowance().getWorkerCount()).isEqualTo(expectedWorkerCount);
   }
 
   private static void recordWrites(WriteLatencyMonitor monitor, Duration latency) {
@@ -87,7 +135,11 @@ class ThrottleTest {
       boolean hasRunningTask) {
     for (int sample = 0; sample < sampleCount; sample++) {
       recordWrites(monitor, Duration.ofMillis(30));
-      controller.recordSample(LatencyController.SAMPLE_INTERVAL, false, hasRunningTask);
+      controller.recordSample(
+          LatencyController.SAMPLE_INTERVAL,
+          Map.of(0, monitor.getTotalCounts()),
+          ChangeControls.DEFAULT,
+          hasRunningTask);
     }
   }
 

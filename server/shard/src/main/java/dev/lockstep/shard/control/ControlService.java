@@ -28,12 +28,14 @@ public final class ControlService implements PrimaryLifecycle {
   private final NodeContext context;
   private final MetadataClient metadata;
   private final DataServer dataServer;
+  private final HostWrites hostWrites;
   private final Map<Integer, ShardPrimary> primaries = new ConcurrentHashMap<>();
 
   public ControlService(NodeContext context, MetadataClient metadata, DataServer dataServer) {
     this.context = context;
     this.metadata = metadata;
     this.dataServer = dataServer;
+    this.hostWrites = new HostWrites(context);
     RpcServer server = context.rpcServer();
     server.register(
         ShardMethods.APPLY_STEP,
@@ -67,14 +69,17 @@ public final class ControlService implements PrimaryLifecycle {
             primaryContext,
             new SequenceStride(shardId, context.cluster().shardCount()),
             new WriteLatencyMonitor(),
+            hostWrites,
             new StandbyLagMonitor(),
             createDiskSampler(primaryContext));
     StateStore store = new StateStore(environment);
     try {
       ShardPrimary primary = new ShardPrimary(environment, store, metadata, dataServer);
       primaries.put(shardId, primary);
+      hostWrites.addMonitor(shardId, environment.latencyMonitor());
       return () -> {
         primaries.remove(shardId, primary);
+        hostWrites.removeMonitor(shardId, environment.latencyMonitor());
         primary.close();
       };
     } catch (SQLException | IOException | RuntimeException failure) {

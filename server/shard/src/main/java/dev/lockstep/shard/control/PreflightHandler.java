@@ -57,7 +57,8 @@ record PreflightHandler(
           engine
               .estimateChange(request.shardId(), layout, request.plan())
               .withFreeDiskBytes(environment.getLocalFreeBytes()),
-          environment.primary().replication().readStandbyFreeBytes());
+          environment.primary().replication().readStandbyFreeBytes(),
+          environment.latencyMonitor().getBaselineRates());
     } catch (SQLException failure) {
       return convertToRefusal(failure);
     }

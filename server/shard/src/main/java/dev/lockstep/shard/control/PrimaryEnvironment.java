@@ -17,6 +17,7 @@ record PrimaryEnvironment(
     PrimaryContext primary,
     SequenceStride stride,
     WriteLatencyMonitor latencyMonitor,
+    HostWrites hostWrites,
     StandbyLagMonitor lagMonitor,
     LongSupplier localFreeBytes)
     implements ShardEnvironment {
@@ -55,6 +56,11 @@ record PrimaryEnvironment(
   @Override
   public WriteLatencyMonitor getWriteLatencyMonitor() {
     return latencyMonitor;
+  }
+
+  @Override
+  public Map<Integer, long[]> pollHostWrites() {
+    return hostWrites.pollTotals(primary.shardId());
   }
 
   @Override

@@ -49,6 +49,14 @@ public record PostgresTuning(Map<String, String> settings, int walSegmentMegabyt
     settings.put("effective_cache_size", formatSize(memoryMegabytes, 1024, 1 << 20));
     settings.put("random_page_cost", "1.1");
     settings.put("jit", "off");
+    // After a checkpoint, almost every insert logs the image of an index page.
+    settings.put("wal_compression", "lz4");
+    settings.put("checkpoint_timeout", "15min");
+    // Dirty pages that accumulate in the kernel delay a later WAL flush.
+    settings.put("backend_flush_after", "256kB");
+    // A commit would otherwise flush and send all the WAL that bulk work has buffered.
+    settings.put("wal_writer_delay", "5ms");
+    settings.put("wal_writer_flush_after", "128kB");
 
     // Zero-filling a new segment blocks every commit for 30 ms or more (journal/copy-throttle.md).
     settings.put("wal_init_zero", "off");
@@ -58,7 +66,14 @@ public record PostgresTuning(Map<String, String> settings, int walSegmentMegabyt
     settings.put(
         "min_wal_size",
         formatSize(machine.freeDiskBytes() / MEBIBYTE / machine.serverCount() / 6, 32, 4096));
-    settings.put("max_wal_size", formatSize(diskMegabytes / 6, 32, 16_384));
+    settings.put(
+        "max_wal_size",
+        formatSize(
+            Math.max(
+                diskMegabytes / 6,
+                machine.freeDiskBytes() / MEBIBYTE / machine.serverCount() * 2 / 5),
+            32,
+            16_384));
     settings.put("max_slot_wal_keep_size", formatSize(diskMegabytes / 4, 16, 262_144));
     // A promoted standby had no slots, and its peer may be behind its last restartpoint.
     settings.put(
