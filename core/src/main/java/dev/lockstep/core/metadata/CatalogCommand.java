@@ -1,5 +1,6 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.TypeName;
 import dev.lockstep.core.model.TableDefinition;
 import dev.lockstep.core.model.TableSchema;
@@ -55,6 +56,19 @@ public sealed interface CatalogCommand extends Command {
   @TypeName("DecideRequest")
   record DecideRequest(String requestId, boolean commit) implements CatalogCommand {}
 
-  /** A partition to create; the state machine selects the shard if {@code shardId} is null. */
-  record NewPartition(String name, long lowerBound, long upperBound, @Nullable Integer shardId) {}
+  /**
+   * A partition to create; the state machine selects the shard if {@code shardId} is null.
+   *
+   * @param considersHosts false in log entries that were written before placement did so
+   */
+  record NewPartition(
+      String name,
+      long lowerBound,
+      long upperBound,
+      @Nullable Integer shardId,
+      @OptionalField boolean considersHosts) {
+    public NewPartition(String name, long lowerBound, long upperBound, @Nullable Integer shardId) {
+      this(name, lowerBound, upperBound, shardId, true);
+    }
+  }
 }

@@ -136,7 +136,7 @@ final class CatalogHandler {
       return new Rejected(RejectionCode.INVALID_STATE, "the topology is not initialized");
     }
     Set<String> names = collectRelationNames();
-    PartitionLayout layout = new PartitionLayout(table.partitions(), state.placements.size());
+    PartitionLayout layout = new PartitionLayout(table.partitions(), state.placements);
     long lastId = state.lastId;
     for (NewPartition request : requests) {
       Rejected rejection =

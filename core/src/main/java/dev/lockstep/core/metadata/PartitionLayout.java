@@ -3,7 +3,10 @@ package dev.lockstep.core.metadata;
 import dev.lockstep.core.metadata.CatalogCommand.NewPartition;
 import dev.lockstep.core.metadata.CommandResult.Rejected;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.ShardPlacement;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -19,9 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class PartitionLayout {
   private final NavigableMap<Long, Partition> partitionsByLowerBound = new TreeMap<>();
   private final int[] partitionCounts;
+  private final List<ShardPlacement> placements;
 
-  PartitionLayout(List<Partition> partitions, int shardCount) {
-    partitionCounts = new int[shardCount];
+  PartitionLayout(List<Partition> partitions, List<ShardPlacement> placements) {
+    this.placements = placements;
+    partitionCounts = new int[placements.size()];
     partitions.forEach(this::putPartition);
   }
 
@@ -49,7 +54,7 @@ final class PartitionLayout {
   }
 
   void addPartition(long partitionId, NewPartition request) {
-    int shardId = request.shardId() != null ? request.shardId() : selectShard(request.lowerBound());
+    int shardId = request.shardId() != null ? request.shardId() : selectShard(request);
     putPartition(
         new Partition(
             partitionId, request.name(), request.lowerBound(), request.upperBound(), shardId));
@@ -65,9 +70,17 @@ final class PartitionLayout {
   }
 
   /**
-   * Prefers a shard that holds neither neighbour, then the fewest partitions, then the lowest id.
+   * Prefers a shard that holds neither neighbour, then the fewest partitions, then the hosts whose
+   * partitions are the most distant, then the lowest id.
    */
-  private int selectShard(long lowerBound) {
+  private int selectShard(NewPartition request) {
+    long lowerBound = request.lowerBound();
+    Map<String, Integer> nodeDistances = new HashMap<>();
+    if (request.considersHosts()) {
+      addNodeDistances(partitionsByLowerBound.tailMap(lowerBound, false), nodeDistances);
+      addNodeDistances(
+          partitionsByLowerBound.headMap(lowerBound, false).descendingMap(), nodeDistances);
+    }
     List<Integer> neighbourShardIds =
         Stream.of(
                 partitionsByLowerBound.lowerEntry(lowerBound),
@@ -80,7 +93,25 @@ final class PartitionLayout {
         .min(
             Comparator.<Integer, Boolean>comparing(neighbourShardIds::contains)
                 .thenComparingInt(shardId -> partitionCounts[shardId])
+                .thenComparingInt(shardId -> -getShardDistance(shardId, nodeDistances))
                 .thenComparingInt(shardId -> shardId))
+        .orElseThrow();
+  }
+
+  private void addNodeDistances(
+      Map<Long, Partition> nearestFirst, Map<String, Integer> nodeDistances) {
+    Iterator<Partition> partitions = nearestFirst.values().iterator();
+    for (int distance = 0; distance < placements.size() && partitions.hasNext(); distance++) {
+      for (String nodeName : placements.get(partitions.next().shardId()).replicas()) {
+        nodeDistances.merge(nodeName, distance, Math::min);
+      }
+    }
+  }
+
+  private int getShardDistance(int shardId, Map<String, Integer> nodeDistances) {
+    return placements.get(shardId).replicas().stream()
+        .mapToInt(nodeName -> nodeDistances.getOrDefault(nodeName, Integer.MAX_VALUE))
+        .min()
         .orElseThrow();
   }
 }
