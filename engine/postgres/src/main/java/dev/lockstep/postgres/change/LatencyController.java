@@ -30,6 +30,7 @@ final class LatencyController {
   private final WorkerAllowance allowance;
   private long baselineMicros;
   private boolean baselineRaised;
+  private boolean hasSample;
   private Duration idleTime;
   private Duration minimalTime = Duration.ZERO;
   private Duration suspendedTime = Duration.ZERO;
@@ -67,6 +68,11 @@ final class LatencyController {
       boolean hasRunningTask) {
     LatencyBudget budget = controls.latencyBudget();
     WriteLatencyMonitor.Counts counts = cursor.countNewWrites(hostWrites, getLimitMicros(controls));
+    if (!hasSample) {
+      // The first totals only position the cursor.
+      hasSample = true;
+      elapsed = Duration.ZERO;
+    }
     idleTime = counts.writeCount() == 0 ? idleTime.plus(elapsed) : Duration.ZERO;
     if (idleTime.compareTo(IDLE_TIME) >= 0) {
       allowance.recordIdleInterval();

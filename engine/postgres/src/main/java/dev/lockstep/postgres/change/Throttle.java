@@ -153,7 +153,13 @@ public final class Throttle {
    */
   public <T> T runTask(int usableWorkerCount, BulkTask<T> task)
       throws SQLException, InterruptedException {
-    int workerCount = acquireWorkers(usableWorkerCount);
+    return runTask(1, usableWorkerCount, task);
+  }
+
+  /** Runs a task that receives {@code minWorkerCount} workers even if fewer are free. */
+  public <T> T runTask(int minWorkerCount, int usableWorkerCount, BulkTask<T> task)
+      throws SQLException, InterruptedException {
+    int workerCount = acquireWorkers(minWorkerCount, usableWorkerCount);
     long startNanos = System.nanoTime();
     try {
       return task.call(workerCount);
@@ -198,13 +204,14 @@ public final class Throttle {
     return controls.paused() ? 0 : getRowBudget(elapsed);
   }
 
-  private int acquireWorkers(int usableWorkerCount) throws SQLException, InterruptedException {
+  private int acquireWorkers(int minWorkerCount, int usableWorkerCount)
+      throws SQLException, InterruptedException {
     admissionQueue.lockInterruptibly();
     try {
       int workerCount = 0;
       while (workerCount == 0) {
         sampleLoad();
-        workerCount = pollWorkers(Math.max(1, usableWorkerCount));
+        workerCount = pollWorkers(minWorkerCount, Math.max(minWorkerCount, usableWorkerCount));
       }
       return workerCount;
     } finally {
@@ -215,7 +222,7 @@ public final class Throttle {
 
   /** Takes free workers, or else waits briefly and returns 0. */
   @SuppressWarnings("WaitNotInLoop") // The loop is in acquireWorkers.
-  private int pollWorkers(int requestedCount) throws InterruptedException {
+  private int pollWorkers(int minCount, int requestedCount) throws InterruptedException {
     stateLock.lock();
     try {
       waitReason = findDelay();
@@ -225,7 +232,7 @@ public final class Throttle {
         return 0;
       }
       int workerCount =
-          Math.clamp(freeCount / (1 + admissionQueue.getQueueLength()), 1, requestedCount);
+          Math.clamp(freeCount / (1 + admissionQueue.getQueueLength()), minCount, requestedCount);
       busyWorkerCount += workerCount;
       return workerCount;
     } finally {

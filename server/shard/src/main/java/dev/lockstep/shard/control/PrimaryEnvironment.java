@@ -64,6 +64,14 @@ record PrimaryEnvironment(
   }
 
   @Override
+  public int getMaxWorkerCount() {
+    int maxCount = ShardEnvironment.super.getMaxWorkerCount();
+    return primary.isExternal()
+        ? maxCount
+        : Math.clamp(Runtime.getRuntime().availableProcessors(), 2, maxCount);
+  }
+
+  @Override
   public void restrictSequence(Connection connection, String sequence) throws SQLException {
     stride.restrictSequence(connection, sequence);
     if (!primary.isExternal()) {

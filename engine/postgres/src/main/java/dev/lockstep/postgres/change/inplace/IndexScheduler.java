@@ -31,6 +31,9 @@ final class IndexScheduler {
   /** Partitions up to this size are indexed one at a time: a new backend costs more than each. */
   private static final long SMALL_PARTITION_BYTES = 1 << 20;
 
+  /** A slower build holds its snapshot longer, which slows the updates of hot rows. */
+  private static final long MAX_ROWS_PER_WORKER = 1_000_000;
+
   private static final Duration RATE_INTERVAL = Duration.ofMillis(100);
 
   private record Build(long partitionOid, Thread thread) {}
@@ -122,6 +125,8 @@ final class IndexScheduler {
       long chargedRowCount = awaitRateLimit(name, size.rowCount());
       for (PartitionIndex index : missing) {
         throttle.runTask(
+            Math.clamp(
+                size.rowCount() / MAX_ROWS_PER_WORKER, 1, (throttle.getMaxWorkerCount() + 1) / 2),
             computeWorkerShare(size.rowCount()),
             workerCount -> {
               throttle.checkFreeDisk(size.rowCount() * ChangeEstimator.ESTIMATED_INDEX_ENTRY_BYTES);
