@@ -30,6 +30,7 @@ final class DifferentialSession implements AutoCloseable {
   private final Connection gateway;
   private final Connection reference;
   private final List<String> differences = new ArrayList<>();
+  private int refusalCount;
 
   DifferentialSession(Connection gateway, Connection reference) {
     this.gateway = gateway;
@@ -64,6 +65,25 @@ final class DifferentialSession implements AutoCloseable {
     return compareOperation(
         sql + " " + Arrays.toString(parameters),
         connection -> executeSql(connection, sql, parameters));
+  }
+
+  /** Like {@link #compareSql}, but the gateway may answer 0A000; the result is then false. */
+  boolean compareUnlessRefused(String sql) {
+    Operation operation = connection -> executeSql(connection, sql);
+    List<String> actual = runOperation(gateway, operation);
+    if (actual.getFirst().equals(ERROR_PREFIX + "0A000")) {
+      refusalCount++;
+      return false;
+    }
+    List<String> expected = runOperation(reference, operation);
+    int differenceCount = differences.size();
+    compareResults(sql, actual, expected);
+    differences.subList(differenceCount, differences.size()).forEach(System.out::println);
+    return !isError(expected);
+  }
+
+  int getRefusalCount() {
+    return refusalCount;
   }
 
   boolean compareOperation(String description, Operation operation) {

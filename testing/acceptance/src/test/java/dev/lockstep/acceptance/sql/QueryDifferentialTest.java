@@ -7,8 +7,12 @@ import java.sql.Timestamp;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -61,6 +65,28 @@ class QueryDifferentialTest {
         acceptedCount += session.compareSql(sql) ? 1 : 0;
       }
       assertThat(acceptedCount).isGreaterThan(STATEMENT_COUNT * 3 / 4);
+    }
+  }
+
+  @Test
+  void runsStatementsOfTheGrammar() throws Exception {
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      GrammarFuzzer.createSharedTables(session);
+    }
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      List<Future<?>> results = new ArrayList<>();
+      for (int index = 0; index < Integer.getInteger("lockstep.connections", 4); index++) {
+        GrammarFuzzer fuzzer = new GrammarFuzzer(FIXTURE, index);
+        results.add(
+            executor.submit(
+                () -> {
+                  fuzzer.compareStatements(STATEMENT_COUNT);
+                  return null;
+                }));
+      }
+      for (Future<?> result : results) {
+        result.get();
+      }
     }
   }
 
