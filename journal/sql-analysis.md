@@ -1,5 +1,7 @@
 # Routing without a full SQL parser
 
+The scanner chosen here was replaced: see [parse-tree.md](parse-tree.md).
+
 **Problem.** The gateway must find every table reference and every partition key condition. A missed
 reference is a silent wrong answer: each shard has the parent table, so the query succeeds on one
 shard's partitions.
