@@ -35,6 +35,27 @@ from the statements that get 0A000, it rejected 326, and PostgreSQL's parser rej
   unpartitioned tables. Binding those too would put `now()` before their own `DEFAULT now()`. The autocommit
   path plans the bound form only when the clock selects the partition or the route spans shards.
 
+## Cost
+
+Thread CPU time to analyze, plan and route one uncached statement with literals. Three alternating runs on
+a loaded machine; the scanner is commit 60f6736.
+
+| Statement | Scanner | Parse tree |
+|---|--:|--:|
+| First in a new JVM, ms | 94, 110, 66 | 185, 146, 159 |
+| Single-row INSERT, µs | 12.9, 10.0, 14.8 | 11.5, 7.7, 8.6 |
+| UPDATE by key, µs | 11.2, 8.1, 11.4 | 12.1, 6.5, 7.0 |
+| SELECT by key, µs | 9.7, 10.3, 9.8 | 11.8, 6.0, 6.5 |
+| INSERT of 20,001 rows on two shards, ms | 158, 113, 129 | 124, 77, 77 |
+| The same, omitting a column with `DEFAULT now()`, ms | 136, 70, 97 | 180, 144, 189 |
+
+The last case is parsed and routed a second time, with the bound clock.
+
+## Differential fuzzer
+
+On the commit before the parse tree, `syntax.sql` and `statement-values.sql` have 25 and 16 differences
+from PostgreSQL, and 1,600 statements of `statements.grammar` have 111.
+
 ## Not done
 
 - The inputs `'now'` and `'today'` are read by each shard. Only PostgreSQL knows whether such a string is a
