@@ -27,3 +27,9 @@ first renames its own record of the partition, so the catalog's drop finds no re
 **During a copy** each scheduler round compares the live partitions with the checkpoints. A new partition
 starts as PENDING and is copied like any other, because an attached one can be large. A build error counts
 as transient while the two sets differ, since a dropped partition fails with 42P01 before the next round.
+
+**Overlaps.** The metadata rejects a partition that overlaps another server's, and a read by key then saw only
+the recorded one. Asking every agent before every read would cost 120 calls per statement (not built). The agent
+instead stores its rejected partitions in the catalog. Gateways do not poll, so the shard of the recorded partition
+declares older catalogs stale. A read can still miss the overlap for one poll and one view refresh. Plain inserts
+continue: they lose nothing, and one stray empty partition should not stop ingestion.

@@ -2,6 +2,7 @@ package dev.lockstep.core.metadata;
 
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.TypeName;
+import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.TableDefinition;
 import dev.lockstep.core.model.TableSchema;
 import java.util.List;
@@ -50,6 +51,12 @@ public sealed interface CatalogCommand extends Command {
   /** Drops a partition. Rejected with VOTE_OPEN during a vote. */
   @TypeName("DropPartition")
   record DropPartition(String requestId, long tableId, long partitionId)
+      implements CatalogCommand {}
+
+  /** Replaces the rejected partitions that an adopted table has on {@code shardId}. */
+  @TypeName("SetRejectedPartitions")
+  record SetRejectedPartitions(
+      String requestId, long tableId, int shardId, List<Partition> partitions)
       implements CatalogCommand {}
 
   /** Gives a request this outcome unless it has one. The result is Accepted if it has committed. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Creates and drops tables and partitions. Runs on the state machine's thread. */
 final class CatalogHandler {
@@ -39,6 +40,8 @@ final class CatalogHandler {
           case CatalogCommand.CreatePartitions create ->
               modifyPartitions(
                   create.tableId(), table -> createPartitions(table, create.partitions()));
+          case CatalogCommand.SetRejectedPartitions update ->
+              applyToTable(update.tableId(), table -> setRejectedPartitions(table, update));
           case CatalogCommand.DropPartition drop ->
               modifyPartitions(drop.tableId(), table -> dropPartition(table, drop.partitionId()));
         };
@@ -150,6 +153,17 @@ final class CatalogHandler {
     }
     state.lastId = lastId;
     state.putTable(table.withPartitions(layout.getPartitions()));
+    return state.acceptCommand();
+  }
+
+  private CommandResult setRejectedPartitions(
+      Table table, CatalogCommand.SetRejectedPartitions command) {
+    Stream<Partition> retained =
+        table.rejectedPartitions().stream()
+            .filter(partition -> partition.shardId() != command.shardId());
+    state.putTable(
+        table.withRejectedPartitions(
+            Stream.concat(retained, command.partitions().stream()).toList()));
     return state.acceptCommand();
   }
 

@@ -1,6 +1,7 @@
 package dev.lockstep.core.model;
 
 import dev.lockstep.core.Namespaces;
+import dev.lockstep.core.OptionalField;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -10,6 +11,8 @@ import java.util.stream.Stream;
  *
  * @param history committed changes, oldest first
  * @param partitions disjoint and sorted by lower bound
+ * @param rejectedPartitions partitions that direct clients have created on adopted servers, and
+ *     that cannot be added to {@code partitions}; their ids are 0
  */
 public record Table(
     long tableId,
@@ -17,9 +20,20 @@ public record Table(
     long schemaVersion,
     TableSchema schema,
     List<SchemaRevision> history,
-    List<Partition> partitions) {
+    List<Partition> partitions,
+    @OptionalField List<Partition> rejectedPartitions) {
   /** The schema version of a new table. */
   public static final long INITIAL_VERSION = 1;
+
+  public Table(
+      long tableId,
+      TableDefinition definition,
+      long schemaVersion,
+      TableSchema schema,
+      List<SchemaRevision> history,
+      List<Partition> partitions) {
+    this(tableId, definition, schemaVersion, schema, history, partitions, List.of());
+  }
 
   public String name() {
     return definition.name();
@@ -75,7 +89,29 @@ public record Table(
 
   public Table withPartitions(List<Partition> newPartitions) {
     return new Table(
-        tableId, definition, schemaVersion, schema, history, List.copyOf(newPartitions));
+        tableId,
+        definition,
+        schemaVersion,
+        schema,
+        history,
+        List.copyOf(newPartitions),
+        rejectedPartitions);
+  }
+
+  public Table withRejectedPartitions(List<Partition> rejected) {
+    return new Table(
+        tableId, definition, schemaVersion, schema, history, partitions, List.copyOf(rejected));
+  }
+
+  /** Finds a rejected partition on another shard that shares a key with {@code partition}. */
+  public Optional<Partition> findOverlap(Partition partition) {
+    return rejectedPartitions.stream()
+        .filter(
+            other ->
+                other.shardId() != partition.shardId()
+                    && other.lowerBound() < partition.upperBound()
+                    && partition.lowerBound() < other.upperBound())
+        .findFirst();
   }
 
   /** Returns this table after {@code revision} has committed. */
@@ -86,6 +122,7 @@ public record Table(
         revision.schemaVersion(),
         revision.plan().resultingSchema(),
         Stream.concat(history.stream(), Stream.of(revision)).toList(),
-        partitions);
+        partitions,
+        rejectedPartitions);
   }
 }

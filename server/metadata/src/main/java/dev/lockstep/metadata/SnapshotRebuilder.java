@@ -229,7 +229,9 @@ final class SnapshotRebuilder {
   }
 
   private Table rebuildTable(Table stored, List<Change> changes) {
-    Table table = stored.withPartitions(mergePartitions(stored.tableId()));
+    // The stored rejections can be outdated, and the agents report the current ones again.
+    Table table =
+        stored.withPartitions(mergePartitions(stored.tableId())).withRejectedPartitions(List.of());
     for (Change change : changes) {
       // A shard swaps before it stores the catalog that contains the revision.
       if (change.tableId() == table.tableId()

@@ -20,12 +20,14 @@ import java.util.stream.Collectors;
  * @param removedIds the recorded partitions that are no longer attached with their name and bounds
  * @param added the attached partitions that have no record
  * @param unsupportedNames the attached partitions that the catalog cannot describe
+ * @param unsupportedRanges those of {@code unsupportedNames} that are not DEFAULT
  */
 public record PartitionDrift(
     long tableId,
     List<Long> removedIds,
     List<CatalogCommand.NewPartition> added,
-    List<String> unsupportedNames) {
+    List<String> unsupportedNames,
+    List<CatalogCommand.NewPartition> unsupportedRanges) {
   /** Uses only the query's snapshot and locks no table, unlike a cast to regclass. */
   private static final String ADOPTED_TABLES =
       """
@@ -84,6 +86,7 @@ public record PartitionDrift(
     PartitionBounds bounds = new PartitionBounds(connection, table.keyType());
     Map<String, CatalogCommand.NewPartition> added = new TreeMap<>();
     List<String> unsupportedNames = new ArrayList<>();
+    List<CatalogCommand.NewPartition> unsupportedRanges = new ArrayList<>();
     for (AttachedPartition partition :
         Jdbc.queryList(
             connection,
@@ -95,6 +98,10 @@ public record PartitionDrift(
             partition.name(), bounds.parsePartition(partition.name(), partition.bounds(), shardId));
       } else {
         unsupportedNames.add(partition.name());
+        if (!partition.bounds().equals("DEFAULT")) {
+          unsupportedRanges.add(
+              bounds.parsePartition(partition.name(), partition.bounds(), shardId));
+        }
       }
     }
     Map<Long, Partition> partitionsById =
@@ -117,6 +124,10 @@ public record PartitionDrift(
               }
             });
     return new PartitionDrift(
-        table.tableId(), removedIds, List.copyOf(added.values()), unsupportedNames);
+        table.tableId(),
+        removedIds,
+        List.copyOf(added.values()),
+        unsupportedNames,
+        unsupportedRanges);
   }
 }

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The constraints that a WHERE condition puts on a partition key. The selected partitions are a
@@ -21,8 +22,9 @@ public final class PartitionFilter {
    * The result of pruning.
    *
    * @param includesGap whether the condition can match keys that no known partition contains
+   * @param overlapped a selected partition for which {@link Table#findOverlap} has a result
    */
-  public record Selection(BitSet shardIds, boolean includesGap) {}
+  public record Selection(BitSet shardIds, boolean includesGap, @Nullable Partition overlapped) {}
 
   private sealed interface Condition {}
 
@@ -70,14 +72,19 @@ public final class PartitionFilter {
     BitSet segments = findSegments(root, evaluator);
     BitSet shardIds = new BitSet();
     boolean includesGap = false;
+    Partition overlapped = null;
     for (int index = segments.nextSetBit(0); index >= 0; index = segments.nextSetBit(index + 1)) {
       if (index % 2 == 1) {
-        shardIds.set(table.partitions().get(index / 2).shardId());
+        Partition partition = table.partitions().get(index / 2);
+        shardIds.set(partition.shardId());
+        if (!table.rejectedPartitions().isEmpty() && table.findOverlap(partition).isPresent()) {
+          overlapped = partition;
+        }
       } else {
         includesGap |= hasGapBefore(index / 2);
       }
     }
-    return new Selection(shardIds, includesGap);
+    return new Selection(shardIds, includesGap, overlapped);
   }
 
   private boolean hasGapBefore(int index) {

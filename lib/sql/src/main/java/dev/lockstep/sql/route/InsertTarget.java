@@ -54,6 +54,10 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
             ? Optional.empty()
             : getTable().findPartition(KeyPrecision.roundKey(getTable(), key.getAsLong()));
     if (partition.isPresent()) {
+      if (!getTable().rejectedPartitions().isEmpty()
+          && insert.getSuffix().matchesWords(0, "on", "conflict")) {
+        SourceFilters.checkNoOverlap(getTable(), partition.get(), context);
+      }
       return partition.get().shardId();
     }
     if (key.isPresent() && !context.confirmPartitions(getTable())) {

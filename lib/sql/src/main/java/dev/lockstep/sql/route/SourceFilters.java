@@ -1,7 +1,9 @@
 package dev.lockstep.sql.route;
 
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.ParameterMapper;
+import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.key.KeyEvaluator;
 import dev.lockstep.sql.key.PartitionFilter;
@@ -56,7 +58,7 @@ final class SourceFilters {
     if (partition != null) {
       BitSet shardIds = new BitSet();
       shardIds.set(partition.shardId());
-      return _ -> new Selection(shardIds, false);
+      return _ -> new Selection(shardIds, false, null);
     }
     PartitionFilter filter =
         new PartitionFilter(
@@ -80,6 +82,9 @@ final class SourceFilters {
     List<BitSet> shardIdsBySource = new ArrayList<>(filters.size());
     for (int index = 0; index < filters.size(); index++) {
       Selection selection = filters.get(index).apply(evaluator);
+      if (selection.overlapped() != null) {
+        checkNoOverlap(sources.get(index).relation().table(), selection.overlapped(), context);
+      }
       if (selection.includesGap()
           && selection.shardIds().cardinality() < context.getShardCount()
           && !context.confirmPartitions(sources.get(index).relation().table())) {
@@ -88,6 +93,19 @@ final class SourceFilters {
       shardIdsBySource.add(selection.shardIds());
     }
     return shardIdsBySource;
+  }
+
+  /** Throws 0A000 if another server can have rows with the keys of {@code partition}. */
+  static void checkNoOverlap(Table table, Partition partition, RoutingContext context) {
+    Partition other = table.findOverlap(partition).orElse(null);
+    if (other != null) {
+      // The statement is planned again if the overlap has ended.
+      context.confirmPartitions(table);
+      throw SqlException.createUnsupported(
+          "partition \"%s\" on shard %d overlaps partition \"%s\" on shard %d"
+              .formatted(other.name(), other.shardId(), partition.name(), partition.shardId()),
+          "Detach or drop one of them on its server.");
+    }
   }
 
   /** Returns the union, with shard 0 if the query references an unmanaged relation. */

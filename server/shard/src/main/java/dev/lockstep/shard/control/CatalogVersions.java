@@ -51,6 +51,7 @@ final class CatalogVersions {
   private final Map<Long, Progress> tables = new ConcurrentHashMap<>();
   private final Map<Long, Long> minimumVersions = new ConcurrentHashMap<>();
   private final Map<Long, Creation> creations = new ConcurrentHashMap<>();
+  private final Map<Long, List<Partition>> overlappedPartitions = new ConcurrentHashMap<>();
   private volatile long observedVersion;
 
   /**
@@ -60,6 +61,7 @@ final class CatalogVersions {
     initialMinimumVersion = stored.minimumCatalogVersion();
     observedVersion = catalog.version();
     for (Table table : catalog.tables()) {
+      observeOverlaps(table, catalog.version());
       tables.put(
           table.tableId(),
           new Progress(
@@ -80,6 +82,7 @@ final class CatalogVersions {
     Set<Long> tableIds = new HashSet<>();
     for (Table table : catalog.tables()) {
       tableIds.add(table.tableId());
+      observeOverlaps(table, version);
       Progress previous =
           tables.getOrDefault(
               table.tableId(), new Progress(table.partitions(), version, 0, 0, null));
@@ -95,8 +98,21 @@ final class CatalogVersions {
               previous.creationFailure()),
           version);
     }
-    List.of(tables, minimumVersions, creations).forEach(map -> map.keySet().retainAll(tableIds));
+    List.of(tables, minimumVersions, creations, overlappedPartitions)
+        .forEach(map -> map.keySet().retainAll(tableIds));
     observedVersion = version;
+  }
+
+  /** A gateway must learn that a partition of another server now overlaps a local one. */
+  private void observeOverlaps(Table table, long version) {
+    List<Partition> overlapped =
+        table.partitions().stream()
+            .filter(partition -> table.findOverlap(partition).isPresent())
+            .toList();
+    if (!overlappedPartitions.getOrDefault(table.tableId(), List.of()).containsAll(overlapped)) {
+      raiseMinimumVersion(table.tableId(), version);
+    }
+    overlappedPartitions.put(table.tableId(), overlapped);
   }
 
   /** Records an attempt to apply {@code version} to a table, which may then be served. */

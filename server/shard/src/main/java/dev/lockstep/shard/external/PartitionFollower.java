@@ -9,6 +9,7 @@ import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.RejectionCode;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.external.PartitionDrift;
 import dev.lockstep.postgres.state.CatalogRecords;
@@ -22,10 +23,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,7 +55,10 @@ public final class PartitionFollower implements AutoCloseable {
   private final Map<Long, Long> minimumVersions = new ConcurrentHashMap<>();
 
   private volatile Observation lastObservation = new Observation("", List.of());
-  private volatile Attempt lastAttempt = new Attempt(List.of(), 0, List.of());
+  private volatile Attempt lastAttempt = new Attempt(List.of(), -1, List.of());
+
+  /** Whether the catalog is known to list no rejected partition of this shard. */
+  private volatile boolean rejectionsCleared;
 
   /** Opens a connection of its own, so that no state transition delays a statement. */
   public PartitionFollower(PrimaryContext primary, MetadataClient metadata) throws SQLException {
@@ -116,13 +119,14 @@ public final class PartitionFollower implements AutoCloseable {
 
   private List<Long> publishDrifts() {
     List<PartitionDrift> drifts = driftRead.read();
-    if (drifts.isEmpty() && !minimumVersions.containsValue(UNKNOWN_VERSION)) {
+    if (drifts.isEmpty() && rejectionsCleared && !minimumVersions.containsValue(UNKNOWN_VERSION)) {
       return List.of();
     }
     Catalog catalog = catalogs.refreshCatalog();
     resolveMinimumVersions(catalog);
     if (catalog.version() != lastAttempt.catalogVersion() || !drifts.equals(lastAttempt.drifts())) {
       List<Long> incompleteTableIds = new ArrayList<>();
+      List<Long> deferredTableIds = new ArrayList<>();
       RequestDeclinedException deferral = null;
       for (PartitionDrift drift : drifts) {
         try {
@@ -132,8 +136,16 @@ public final class PartitionFollower implements AutoCloseable {
           }
         } catch (RequestDeclinedException failure) {
           deferral = failure;
+          deferredTableIds.add(drift.tableId());
         }
       }
+      rejectionsCleared = false;
+      for (Table table : catalogs.refreshCatalog().tables()) {
+        if (!deferredTableIds.contains(table.tableId())) {
+          publishRejections(table, drifts);
+        }
+      }
+      rejectionsCleared = drifts.isEmpty();
       if (deferral != null) {
         throw deferral;
       }
@@ -171,10 +183,7 @@ public final class PartitionFollower implements AutoCloseable {
 
   /** Returns whether the catalog now has all partitions of the table on this server. */
   private boolean publishAdditions(PartitionDrift drift) {
-    Set<String> knownNames =
-        getCatalogPartitions(drift.tableId()).stream()
-            .map(Partition::name)
-            .collect(Collectors.toSet());
+    List<Partition> recorded = getCatalogPartitions(drift.tableId());
     boolean complete = drift.unsupportedNames().isEmpty();
     if (!complete) {
       LOG.warn(
@@ -184,7 +193,7 @@ public final class PartitionFollower implements AutoCloseable {
           drift.unsupportedNames());
     }
     for (CatalogCommand.NewPartition partition : drift.added()) {
-      if (!knownNames.contains(partition.name())) {
+      if (!containsPartition(recorded, partition)) {
         complete &=
             executeCommand(
                 new CatalogCommand.CreatePartitions(
@@ -192,6 +201,44 @@ public final class PartitionFollower implements AutoCloseable {
       }
     }
     return complete;
+  }
+
+  /** Lets gateways refuse to read a recorded partition that one on this server overlaps. */
+  private void publishRejections(Table table, List<PartitionDrift> drifts) {
+    List<Partition> recorded = table.getPartitionsOnShard(shardId);
+    List<Partition> rejected =
+        drifts.stream()
+            .filter(drift -> drift.tableId() == table.tableId())
+            .flatMap(
+                drift -> Stream.concat(drift.added().stream(), drift.unsupportedRanges().stream()))
+            .filter(partition -> !containsPartition(recorded, partition))
+            .map(
+                partition ->
+                    new Partition(
+                        0,
+                        partition.name(),
+                        partition.lowerBound(),
+                        partition.upperBound(),
+                        shardId))
+            .toList();
+    if (!rejected.equals(
+        table.rejectedPartitions().stream()
+            .filter(partition -> partition.shardId() == shardId)
+            .toList())) {
+      executeCommand(
+          new CatalogCommand.SetRejectedPartitions(
+              UUID.randomUUID().toString(), table.tableId(), shardId, rejected));
+    }
+  }
+
+  private static boolean containsPartition(
+      List<Partition> partitions, CatalogCommand.NewPartition expected) {
+    return partitions.stream()
+        .anyMatch(
+            partition ->
+                partition.name().equals(expected.name())
+                    && partition.lowerBound() == expected.lowerBound()
+                    && partition.upperBound() == expected.upperBound());
   }
 
   private List<Partition> getCatalogPartitions(long tableId) {

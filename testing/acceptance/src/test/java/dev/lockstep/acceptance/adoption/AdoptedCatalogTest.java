@@ -103,12 +103,43 @@ class AdoptedCatalogTest {
         Connection source = SERVERS.get(1).connectAsAdmin()) {
       createPartition(1, bucket);
       assertThat(countRows(gateway, sql)).isOne();
-      createPartition(2, bucket);
       Jdbc.execute(source, "BEGIN; DROP TABLE public.events_" + bucket);
       Future<Integer> rowCount = executor.submit(() -> countRows(gateway, sql));
       await().until(() -> countRows(source, "SELECT FROM pg_locks WHERE NOT granted") > 0);
+      createPartition(2, bucket);
       Jdbc.execute(source, "COMMIT");
       assertThat(rowCount.get()).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60,1", "62,2"})
+  void refusesToReadOverlappingPartitionsUntilOneIsDropped(int bucket, int droppingShardId)
+      throws Exception {
+    try (Connection gateway = cluster.connectToGateway()) {
+      String query = "SELECT FROM events WHERE bucket = ";
+      createPartition(1, bucket);
+      createPartition(1, bucket + 1);
+      assertThat(countRows(gateway, query + bucket)).isOne();
+      createPartition(2, bucket);
+      for (String sql :
+          List.of(
+              query + bucket,
+              "DELETE FROM events WHERE id = 1 AND bucket = " + bucket,
+              "INSERT INTO events (bucket, id) VALUES (%d, 2) ON CONFLICT DO NOTHING"
+                  .formatted(bucket),
+              "SELECT count(*) FROM events")) {
+        await()
+            .untilAsserted(
+                () ->
+                    assertThatThrownBy(() -> Jdbc.execute(gateway, sql))
+                        .hasFieldOrPropertyWithValue("SQLState", "0A000")
+                        .hasMessageContaining(
+                            "on shard 2 overlaps partition \"events_%d\" on shard 1", bucket));
+      }
+      assertThat(countRows(gateway, query + (bucket + 1))).isOne();
+      SERVERS.get(droppingShardId).executeAsAdmin("DROP TABLE events_" + bucket);
+      assertThat(countRows(gateway, query + bucket)).isOne();
     }
   }
 
