@@ -48,6 +48,7 @@ class AdoptedCatalogTest {
       """;
   private static final List<PlainServer> SERVERS = new ArrayList<>();
   private static TestCluster cluster;
+  private static Path shardFile;
 
   @BeforeAll
   static void adoptServers(@TempDir Path directory) throws Exception {
@@ -55,7 +56,7 @@ class AdoptedCatalogTest {
       SERVERS.add(new PlainServer(shardId, "public"));
       SERVERS.getLast().executeAsAdmin(OBJECTS);
     }
-    Path shardFile =
+    shardFile =
         Files.write(
             directory.resolve("shards.txt"), SERVERS.stream().map(PlainServer::formatUrl).toList());
     cluster =
@@ -236,6 +237,37 @@ class AdoptedCatalogTest {
       Jdbc.execute(gateway, change);
       runCli("verify");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "event_kind|ALTER TYPE event_kind RENAME VALUE 'a' TO 'z'|ALTER TYPE event_kind RENAME"
+            + " VALUE 'z' TO 'a'",
+        "weight|ALTER DOMAIN weight ADD CONSTRAINT positive CHECK (VALUE > 0)|ALTER DOMAIN weight"
+            + " DROP CONSTRAINT positive",
+        "get_weight|CREATE OR REPLACE FUNCTION get_weight() RETURNS int IMMUTABLE RETURN 2|CREATE"
+            + " OR REPLACE FUNCTION get_weight() RETURNS int IMMUTABLE RETURN 1"
+      })
+  void reportsADependencyThatDiffersOnOneServer(
+      String objectName, String modification, String reversal) throws Exception {
+    SERVERS.get(2).executeAsAdmin(modification);
+    try {
+      CommandOutput verification = cluster.runCli("verify");
+      assertThat(verification.exitCode()).isOne();
+      assertThat(verification.stdout())
+          .contains("FAILED")
+          .containsPattern("shard 2.*dependencies.*" + objectName);
+      CommandOutput adoption = cluster.runCli("adopt", shardFile.toString(), "events");
+      assertThat(adoption.exitCode()).isNotZero();
+      assertThat(adoption.stdout() + adoption.stderr())
+          .containsPattern("drift: only on shard 2.*" + objectName);
+    } finally {
+      SERVERS.get(2).executeAsAdmin(reversal);
+    }
+    runCli("verify");
   }
 
   private static Connection connectAsOperator() throws SQLException {
