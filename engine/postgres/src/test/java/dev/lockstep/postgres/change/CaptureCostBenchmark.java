@@ -14,10 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,49 +87,6 @@ class CaptureCostBenchmark {
       measureLoad(table, "READY", updateCount, shadow);
       change.prepare(NO_HOOK);
       measureLoad(table, "PREPARED", updateCount, shadow);
-    }
-  }
-
-  /**
-   * Measures a prototype that logs the rows of each statement as one array. It handles only
-   * inserts.
-   */
-  @Test
-  void measureArrayLog() throws Exception {
-    try (TableFixture table = createTable()) {
-      table.executeIn(table.getControlNamespace(), DDL);
-      String copy = table.getControlNamespace() + ".p0";
-      table.executeIn(
-          table.getLiveNamespace(),
-          """
-          CREATE TABLE log (rows t[]); ALTER TABLE log ALTER rows SET STORAGE MAIN, ALTER rows SET COMPRESSION lz4;
-          CREATE FUNCTION log_rows() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
-            AS 'BEGIN INSERT INTO log SELECT array_agg(ROW(r.*)::t) FROM new_rows r; RETURN NULL; END';
-          CREATE TRIGGER log_rows AFTER INSERT ON t REFERENCING NEW TABLE AS new_rows EXECUTE FUNCTION log_rows()
-          """);
-      Connection replayer = table.openSession(POSTGRES.getAgentLogin());
-      Jdbc.execute(
-          replayer,
-          "SET synchronous_commit = off; SET application_name = "
-              + table.getLayout().workNamespace());
-      AtomicBoolean stopped = new AtomicBoolean();
-      FutureTask<Boolean> replay =
-          new FutureTask<>(
-              () -> {
-                while (!stopped.get()) {
-                  Jdbc.execute(
-                      replayer,
-                      "WITH entries AS (DELETE FROM log RETURNING rows) INSERT INTO "
-                          + copy
-                          + " SELECT r.* FROM entries, unnest(rows) r");
-                  Thread.sleep(20);
-                }
-                return true;
-              });
-      Thread.startVirtualThread(replay);
-      measureLoad(table, "array log", 0, copy);
-      stopped.set(true);
-      replay.get();
     }
   }
 

@@ -159,6 +159,52 @@ class UnloggedInsertTest {
   }
 
   @Test
+  void largePartitionWithFrequentUpdatesIsCopiedIntoItsIndexesAndResumes() throws Exception {
+    change.abort(NO_HOOK);
+    table.cleanUpChange(change);
+    table.executeOnBoth(buildInsert(500_000));
+    ConcurrentWriters writer =
+        new ConcurrentWriters(
+            table,
+            1,
+            _ ->
+                "SELECT pg_sleep(0.02);"
+                    + table.duplicateStatement(
+                        "UPDATE t SET n = n + 1 WHERE day = 0 AND id < 1200;" + buildInsert(20)),
+            _ -> false);
+    writer.waitForCommits(30);
+    change = table.beginChange(DDL);
+    change.startBuild();
+    String shadow = table.getLayout().qualifyShadow("p0");
+    waitUntil(() -> table.queryNumber("SELECT count(*) FROM " + shadow) > 100_000);
+    change.close();
+    assertThat(
+            table.queryNumber(
+                "SELECT count(*) FROM pg_index WHERE indrelid = '" + shadow + "'::regclass"))
+        .isEqualTo(2);
+    assertThat(table.queryNumber("SELECT count(*) FROM " + table.getLayout().qualifyWork("chunks")))
+        .isZero();
+
+    String addToOneRow =
+        "SET LOCAL application_name = "
+            + table.getLayout().workNamespace()
+            + "; UPDATE "
+            + shadow
+            + " SET n = n + (%d) WHERE day = 0 AND id = 60000";
+    table.executeIn("public", addToOneRow.formatted(1));
+    change = table.reopenChange();
+    change.startBuild();
+    assertThat(waitForFailure(change).message()).contains("verification failed", "has 50000 rows");
+    change.close();
+    table.executeIn("public", addToOneRow.formatted(-1));
+
+    change = table.reopenChange();
+    table.prepareChange(change);
+    writer.close();
+    table.swapAndCompare(change);
+  }
+
+  @Test
   void preparedPartitionCanBeDropped() throws Exception {
     prepareBusyPartition();
     change.dropPartition(

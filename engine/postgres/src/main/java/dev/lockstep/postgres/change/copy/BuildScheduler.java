@@ -56,6 +56,7 @@ final class BuildScheduler {
 
   private final BuildContext context;
   private final BuildFailures failures;
+  private final UpdateRate updateRate;
   private final Map<String, Long> lowerBounds;
   private final Map<String, PartitionBuild> builds = new ConcurrentHashMap<>();
   private final Semaphore phaseChanges = new Semaphore(0);
@@ -90,6 +91,7 @@ final class BuildScheduler {
             .collect(Collectors.toMap(Partition::name, Partition::lowerBound));
     this.context = context;
     this.failures = failures;
+    this.updateRate = new UpdateRate(context.connections());
   }
 
   BuildContext getContext() {
@@ -318,13 +320,16 @@ final class BuildScheduler {
     for (PartitionCheckpoint checkpoint : checkpoints) {
       builds.computeIfAbsent(
           checkpoint.tables().name(),
-          _ -> new PartitionBuild(context, checkpoint, getSize(checkpoint.tables()).rowCount()));
+          _ ->
+              new PartitionBuild(
+                  context, checkpoint, getSize(checkpoint.tables()).rowCount(), updateRate));
     }
     partitionsChanged = false;
     loaded = true;
   }
 
   private void sampleSizes() throws SQLException, InterruptedException {
+    updateRate.sampleRate();
     double elapsedSeconds =
         Math.max(WRITE_RATE_WINDOW.toNanos(), System.nanoTime() - lastSizeSampleNanos) / 1e9;
     long previousBytes = sumRunningBytes();

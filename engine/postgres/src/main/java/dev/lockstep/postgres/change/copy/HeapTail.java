@@ -39,6 +39,9 @@ final class HeapTail {
   /** Follows a long writer, so that a stream of them leaves the backlog small most of the time. */
   private static final Duration REOPEN_DELAY = Duration.ofSeconds(10);
 
+  /** Limits the copying of one round, so that the log stays short meanwhile. */
+  private static final Duration MAX_COPY_TIME = Duration.ofMillis(400);
+
   private static final Duration WRITER_POLL_INTERVAL = Duration.ofMillis(4);
   private static final int WRITER_POLL_COUNT = 5;
 
@@ -101,6 +104,21 @@ final class HeapTail {
     }
   }
 
+  /** Extends the tail to the whole heap. Returns false if the partition has no tail. */
+  boolean rewindTail() throws SQLException, InterruptedException {
+    if (isActive()) {
+      startBlock = 0;
+      needsCopy = true;
+      runInTransaction(connection -> fence = fence.storeStartBlock(connection, 0L));
+    }
+    return isActive();
+  }
+
+  /** Returns the first block that can have a committed row which is neither copied nor logged. */
+  long getFirstUncopiedBlock() {
+    return !isActive() || (closed && !needsCopy) ? MAX_BLOCK : startBlock;
+  }
+
   /** Starts a round, and returns the weight of the uncopied rows. */
   long measureAndAdvance() throws SQLException, InterruptedException {
     if (!isActive()) {
@@ -109,6 +127,9 @@ final class HeapTail {
     runInTransaction(
         connection -> {
           pollWriters(connection);
+          if (startBlock < endBlock) {
+            fence = fence.storeStartBlock(connection, startBlock);
+          }
           sample = copier.sampleBlocks(connection, getUncopiedRange());
           if (closed) {
             return;
@@ -131,7 +152,7 @@ final class HeapTail {
   /**
    * Ends a round: copies the blocks whose unlogged rows have committed, and returns their weight.
    */
-  long copyBlocks(int workerLimit, BooleanSupplier shouldYield)
+  long copyBlocks(int workerLimit, TailCopier.Pacer pacer, BooleanSupplier shouldYield)
       throws SQLException, InterruptedException {
     if (!isActive()) {
       return 0;
@@ -139,9 +160,18 @@ final class HeapTail {
     awaitWriters();
     long weight = 0;
     if (closed ? needsCopy : openWriters.isEmpty()) {
+      // A range with open writers starts from its first block each time, so it is not divided.
+      long deadlineNanos = System.nanoTime() + MAX_COPY_TIME.toNanos();
       long copiedEnd =
           copier.copyInBatches(
-              fence, new BlockRange(startBlock, endBlock), sample, workerLimit, shouldYield);
+              fence,
+              new BlockRange(startBlock, endBlock),
+              sample,
+              workerLimit,
+              pacer,
+              () ->
+                  shouldYield.getAsBoolean()
+                      || (openWriters.isEmpty() && System.nanoTime() - deadlineNanos > 0));
       weight = (copiedEnd - startBlock) * sample.weightPerBlock();
       needsCopy = copiedEnd < endBlock;
       if (openWriters.isEmpty()) {

@@ -27,15 +27,15 @@ final class LogReplayer {
   /** Prepare replays a backlog of this weight in a few milliseconds. */
   static final long CAUGHT_UP_WEIGHT = 500;
 
-  private static final int INITIAL_WORKER_LIMIT = 4;
+  private static final int INITIAL_WORKER_LIMIT = 2;
 
   /** A round with this many logged inserts opens the tail. */
   private static final long MIN_TAIL_INSERT_COUNT = 500;
 
   private static final Duration INSERT_RATE_WINDOW = Duration.ofSeconds(10);
 
-  /** The worker limit rises unless a slow round shrinks the backlog to this fraction. */
-  private static final double CONVERGENCE_RATIO = 0.6;
+  /** The worker limit rises if consecutive slow rounds do not shrink the backlog in this time. */
+  private static final Duration TREND_WINDOW = Duration.ofSeconds(6);
 
   private static final Duration CAUGHT_UP_ROUND_TIME = Duration.ofMillis(250);
 
@@ -52,6 +52,8 @@ final class LogReplayer {
   private final BacklogTrend trend = new BacklogTrend();
   private int workerLimit = INITIAL_WORKER_LIMIT;
   private boolean previousRoundSlow;
+  private Duration windowDuration = Duration.ZERO;
+  private long windowStartWeight;
   private @Nullable HeapTail tail;
   private long replayedWeight;
   private long manyInsertsExpiryNanos = System.nanoTime();
@@ -133,7 +135,18 @@ final class LogReplayer {
    */
   long replayBacklog(BooleanSupplier shouldYield) throws SQLException, InterruptedException {
     long startNanos = System.nanoTime();
-    long previousWeight = getBacklogWeight();
+    long previousWeight = replayedWeight;
+    replayBacklog(shouldYield, TailCopier.Pacer.NONE);
+    if (!shouldYield.getAsBoolean()) {
+      recordRound(
+          replayedWeight - previousWeight, Duration.ofNanos(System.nanoTime() - startNanos));
+    }
+    return getBacklogWeight();
+  }
+
+  /** Runs one round whose copying waits for {@code pacer}. It does not measure the replay rate. */
+  void replayBacklog(BooleanSupplier shouldYield, TailCopier.Pacer pacer)
+      throws SQLException, InterruptedException {
     try {
       HeapTail current = borrowTail();
       tailWeight = current.measureAndAdvance();
@@ -144,7 +157,7 @@ final class LogReplayer {
                   Durability.ASYNCHRONOUS,
                   leader -> replayLog(leader, current.getFence(), shouldYield));
       if (completed) {
-        long copiedWeight = current.copyBlocks(workerLimit, shouldYield);
+        long copiedWeight = current.copyBlocks(workerLimit, pacer, shouldYield);
         replayedWeight += backlog.weight() + copiedWeight;
         segments.reclaimSpace(backlog.entryCount());
         if (backlog.insertCount() + copiedWeight >= MIN_TAIL_INSERT_COUNT) {
@@ -156,10 +169,6 @@ final class LogReplayer {
     } catch (SQLException failure) {
       throw addRowKey(failure);
     }
-    if (!shouldYield.getAsBoolean()) {
-      recordRound(previousWeight, Duration.ofNanos(System.nanoTime() - startNanos));
-    }
-    return getBacklogWeight();
   }
 
   /** Stops logging inserts into new blocks, if the change permits that. */
@@ -167,6 +176,20 @@ final class LogReplayer {
     HeapTail current = borrowTail();
     current.openTail();
     tail = current;
+  }
+
+  /** Makes the replay copy the whole heap. Returns false if the partition has no tail. */
+  boolean rewindTail() throws SQLException, InterruptedException {
+    HeapTail current = borrowTail();
+    boolean rewound = current.rewindTail();
+    tail = current;
+    return rewound;
+  }
+
+  long getFirstUncopiedBlock() throws SQLException, InterruptedException {
+    HeapTail current = borrowTail();
+    tail = current;
+    return current.getFirstUncopiedBlock();
   }
 
   /** Returns the weight that {@link #replayAll} would replay in the caller's transaction. */
@@ -267,13 +290,24 @@ final class LogReplayer {
     return true;
   }
 
-  private void recordRound(long previousWeight, Duration duration) throws SQLException {
+  private void recordRound(long roundWeight, Duration duration) throws SQLException {
     long weight = getBacklogWeight();
-    trend.recordRound(weight, duration);
-    if (previousRoundSlow && weight > CONVERGENCE_RATIO * previousWeight) {
-      workerLimit = Math.min(workerLimit + 2, context.throttle().getMaxWorkerCount());
-    }
     previousRoundSlow = duration.compareTo(CAUGHT_UP_ROUND_TIME) >= 0;
+    if (!previousRoundSlow) {
+      trend.recordRound(weight, duration);
+    } else if (windowDuration.compareTo(TREND_WINDOW) >= 0) {
+      // A round can end before the backlog does.
+      Duration drainTime = duration.multipliedBy(weight).dividedBy(Math.max(1, roundWeight));
+      trend.recordRound(weight, drainTime);
+      if (weight >= windowStartWeight) {
+        workerLimit = Math.min(workerLimit + 2, context.throttle().getMaxWorkerCount());
+      }
+      windowDuration = Duration.ZERO;
+    }
+    if (windowDuration.isZero()) {
+      windowStartWeight = weight;
+    }
+    windowDuration = previousRoundSlow ? windowDuration.plus(duration) : Duration.ZERO;
     if (weight > CAUGHT_UP_WEIGHT) {
       timePerWeight = duration.dividedBy(weight);
     }

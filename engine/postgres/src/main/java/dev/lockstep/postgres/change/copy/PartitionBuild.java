@@ -33,11 +33,12 @@ final class PartitionBuild {
   private static final long SAMPLE_BLOCK_COUNT = 256;
 
   /** The largest backlog that the verification's transaction replays. */
-  private static final long MAX_VERIFICATION_WEIGHT = 25_000;
+  static final long MAX_VERIFICATION_WEIGHT = 25_000;
 
   private final BuildContext context;
   private final PartitionTables partition;
   private final LogReplayer replayer;
+  private final UpdateRate updateRate;
   private final AtomicLong copiedRowCount = new AtomicLong();
   private volatile PartitionPhase phase;
   private volatile long totalRowCount;
@@ -45,7 +46,12 @@ final class PartitionBuild {
   /** True before {@code phase} is READY, while the backlog of the verification is replayed. */
   private volatile boolean verified;
 
-  PartitionBuild(BuildContext context, PartitionCheckpoint checkpoint, long estimatedRowCount) {
+  PartitionBuild(
+      BuildContext context,
+      PartitionCheckpoint checkpoint,
+      long estimatedRowCount,
+      UpdateRate updateRate) {
+    this.updateRate = updateRate;
     this.context = context;
     this.partition = checkpoint.tables();
     this.replayer = new LogReplayer(context, partition, () -> verified || isReady());
@@ -173,8 +179,20 @@ final class PartitionBuild {
       new ShadowIndexes(context, partition).detachPartition(PartitionPhase.COPYING);
     }
     replayer.openTail();
-    new ChunkCopier(context, checkpoint, copiedRowCount).copyChunks();
+    // A rewound tail leaves the rows to the phase CATCHING_UP, when the indexes exist.
+    if (!(requiresShortSnapshots(checkpoint) && replayer.rewindTail())) {
+      new ChunkCopier(context, checkpoint, copiedRowCount).copyChunks();
+    }
     new StaleRowRemoval(context, partition).removeStaleRows();
+  }
+
+  private boolean requiresShortSnapshots(PartitionCheckpoint checkpoint)
+      throws SQLException, InterruptedException {
+    return checkpoint.rowCount() >= IncrementalBuild.MIN_ROW_COUNT
+        && context
+            .connections()
+            .callWithConnection(connection -> IncrementalBuild.supportsChange(connection, context))
+        && updateRate.isHigh();
   }
 
   private void copySmallPartition(PartitionCheckpoint checkpoint)
@@ -217,6 +235,20 @@ final class PartitionBuild {
 
   private void catchUpAndVerify(PartitionCheckpoint checkpoint)
       throws SQLException, InterruptedException {
+    IncrementalBuild incremental = new IncrementalBuild(context, checkpoint, replayer);
+    boolean verifiesRanges = requiresShortSnapshots(checkpoint);
+    if (verifiesRanges || incremental.hasUncopiedBlocks()) {
+      phase = PartitionPhase.COPYING;
+      incremental.copyBlocks(copiedRowCount);
+      phase = PartitionPhase.CATCHING_UP;
+      replayer.catchUp();
+      incremental.vacuumShadow();
+    }
+    if (verifiesRanges) {
+      phase = PartitionPhase.VERIFYING;
+      incremental.verifyRanges();
+      return;
+    }
     verified =
         context
             .throttle()

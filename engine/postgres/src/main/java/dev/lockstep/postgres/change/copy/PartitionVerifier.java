@@ -19,16 +19,32 @@ final class PartitionVerifier {
   static long verifyPartition(
       Connection connection, PartitionTables partition, RowMapping mapping, int workerCount)
       throws SQLException {
+    return verifyRows(
+        connection,
+        "SELECT * FROM " + partition.getLiveTable(),
+        "SELECT * FROM " + partition.getShadowTable(),
+        mapping,
+        workerCount);
+  }
+
+  /** Like {@link #verifyPartition}, for the results of two queries. */
+  static long verifyRows(
+      Connection connection,
+      String liveRows,
+      String shadowRows,
+      RowMapping mapping,
+      int workerCount)
+      throws SQLException {
     String script =
         """
         SET LOCAL enable_seqscan = on; SET LOCAL max_parallel_workers_per_gather = %4$d;
         SELECT * FROM (SELECT count(*), coalesce(sum(%1$s), 0) FROM (%2$s) converted) live,
-                      (SELECT count(*), coalesce(sum(%1$s), 0) FROM %3$s) shadow
+                      (SELECT count(*), coalesce(sum(%1$s), 0) FROM (%3$s) copied) shadow
         """
             .formatted(
                 mapping.rowHash(),
-                mapping.verified().applyTo("SELECT * FROM " + partition.getLiveTable()),
-                partition.getShadowTable(),
+                mapping.verified().applyTo(liveRows),
+                shadowRows,
                 workerCount - 1);
     return VerbatimSql.queryOne(
         connection,

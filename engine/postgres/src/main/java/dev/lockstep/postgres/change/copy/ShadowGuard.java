@@ -140,7 +140,7 @@ record ShadowGuard(TableLayout layout) {
 
   private String buildTrigger(String table) {
     return """
-    CREATE TRIGGER %1$s BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %2$s EXECUTE FUNCTION %3$s();
+    CREATE OR REPLACE TRIGGER %1$s BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %2$s EXECUTE FUNCTION %3$s();
     ALTER TABLE ONLY %2$s ENABLE ALWAYS TRIGGER %1$s
     """
         .formatted(quoteIdentifier(getTriggerName()), table, getFunction());

@@ -27,6 +27,7 @@ record TailCopier(ChangeConnections connections, PartitionTables partition, Colu
   private static final long SAMPLE_BLOCK_COUNT = 1_024;
 
   private static final long MAX_BATCH_BLOCK_COUNT = 64;
+  private static final long BLOCK_BYTES = 8_192;
 
   /**
    * The last blocks of a range.
@@ -35,6 +36,14 @@ record TailCopier(ChangeConnections connections, PartitionTables partition, Colu
    * @param hasToast whether the partition has out-of-line values
    */
   record Sample(long endBlock, long weightPerBlock, boolean hasToast) {}
+
+  /** Delays a batch of about {@code weight} rows and {@code byteCount} heap bytes. */
+  @FunctionalInterface
+  interface Pacer {
+    Pacer NONE = (_, _) -> {};
+
+    void awaitBatch(long weight, long byteCount) throws SQLException, InterruptedException;
+  }
 
   /** Reads the end of {@code range}, which may exceed the heap. */
   Sample sampleBlocks(Connection connection, BlockRange range) throws SQLException {
@@ -71,6 +80,7 @@ record TailCopier(ChangeConnections connections, PartitionTables partition, Colu
       BlockRange range,
       Sample sample,
       int workerLimit,
+      Pacer pacer,
       BooleanSupplier shouldYield)
       throws SQLException, InterruptedException {
     long batchBlockCount =
@@ -84,6 +94,8 @@ record TailCopier(ChangeConnections connections, PartitionTables partition, Colu
             if (start >= range.end()) {
               return;
             }
+            pacer.awaitBatch(
+                batchBlockCount * sample.weightPerBlock(), batchBlockCount * BLOCK_BYTES);
             String blocks =
                 new BlockRange(start, Math.min(range.end(), start + batchBlockCount))
                     .buildCondition();

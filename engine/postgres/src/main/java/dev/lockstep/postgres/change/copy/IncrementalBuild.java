@@ -1,0 +1,208 @@
+package dev.lockstep.postgres.change.copy;
+
+import static dev.lockstep.core.Sql.joinIdentifiers;
+import static dev.lockstep.core.Sql.quoteIdentifier;
+import static java.util.stream.Collectors.joining;
+
+import dev.lockstep.core.model.PartitionPhase;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.ParallelTasks;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.copy.Checkpoints.PartitionCheckpoint;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds a large partition without a long snapshot, which would keep PostgreSQL from pruning the
+ * versions of frequently updated rows. The indexes exist from the start, the whole heap is copied
+ * as a {@link HeapTail}, and the verification reads one range of keys per snapshot. The log is
+ * replayed throughout. An instance is used for one attempt. See journal/short-snapshots.md.
+ */
+final class IncrementalBuild {
+  /** The index build and the verification of a smaller partition take about a second each. */
+  static final long MIN_ROW_COUNT = 400_000;
+
+  private static final long MAX_RANGE_ROW_COUNT = 50_000;
+  private static final long MAX_RANGE_BYTES = 32L << 20;
+  private static final Duration REPLAY_INTERVAL = Duration.ofMillis(50);
+
+  /** A range writes no WAL, so the throttle counts it as a small chunk. */
+  private static final long THROTTLED_BYTES_PER_RANGE = 1 << 20;
+
+  private static final String QUERY_KEY_COLUMNS =
+      """
+      SELECT attname FROM pg_index, unnest(indkey::int2[]) WITH ORDINALITY key(number, position), pg_attribute
+      WHERE indrelid = ?::regclass AND indisprimary AND position <= indnkeyatts
+        AND attrelid = indrelid AND attnum = number ORDER BY position
+      """;
+
+  private final BuildContext context;
+  private final PartitionCheckpoint checkpoint;
+  private final PartitionTables partition;
+  private final LogReplayer replayer;
+  private long verifiedRowCount;
+
+  /** The SQL literals of the last verified key. */
+  private @Nullable String lastKey;
+
+  IncrementalBuild(BuildContext context, PartitionCheckpoint checkpoint, LogReplayer replayer) {
+    this.context = context;
+    this.checkpoint = checkpoint;
+    this.partition = checkpoint.tables();
+    this.replayer = replayer;
+  }
+
+  /** Returns whether both primary keys have the same values in the same order. */
+  static boolean supportsChange(Connection connection, BuildContext context) throws SQLException {
+    ColumnLineage lineage = context.getLineage(connection);
+    return lineage.preservesKey()
+        && lineage.mapping().sourceKey().stream()
+            .noneMatch(lineage.mapping().sourceOperators().operators()::containsKey)
+        && readKeyColumns(connection, context.layout().getShadowTable()).stream()
+            .flatMap(
+                name -> lineage.columns().stream().filter(column -> column.name().equals(name)))
+            .map(ColumnLineage.Column::source)
+            .toList()
+            .equals(readKeyColumns(connection, context.layout().getLiveTable()));
+  }
+
+  /** Returns whether the tail still includes blocks that predate the capture. */
+  boolean hasUncopiedBlocks() throws SQLException, InterruptedException {
+    return replayer.getFirstUncopiedBlock() < checkpoint.blockCount();
+  }
+
+  /** Copies those blocks under the throttle, and reports its progress in {@code copiedRowCount}. */
+  void copyBlocks(AtomicLong copiedRowCount) throws SQLException, InterruptedException {
+    while (hasUncopiedBlocks()) {
+      copiedRowCount.set(
+          checkpoint.rowCount() * replayer.getFirstUncopiedBlock() / checkpoint.blockCount());
+      replayer.replayBacklog(
+          () -> false,
+          (weight, byteCount) -> {
+            context.throttle().awaitRowBudget(weight);
+            context.throttle().awaitChunk(byteCount);
+          });
+    }
+  }
+
+  /** Vacuums and analyzes the shadow, while the replay continues. */
+  void vacuumShadow() throws SQLException, InterruptedException {
+    CountDownLatch finished = new CountDownLatch(1);
+    ParallelTasks.runTasks(
+        2,
+        index -> {
+          if (index == 0) {
+            new ShadowMaintenance(context).vacuumPartition(partition);
+            context
+                .connections()
+                .runInTransaction(
+                    Durability.ASYNCHRONOUS,
+                    connection ->
+                        Jdbc.execute(
+                            connection, ShadowMaintenance.buildAnalyzeStatement(partition)));
+            finished.countDown();
+          }
+          while (!finished.await(REPLAY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+            replayer.replayBacklog(() -> false);
+          }
+        });
+  }
+
+  /** Guards the shadow, compares every range of keys, and makes the partition READY. */
+  void verifyRanges() throws SQLException, InterruptedException {
+    long tableBytes =
+        context
+            .connections()
+            .callInTransaction(
+                Durability.ASYNCHRONOUS,
+                connection -> {
+                  new ShadowGuard(context.layout()).guardPartitions(connection, List.of(partition));
+                  return Jdbc.queryOne(
+                      connection,
+                      "SELECT pg_table_size(?::regclass)",
+                      row -> row.getLong(1),
+                      partition.getLiveTable());
+                });
+    long heapBlockCount =
+        context
+            .connections()
+            .callWithConnection(
+                connection -> PartitionTables.readBlockCount(connection, partition.getLiveTable()));
+    double rowCount =
+        (double) checkpoint.rowCount() * heapBlockCount / Math.max(1, checkpoint.blockCount());
+    long rangeRowCount =
+        Math.clamp((long) (rowCount * MAX_RANGE_BYTES / tableBytes), 1, MAX_RANGE_ROW_COUNT);
+    boolean finished = false;
+    while (!finished) {
+      context.throttle().awaitChunk(THROTTLED_BYTES_PER_RANGE);
+      replayer.catchUp();
+      try {
+        finished =
+            context
+                .connections()
+                .callInSnapshot(
+                    Durability.ASYNCHRONOUS,
+                    connection -> verifyNextRange(connection, rangeRowCount));
+      } catch (SQLException failure) {
+        throw replayer.addRowKey(failure);
+      }
+    }
+  }
+
+  /** Returns whether it verified the last range. It does nothing just after a bulk write. */
+  private boolean verifyNextRange(Connection connection, long rangeRowCount)
+      throws SQLException, InterruptedException {
+    ShadowGuard.lockPartition(connection, partition);
+    if (replayer.measureWeight(connection) > PartitionBuild.MAX_VERIFICATION_WEIGHT) {
+      return false;
+    }
+    replayer.replayAll(connection);
+    Jdbc.execute(connection, "SET LOCAL enable_sort = off");
+    String liveRows = buildRemainingRows(connection, partition.getLiveTable());
+    String shadowRows = buildRemainingRows(connection, partition.getShadowTable());
+    String limit = " LIMIT " + rangeRowCount;
+    long rowCount =
+        PartitionVerifier.verifyRows(
+            connection, liveRows + limit, shadowRows + limit, context.mapping(), 1);
+    verifiedRowCount += rowCount;
+    if (rowCount < rangeRowCount) {
+      context
+          .checkpoints()
+          .advancePhase(connection, partition, PartitionPhase.CATCHING_UP, PartitionPhase.READY);
+      context
+          .checkpoints()
+          .recordSize(connection, partition, checkpoint.blockCount(), verifiedRowCount);
+      return true;
+    }
+    String literals =
+        readKeyColumns(connection, partition.getLiveTable()).stream()
+            .map(name -> "format('%L', " + quoteIdentifier(name) + ")")
+            .collect(joining(" || ', ' || "));
+    lastKey =
+        VerbatimSql.queryOne(
+            connection,
+            "SELECT %s FROM (%s OFFSET %d LIMIT 1) last_row"
+                .formatted(literals, liveRows, rangeRowCount - 1),
+            row -> row.getString(1));
+    return false;
+  }
+
+  /** A row comparison as an upper bound would not end the index scan, so ranges end by LIMIT. */
+  private String buildRemainingRows(Connection connection, String table) throws SQLException {
+    String key = joinIdentifiers(readKeyColumns(connection, table));
+    return "SELECT * FROM %s WHERE %s ORDER BY %s"
+        .formatted(table, lastKey == null ? "true" : "(" + key + ") > (" + lastKey + ")", key);
+  }
+
+  private static List<String> readKeyColumns(Connection connection, String table)
+      throws SQLException {
+    return Jdbc.queryList(connection, QUERY_KEY_COLUMNS, row -> row.getString(1), table);
+  }
+}

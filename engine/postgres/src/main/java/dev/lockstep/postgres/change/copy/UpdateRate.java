@@ -1,0 +1,56 @@
+package dev.lockstep.postgres.change.copy;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ChangeConnections;
+import java.sql.SQLException;
+import java.time.Duration;
+
+/** Measures the row updates per second in the shard's database. Thread-safe. */
+final class UpdateRate {
+  /** At this rate, the version chains that a snapshot retains slow clients within seconds. */
+  private static final double HIGH_UPDATES_PER_SECOND = 2_000;
+
+  /** A backend reports its counters once per second. */
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(1_200);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  private final ChangeConnections connections;
+  private long sampleCount;
+  private long lastSampleNanos;
+  private long lastUpdateCount;
+  private double updatesPerSecond;
+
+  UpdateRate(ChangeConnections connections) {
+    this.connections = connections;
+  }
+
+  /** Takes a sample if one is due, and returns whether a rate is known. */
+  synchronized boolean sampleRate() throws SQLException, InterruptedException {
+    long nowNanos = System.nanoTime();
+    if (sampleCount == 0 || nowNanos - lastSampleNanos >= SAMPLE_INTERVAL.toNanos()) {
+      long updateCount =
+          connections.callWithConnection(
+              connection ->
+                  Jdbc.queryOne(
+                      connection,
+                      "SELECT tup_updated FROM pg_stat_database WHERE datname = current_database()",
+                      row -> row.getLong(1)));
+      updatesPerSecond = (updateCount - lastUpdateCount) * 1e9 / (nowNanos - lastSampleNanos);
+      lastUpdateCount = updateCount;
+      lastSampleNanos = nowNanos;
+      sampleCount++;
+    }
+    return sampleCount > 1;
+  }
+
+  /** Returns whether a long snapshot would slow the clients. It waits for the second sample. */
+  boolean isHigh() throws SQLException, InterruptedException {
+    while (!sampleRate()) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+    synchronized (this) {
+      return updatesPerSecond >= HIGH_UPDATES_PER_SECOND;
+    }
+  }
+}
