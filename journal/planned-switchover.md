@@ -1,0 +1,24 @@
+# Failovers that cost more than the fault
+
+Four faults of the failover code appear only at real sizes or under load. None of the fixes was timed.
+
+**The return to the preferred node ignored replay lag.** A standby counted as caught up once it had passed the
+position from before its restart. With 40 s of lag, a healthy primary was deposed three times in 101 s.
+The planner could compare positions, but they are up to a second old, and bytes do not say how long a replay
+takes. So the primary decides: it commits a marker, requires both standbys to replay it within 1 s, runs a
+checkpoint and tests again. It resigns only at the coordinator's next request, because a change may have
+started during the checkpoint.
+
+**A failover far from a checkpoint ended in a clone.** `pg_rewind` needs the new primary's WAL from the last
+common checkpoint. Raising `wal_keep_size` to `max_wal_size` would keep that much on every server at all
+times. The slots were simply created too late: after the promotion had started a checkpoint. The winner now
+creates them while it is a standby. One that accepts no connection yet still creates them afterwards.
+
+**An overloaded primary was replaced after 1.7 s of silence.** Its standbys know better, because they still
+receive WAL. Our first idea was to watch their positions advance. They are polled once a second, so a real
+failure would have been detected up to 1.25 s later. A standby instead reports the age of its last message. Below
+1.4 s, the primary gets the 10 s timeout. It cannot be unlimited: PostgreSQL also writes WAL under a hung agent.
+
+**Two lost disks left a shard without a primary, and without a message.** That is the correct outcome of the
+election. `cluster accept-data-loss` lowers the recorded position to the surviving copy's, and the ordinary
+election does the rest, so there is no second way to become a primary.
