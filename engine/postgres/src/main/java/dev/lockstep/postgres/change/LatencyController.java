@@ -21,6 +21,9 @@ final class LatencyController {
   /** Under an operator's rate limit, only overload slows the change further. */
   private static final long OVERLOAD_LIMIT_MICROS = 250_000;
 
+  /** A higher latency without bulk work is a backlog, which more bulk work would prolong. */
+  private static final long MAX_RAISED_BASELINE_MICROS = 50_000;
+
   private static final Duration IDLE_TIME = Duration.ofSeconds(1);
   private static final Duration MAX_MINIMAL_TIME = Duration.ofSeconds(15);
   private static final Duration MEASUREMENT_TIME = Duration.ofSeconds(2);
@@ -106,7 +109,8 @@ final class LatencyController {
   private void continueMeasurement(Duration elapsed, boolean hasRunningTask) {
     suspendedTime = hasRunningTask ? Duration.ZERO : suspendedTime.plus(elapsed);
     if (suspendedTime.compareTo(MEASUREMENT_TIME) > 0) {
-      long measuredMicros = monitor.getP99Micros(MEASUREMENT_TIME);
+      long measuredMicros =
+          Math.min(MAX_RAISED_BASELINE_MICROS, monitor.getP99Micros(MEASUREMENT_TIME));
       baselineRaised |= measuredMicros > baselineMicros;
       baselineMicros = Math.max(baselineMicros, measuredMicros);
       minimalTime = Duration.ZERO;

@@ -66,6 +66,24 @@ class ThrottleTest {
   }
 
   @Test
+  void aBacklogDoesNotBecomeTheBaseline() {
+    WriteLatencyMonitor monitor = new WriteLatencyMonitor();
+    recordWrites(monitor, Duration.ofMillis(3));
+    LatencyController controller = new LatencyController(monitor, 8);
+
+    for (int sample = 0; sample < 700; sample++) {
+      recordWrites(monitor, Duration.ofMillis(150));
+      controller.recordSample(
+          LatencyController.SAMPLE_INTERVAL,
+          Map.of(0, monitor.getTotalCounts()),
+          ChangeControls.DEFAULT,
+          false);
+    }
+
+    assertThat(controller.getAllowance().getWorkerCount()).isEqualTo(1);
+  }
+
+  @Test
   void onlyOverloadSlowsAChangeThatHasARateLimit() {
     WriteLatencyMonitor monitor = new WriteLatencyMonitor();
     recordWrites(monitor, Duration.ofMillis(3));
