@@ -8,7 +8,7 @@ import dev.lockstep.shard.backend.ServingAuthority;
 import dev.lockstep.shard.batch.WritePipeline.Failure;
 import dev.lockstep.shard.resources.ShardResources;
 import dev.lockstep.shard.routine.IndirectAccessGuard;
-import dev.lockstep.sql.SqlException;
+import dev.lockstep.shard.routine.IndirectAccessGuard.CatalogVersion;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
@@ -63,6 +63,7 @@ final class WriteBatch {
   private final List<WriteRequest> unanswered;
   private final Consumer<WriteRequest> versionMismatchHandler;
   private final Map<String, String> settings;
+  private final Map<String, CatalogVersion> acceptedVersionsBySql = new HashMap<>();
   private int tableLockTimeoutCount;
   private boolean rowLockTimedOut;
   private boolean mergesInserts = true;
@@ -129,20 +130,29 @@ final class WriteBatch {
   }
 
   /** On an external server, a write that can run a routine is checked in a session. */
-  private void returnUncheckedWrites() throws IOException {
+  private void returnUncheckedWrites() throws IOException, InterruptedException {
     IndirectAccessGuard guard = resources.getAccessGuard();
     if (guard == null) {
       return;
     }
-    Set<String> acceptedSql = new HashSet<>();
     for (int index = unanswered.size() - 1; index >= 0; index--) {
-      StatementTemplate template = unanswered.get(index).statement().template();
-      if (acceptedSql.contains(template.sql()) || guard.isSelfContained(template)) {
-        acceptedSql.add(template.sql());
-      } else {
+      if (!isSelfContained(guard, unanswered.get(index), guard.getLastVersion())) {
         returnToGateway(index);
       }
     }
+  }
+
+  private boolean isSelfContained(
+      IndirectAccessGuard guard, WriteRequest write, CatalogVersion version)
+      throws IOException, InterruptedException {
+    StatementTemplate template = write.statement().template();
+    if (!version.equals(acceptedVersionsBySql.get(template.sql()))) {
+      if (!guard.isSelfContained(template, version)) {
+        return false;
+      }
+      acceptedVersionsBySql.put(template.sql(), version);
+    }
+    return true;
   }
 
   /**
@@ -179,7 +189,7 @@ final class WriteBatch {
     WritePipeline.Responses responses =
         executeWrites(connection, unanswered.subList(0, writeCount));
     checkPartitions(unanswered.subList(0, writeCount), responses.failure() != null);
-    if (hasFiredRefusedTrigger(unanswered.subList(0, writeCount))) {
+    if (!confirmSelfContained(unanswered.subList(0, writeCount))) {
       if (responses.failure() == null) {
         connection.rollBackPipeline();
       }
@@ -211,18 +221,19 @@ final class WriteBatch {
     }
   }
 
-  private boolean hasFiredRefusedTrigger(List<WriteRequest> writes)
+  /** Repeats the check of executed {@code writes}, whose locks now block DDL on their tables. */
+  private boolean confirmSelfContained(List<WriteRequest> writes)
       throws IOException, InterruptedException {
     IndirectAccessGuard guard = resources.getAccessGuard();
-    try {
-      if (guard != null) {
-        guard.checkFiredTriggers(
-            writes.stream().map(write -> write.statement().template()).toList());
+    if (guard != null) {
+      CatalogVersion version = guard.readVersion();
+      for (WriteRequest write : writes) {
+        if (!isSelfContained(guard, write, version)) {
+          return false;
+        }
       }
-      return false;
-    } catch (SqlException refusal) {
-      return true;
     }
+    return true;
   }
 
   private WritePipeline.Responses executeWrites(
@@ -251,10 +262,7 @@ final class WriteBatch {
       case Failure.Rejected _ when writeIndex > 0 -> {
         return writeIndex;
       }
-      case Failure.Rejected(Message error) -> {
-        resources.recordError(error);
-        answerWrites(1, error);
-      }
+      case Failure.Rejected(Message error) -> answerWrites(1, error);
       case Failure.LimitExceeded _ -> returnToGateway(writeIndex);
       case Failure.TableLocked _ when tableLockTimeoutCount < MAX_TABLE_LOCK_TIMEOUTS ->
           tableLockTimeoutCount++;

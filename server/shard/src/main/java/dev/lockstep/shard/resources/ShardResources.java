@@ -18,8 +18,6 @@ import dev.lockstep.shard.transaction.DecisionCollector;
 import dev.lockstep.shard.transaction.DecisionStore;
 import dev.lockstep.shard.transaction.PeerShards;
 import dev.lockstep.shard.transaction.PreparedTransactionResolver;
-import dev.lockstep.wire.Message;
-import dev.lockstep.wire.PostgresException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -133,17 +131,6 @@ public final class ShardResources implements AutoCloseable {
   /** Retires what was derived from the definitions of unpartitioned objects. */
   public void recordDdl() {
     ddlGeneration.incrementAndGet();
-    if (accessGuard != null) {
-      accessGuard.invalidateCache();
-    }
-  }
-
-  /** Records the ErrorResponse of a client's statement. */
-  public void recordError(Message error) {
-    // After an error of class 42, a direct client may create the object that was missing.
-    if (accessGuard != null && PostgresException.decode(error).getSqlState().startsWith("42")) {
-      accessGuard.invalidateCache();
-    }
   }
 
   public boolean isClosed() {

@@ -160,24 +160,41 @@ final class DependencyQuery {
   private static final StatementTemplate TEMPLATE =
       new StatementTemplate(SQL, List.of(), Versions.NONE, Access.READ, true);
 
-  private static final StatementTemplate TRIGGER_TEMPLATE =
+  /**
+   * Must cover every catalog that {@link #SQL} reads. DDL deletes a row or writes one with a new
+   * xmin. pg_depend represents the types in pg_attribute, and pg_class represents pg_index.
+   */
+  private static final StatementTemplate SIGNATURE_TEMPLATE =
       new StatementTemplate(
           """
-          SELECT FROM pg_trigger WHERE NOT tgisinternal AND tgname NOT LIKE 'lockstep\\_%'
-            AND (SELECT relname FROM pg_class WHERE oid = pg_partition_root(tgrelid))
-              = ANY (ARRAY(SELECT (parse_ident(unnest($1::text[])))[2]))
-          LIMIT 1
+          SELECT hash_array_extended(ARRAY(
+            SELECT xmin FROM pg_inherits
+            UNION ALL SELECT xmin FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid >= 16384
+            UNION ALL SELECT xmin FROM pg_attrdef WHERE oid >= 16384
+            UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384
+            UNION ALL SELECT xmin FROM pg_class WHERE oid >= 16384
+            UNION ALL SELECT xmin FROM pg_constraint WHERE oid >= 16384
+            UNION ALL SELECT xmin FROM pg_language WHERE oid >= 16384
+            UNION ALL SELECT xmin FROM pg_namespace WHERE oid >= 16384
+            UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
+            UNION ALL SELECT xmin FROM pg_policy WHERE oid >= 16384
+            UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384
+            UNION ALL SELECT xmin FROM pg_rewrite WHERE oid >= 16384
+            UNION ALL SELECT xmin FROM pg_trigger WHERE oid >= 16384
+            UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384
+          ), 0)
           """,
-          List.of(), Versions.NONE, Access.READ, true);
+          List.of(),
+          Versions.NONE,
+          Access.READ,
+          true);
 
   private DependencyQuery() {}
 
-  /** Returns whether a sharded table or one of its partitions may have a user's trigger. */
-  static boolean hasUserTriggers(BackendConnection connection, List<String> shardedTables)
-      throws IOException {
-    return !queryRows(
-            connection, TRIGGER_TEMPLATE, List.of(Parameter.ofText(Sql.formatArray(shardedTables))))
-        .isEmpty();
+  /** Returns a hash that changes with all DDL which can affect {@link #findDependencies}. */
+  static String readSignature(BackendConnection connection) throws IOException {
+    return requireNonNull(
+        DataRows.decodeText(queryRows(connection, SIGNATURE_TEMPLATE, List.of()).getFirst(), 0));
   }
 
   /**

@@ -1,12 +1,13 @@
 package dev.lockstep.shard.routine;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import dev.lockstep.client.SharedRead;
 import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.shard.backend.ConnectionPool;
 import dev.lockstep.shard.backend.ServingAuthority;
 import dev.lockstep.shard.routine.DependencyQuery.Dependency;
-import dev.lockstep.sql.Lexer;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
@@ -15,34 +16,44 @@ import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.query.ReferencedNames;
 import dev.lockstep.wire.link.StatementTemplate;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a statement on an external server unless the catalog shows that it accesses sharded
  * tables only through its own references, which the gateway has routed. Lockstep can create no role
- * there, so PostgreSQL's privileges cannot enforce that. Thread-safe.
+ * there, so PostgreSQL's privileges cannot enforce that. Direct clients run DDL unseen, so a cached
+ * verdict applies only to the {@link CatalogVersion} that was read before it. Thread-safe.
  */
 public final class IndirectAccessGuard {
   private static final Set<String> DEFINITION_COMMANDS =
       Words.parseSet("drop comment grant revoke lock");
   private static final Set<String> ROUTINE_KINDS = Words.parseSet("function procedure routine");
-  private static final Duration CACHE_EXPIRY = Duration.ofSeconds(1);
+  private static final String FEATURE_NOT_SUPPORTED = "0A000";
   private static final int MAX_CACHED_NAME_COUNT = 50_000;
   private static final int MAX_CACHED_SQL_LENGTH = 128 << 10;
 
+  /** Identifies the state of everything that a verdict depends on. */
+  public record CatalogVersion(String signature, List<String> shardedTables) {}
+
   private record Analysis(boolean selfContained, boolean containsDdl) {}
+
+  private record Verdict(
+      CatalogVersion version, Analysis analysis, @Nullable SqlException refusal) {}
 
   private final ConnectionPool pool;
   private final ServingAuthority authority;
+  private final SharedRead<CatalogVersion> versionRead = new SharedRead<>(this::queryVersion);
+  private volatile CatalogVersion lastVersion = new CatalogVersion("", List.of());
 
-  /**
-   * Whether names are accepted and denote only sharded relations and built-in code. Direct clients
-   * run DDL unseen, so every other statement is checked against the current catalog.
-   */
-  private final LoadingCache<ReferencedNames, Boolean> selfContainedNames;
+  private final Cache<ReferencedNames, Verdict> verdicts =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_NAME_COUNT)
+          .<ReferencedNames, Verdict>weigher((names, _) -> names.names().size())
+          .executor(Runnable::run)
+          .build();
 
   private final LoadingCache<String, ReferencedNames> namesBySql =
       Caffeine.newBuilder()
@@ -54,27 +65,45 @@ public final class IndirectAccessGuard {
   public IndirectAccessGuard(ConnectionPool pool, ServingAuthority authority) {
     this.pool = pool;
     this.authority = authority;
-    this.selfContainedNames =
-        Caffeine.newBuilder()
-            .maximumWeight(MAX_CACHED_NAME_COUNT)
-            .<ReferencedNames, Boolean>weigher((names, _) -> names.names().size())
-            .refreshAfterWrite(CACHE_EXPIRY.dividedBy(2))
-            .expireAfterWrite(CACHE_EXPIRY)
-            .executor(Thread::startVirtualThread)
-            .build(this::readSelfContained);
   }
 
-  /** Returns whether {@code template} is accepted without {@link #checkStatement}. */
-  public boolean isSelfContained(StatementTemplate template) throws IOException {
-    return isSelfContained(getNames(template));
-  }
-
-  private boolean isSelfContained(ReferencedNames names) throws IOException {
+  /** Returns a version that includes all DDL which committed before the call. */
+  public CatalogVersion readVersion() throws IOException {
     try {
-      return selfContainedNames.get(names);
+      return versionRead.read();
     } catch (CompletionException failure) {
       throw new IOException("the catalog cannot be read: " + failure.getMessage(), failure);
     }
+  }
+
+  /**
+   * Returns a possibly outdated version, which {@link #readVersion} must confirm before a commit.
+   */
+  public CatalogVersion getLastVersion() {
+    return lastVersion;
+  }
+
+  private CatalogVersion queryVersion() {
+    try {
+      lastVersion =
+          new CatalogVersion(
+              pool.callWithConnection(DependencyQuery::readSignature), authority.getTableNames());
+      return lastVersion;
+    } catch (IOException failure) {
+      throw new CompletionException(failure);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new CompletionException(interruption);
+    }
+  }
+
+  /**
+   * Returns whether {@code template} is accepted and names only sharded relations and built-in
+   * code.
+   */
+  public boolean isSelfContained(StatementTemplate template, CatalogVersion version)
+      throws IOException, InterruptedException {
+    return getVerdict(getNames(template), version).analysis().selfContained();
   }
 
   /**
@@ -91,30 +120,22 @@ public final class IndirectAccessGuard {
     if (names.names().isEmpty()) {
       return false;
     } else if (ddlExecuted) {
+      if (!connection.queryValues("SHOW transaction_isolation").contains("read committed")) {
+        // The transaction's snapshot hides later DDL, which its statements execute nevertheless.
+        checkCommittedCatalog(names);
+      }
       return checkNames(names, connection).containsDdl();
     }
-    return isSelfContained(names)
-        ? Lexer.readFirstToken(template.sql()).isWord("do") && containsDdl(names)
-        : checkCommittedCatalog(names).containsDdl();
+    return checkCommittedCatalog(names).containsDdl();
   }
 
   /**
-   * Throws 0A000 if a trigger that {@code writes} may have fired can access a sharded table. Call
-   * it between their execution and the commit: their locks then block all DDL on such a trigger, so
-   * the check also sees one that was created after {@link #checkStatement}.
+   * Throws 0A000 if {@code write} may have accessed a sharded table indirectly. Call it between the
+   * execution and the commit: the write's locks then block DDL on its tables, so the check also
+   * sees DDL that committed after {@link #checkStatement}.
    */
-  public void checkFiredTriggers(List<StatementTemplate> writes)
-      throws IOException, InterruptedException {
-    if (pool.callWithConnection(
-        connection -> DependencyQuery.hasUserTriggers(connection, authority.getTableNames()))) {
-      for (ReferencedNames names : writes.stream().map(this::getNames).distinct().toList()) {
-        checkCommittedCatalog(names);
-      }
-    }
-  }
-
-  public void invalidateCache() {
-    selfContainedNames.invalidateAll();
+  public void recheckWrite(StatementTemplate write) throws IOException, InterruptedException {
+    checkCommittedCatalog(getNames(write));
   }
 
   static TokenRange tokenizeStatement(String sql) {
@@ -154,19 +175,35 @@ public final class IndirectAccessGuard {
     return names;
   }
 
-  private boolean readSelfContained(ReferencedNames names)
-      throws IOException, InterruptedException {
-    try {
-      return checkCommittedCatalog(names).selfContained();
-    } catch (SqlException refusal) {
-      return false;
-    }
-  }
-
   /** The client's transaction may have an old snapshot, or must not take one yet. */
   private Analysis checkCommittedCatalog(ReferencedNames names)
       throws IOException, InterruptedException {
-    return pool.callWithConnection(connection -> checkNames(names, connection));
+    Verdict verdict = getVerdict(names, readVersion());
+    if (verdict.refusal() != null) {
+      throw verdict.refusal();
+    }
+    return verdict.analysis();
+  }
+
+  private Verdict getVerdict(ReferencedNames names, CatalogVersion version)
+      throws IOException, InterruptedException {
+    Verdict verdict = verdicts.getIfPresent(names);
+    if (verdict == null || !verdict.version().equals(version)) {
+      try {
+        Analysis analysis = pool.callWithConnection(connection -> checkNames(names, connection));
+        verdict = new Verdict(version, analysis, null);
+      } catch (SqlException refusal) {
+        if (!refusal.getSqlState().equals(FEATURE_NOT_SUPPORTED)) {
+          throw refusal;
+        }
+        verdict = new Verdict(version, new Analysis(false, false), refusal);
+      }
+      // DDL during the analysis could be undone later, which restores the signature.
+      if (readVersion().equals(version)) {
+        verdicts.put(names, verdict);
+      }
+    }
+    return verdict;
   }
 
   /** Throws 0A000 if {@code statementNames} can reach a sharded table. */

@@ -159,16 +159,16 @@ final class RoutineIsolation {
   /**
    * Must follow the response of each statement.
    *
-   * @throws SqlException 0A000 from {@link IndirectAccessGuard#checkFiredTriggers}, after failing
-   *     the transaction so that the write cannot commit
+   * @throws SqlException 0A000 from {@link IndirectAccessGuard#recheckWrite}, after failing the
+   *     transaction so that the write cannot commit
    */
-  void checkFiredTriggers(BackendConnection connection) throws IOException, InterruptedException {
+  void recheckWrite(BackendConnection connection) throws IOException, InterruptedException {
     IndirectAccessGuard guard = resources.getAccessGuard();
     StatementTemplate write = uncheckedWrite;
     uncheckedWrite = null;
     if (guard != null && write != null) {
       try {
-        guard.checkFiredTriggers(List.of(write));
+        guard.recheckWrite(write);
       } catch (SqlException refusal) {
         connection.failTransaction();
         throw refusal;

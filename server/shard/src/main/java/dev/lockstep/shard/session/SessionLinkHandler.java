@@ -258,7 +258,7 @@ public final class SessionLinkHandler {
     session.getRoutines().sendWriteProbe(connection);
     relayResponse(connection);
     session.getRoutines().readWriteProbe(connection);
-    session.getRoutines().checkFiredTriggers(connection);
+    session.getRoutines().recheckWrite(connection);
     session.getRoutines().checkDependencies(connection);
     if (beginPending && !session.isInTransaction()) {
       // The statements that the gateway has pipelined behind it would otherwise autocommit.
@@ -414,7 +414,6 @@ public final class SessionLinkHandler {
   }
 
   private void relayError(Message error) {
-    resources.recordError(error);
     relayMessage(session.isDeadlocked() ? DEADLOCK_ERROR : error);
   }
 

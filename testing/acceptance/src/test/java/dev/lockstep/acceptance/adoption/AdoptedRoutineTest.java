@@ -179,6 +179,47 @@ class AdoptedRoutineTest {
     executeSql("DROP FUNCTION compute_rank");
   }
 
+  /** Each statement is accepted immediately before a direct client runs {@code ddl}. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          UPDATE events SET amount = 0 | ALTER TABLE events ADD CHECK (count_directly() > 0) NOT VALID
+          UPDATE events SET amount = 0 | CREATE RULE counted AS ON UPDATE TO events WHERE count_directly() < 8000 DO INSTEAD NOTHING
+          SELECT id FROM events | CREATE POLICY counted ON events USING (count_directly() > 0)
+          SELECT md5(note) FROM events | CREATE FUNCTION md5(varchar) RETURNS bigint RETURN count_directly()
+          """)
+  void refusesAStatementImmediatelyAfterDirectDdl(String statement, String ddl)
+      throws SQLException {
+    String sql = statement + " WHERE bucket = 0 AND id = -5";
+    try (Connection connection = cluster.connectToGateway();
+        Connection admin = SERVERS.getFirst().connectAsAdmin()) {
+      Jdbc.execute(admin, "SET search_path = public");
+      Jdbc.execute(admin, "CREATE FUNCTION count_directly() RETURNS bigint RETURN count_events()");
+      try {
+        Jdbc.execute(connection, sql);
+        Jdbc.execute(admin, ddl);
+        assertSqlState("0A000", () -> Jdbc.execute(connection, sql));
+      } finally {
+        Jdbc.execute(admin, "DROP FUNCTION count_directly CASCADE");
+      }
+      Jdbc.execute(connection, sql);
+    }
+  }
+
+  @Test
+  void followsDirectDdlThatTheTransactionSnapshotHides() throws SQLException {
+    try (Connection connection = cluster.connectToGateway()) {
+      Jdbc.execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE TABLE drafts ()");
+      SERVERS
+          .getFirst()
+          .executeAsAdmin("SET ROLE lockstep_app; CREATE VIEW new_events AS TABLE events");
+      assertSqlState("0A000", () -> Jdbc.execute(connection, "SELECT count(*) FROM new_events"));
+    }
+  }
+
   /** The first execution caches the statement's acceptance just before the trigger exists. */
   @ParameterizedTest
   @ValueSource(strings = {"NEW.amount := count_events()", "RAISE 'only % rows', count_events()"})
