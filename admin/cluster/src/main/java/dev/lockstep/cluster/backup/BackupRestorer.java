@@ -36,6 +36,10 @@ public record BackupRestorer(Path directory, BackupManifest manifest) {
     progress.accept("restoring unsharded objects");
     new UnshardedObjects(PostgresInstallation.findInstallation(), directory)
         .restoreObjects(cluster.getOperatorEndpoints().getFirst());
+    if (manifest.privilegeStatements() != null) {
+      UnshardedPrivileges.executeStatements(
+          cluster.getOperatorEndpoints().getFirst(), manifest.privilegeStatements());
+    }
     List<String> differences = restoreTables(cluster, progress);
     if (!differences.isEmpty()) {
       throw new IOException(

@@ -130,6 +130,7 @@ public final class BackupWriter implements AutoCloseable {
     BackupFile unshardedObjects =
         new UnshardedObjects(PostgresInstallation.findInstallation(), directory)
             .dumpObjects(homeShard.getEndpoint(), homeShard.getSnapshotId());
+    List<String> privilegeStatements = homeShard.readPrivilegeStatements();
     Map<Long, PartitionFile> partitionFiles = new ConcurrentSkipListMap<>();
     Parallel.forEach(snapshot.getShards(), shard -> writePartitions(shard, partitionFiles));
     BackupManifest manifest =
@@ -138,6 +139,7 @@ public final class BackupWriter implements AutoCloseable {
             snapshot.getTime().toString(),
             tables,
             unshardedObjects,
+            privilegeStatements,
             partitionFiles);
     manifest.writeFile(directory);
     return manifest;

@@ -145,6 +145,15 @@ final class ShardSnapshot implements AutoCloseable {
             table));
   }
 
+  List<String> readPrivilegeStatements() throws IOException {
+    try {
+      return UnshardedPrivileges.readStatements(connection);
+    } catch (SQLException failure) {
+      throw new IOException(
+          "the backup is incomplete: reading privileges failed: " + failure.getMessage(), failure);
+    }
+  }
+
   boolean hasPartition(Partition partition) {
     return oidsByPartitionId.containsKey(partition.partitionId());
   }

@@ -51,6 +51,21 @@ class BackupTest {
           CREATE VIEW carrier_summary AS SELECT count_carriers() AS carrier_count;
           INSERT INTO carrier (mode, parent) VALUES ('rail', NULL), ('sea', 1)
           """,
+          """
+          CREATE TABLE salary (id int GENERATED ALWAYS AS IDENTITY, "a%s b" int);
+          CREATE PROCEDURE reset_mode(mode, OUT total int) LANGUAGE sql AS 'SELECT 1';
+          CREATE PROCEDURE commit_work() LANGUAGE plpgsql AS 'BEGIN COMMIT; END';
+          REVOKE ALL ON salary, salary_id_seq FROM application;
+          GRANT SELECT ("a%s b"), UPDATE ("a%s b") ON salary TO application;
+          REVOKE SELECT ON carrier FROM reader;
+          GRANT TRUNCATE ON carrier TO application WITH GRANT OPTION;
+          GRANT SELECT ON carrier_summary TO PUBLIC;
+          REVOKE EXECUTE ON ROUTINE count_carriers, reset_mode FROM application;
+          GRANT EXECUTE ON FUNCTION count_carriers TO reader;
+          REVOKE USAGE ON TYPE mode FROM PUBLIC;
+          ALTER DEFAULT PRIVILEGES REVOKE SELECT ON SEQUENCES FROM reader;
+          ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT TRUNCATE ON TABLES TO application
+          """,
           "SET TimeZone = 'Asia/Tokyo'",
           """
           CREATE TABLE "Odd ""name" (
@@ -90,6 +105,17 @@ class BackupTest {
           """,
           "CREATE UNIQUE INDEX IF NOT EXISTS reused ON \"Odd \"\"name\" (id, day)");
 
+  private static final String QUERY_PRIVILEGES =
+      """
+      SELECT name || ' ' || unnest(acl)::text FROM (
+        SELECT relname::text, relacl FROM pg_class WHERE relname ~ '^(carrier|salary)'
+        UNION ALL SELECT attname, attacl FROM pg_attribute WHERE attname = 'a%s b'
+        UNION ALL SELECT proname, proacl FROM pg_proc WHERE proname IN ('count_carriers', 'reset_mode', 'commit_work')
+        UNION ALL SELECT typname, typacl FROM pg_type WHERE typname = 'mode'
+        UNION ALL SELECT defaclobjtype::text, defaclacl FROM pg_default_acl
+      ) object(name, acl) ORDER BY 1
+      """;
+
   @TempDir Path directory;
   private volatile boolean stopped;
 
@@ -109,6 +135,7 @@ class BackupTest {
               "SELECT t::text FROM \"Odd \"\"name\" t ORDER BY day",
               "SELECT t::text FROM carrier t ORDER BY id",
               "SELECT * FROM carrier_summary",
+              QUERY_PRIVILEGES,
               "SELECT indexdef FROM pg_indexes WHERE tablename LIKE 'Odd%' ORDER BY indexname")) {
         assertThat(Jdbc.queryList(restored, query, row -> row.getString(1)))
             .isNotEmpty()

@@ -1,0 +1,95 @@
+package dev.lockstep.cluster.backup;
+
+import dev.lockstep.cluster.SqlEndpoint;
+import dev.lockstep.postgres.Jdbc;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * Saves and restores the clients' privileges on the {@link UnshardedObjects}. pg_dump's statements
+ * would not revoke what the target's default privileges grant to each restored object.
+ */
+final class UnshardedPrivileges {
+  /**
+   * Each target is a statement prefix, a column list, an object and its ACL. Objects that belong to
+   * an extension or a type, and schemas, are omitted: the operator does not own them. REVOKE on a
+   * table also applies to its columns, so those are ordered last.
+   */
+  private static final String QUERY_STATEMENTS =
+      """
+      WITH user_schema AS (
+        SELECT * FROM pg_namespace WHERE nspname !~ ('^(pg_.*|information_schema|' || ? || ')$')
+      ), client(oid, name) AS (
+        SELECT 0::oid, 'PUBLIC'
+        UNION ALL SELECT oid, quote_ident(rolname) FROM pg_roles
+        WHERE rolname IN ('application', 'reader', 'operator', 'lockstep_app')
+      ), member AS (
+        SELECT classid, objid FROM pg_depend
+        WHERE deptype = 'e' OR (deptype = 'i' AND classid <> 'pg_class'::regclass)
+      ), relation AS (
+        SELECT c.oid, format('%s %I.%I', CASE relkind WHEN 'S' THEN 'SEQUENCE' ELSE 'TABLE' END, nspname, relname) AS object, relacl
+        FROM pg_class c JOIN user_schema n ON n.oid = relnamespace
+        WHERE relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND (c.tableoid, c.oid) NOT IN (TABLE member)
+      ), default_kind(code, object) AS (
+        VALUES ('r'::"char", 'TABLES'), ('S', 'SEQUENCES'), ('f', 'ROUTINES'), ('T', 'TYPES'), ('n', 'SCHEMAS')
+      ), creator AS (
+        SELECT oid, format('ALTER DEFAULT PRIVILEGES FOR ROLE %I ', rolname) AS prefix FROM pg_roles
+        WHERE rolname = 'lockstep_routine'
+      ), target(prefix, column_list, object, acl) AS (
+        SELECT '', '', object, relacl FROM relation
+        UNION ALL
+        SELECT '', format(' (%I)', attname), object, attacl FROM relation JOIN pg_attribute ON attrelid = oid
+        WHERE attacl IS NOT NULL AND NOT attisdropped
+        UNION ALL
+        SELECT '', '', format('ROUTINE %I.%I(%s)', nspname, proname, oidvectortypes(proargtypes)),
+          coalesce(proacl, acldefault('f', proowner))
+        FROM pg_proc p JOIN user_schema n ON n.oid = pronamespace WHERE (p.tableoid, p.oid) NOT IN (TABLE member)
+        UNION ALL
+        SELECT '', '', format('TYPE %I.%I', nspname, typname), typacl
+        FROM pg_type t JOIN user_schema n ON n.oid = typnamespace
+        WHERE typacl IS NOT NULL AND (t.tableoid, t.oid) NOT IN (TABLE member)
+        UNION ALL
+        SELECT prefix, '', object, coalesce(defaclacl, acldefault(code, creator.oid))
+        FROM creator CROSS JOIN default_kind
+        LEFT JOIN pg_default_acl ON (defaclrole, defaclobjtype, defaclnamespace) = (creator.oid, code, 0)
+        UNION ALL
+        SELECT prefix || format('IN SCHEMA %I ', nspname), '', object, defaclacl
+        FROM pg_default_acl JOIN creator ON creator.oid = defaclrole
+        JOIN default_kind ON code = defaclobjtype JOIN user_schema n ON n.oid = defaclnamespace
+      )
+      SELECT prefix || command FROM target, LATERAL (
+        SELECT 1, format('REVOKE ALL%s ON %s FROM %s', column_list, object, (SELECT string_agg(name, ', ') FROM client))
+        UNION ALL
+        SELECT 2, format('GRANT %s ON %s TO %s%s', string_agg(DISTINCT privilege_type || column_list, ', '),
+          object, name, CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END)
+        FROM aclexplode(CASE WHEN cardinality(acl) > 0 THEN acl END) JOIN client ON oid = grantee
+        GROUP BY name, is_grantable
+      ) statement(step, command)
+      ORDER BY column_list <> '', prefix, object, step, command
+      """;
+
+  private UnshardedPrivileges() {}
+
+  /** Returns the statements that reproduce the privileges in the snapshot of {@code shard}. */
+  static List<String> readStatements(Connection shard) throws SQLException {
+    return Jdbc.queryList(
+        shard, QUERY_STATEMENTS, row -> row.getString(1), UnshardedObjects.INTERNAL_NAMESPACES);
+  }
+
+  static void executeStatements(SqlEndpoint gateway, List<String> statements) throws IOException {
+    try (Connection connection = gateway.openConnection()) {
+      connection.setAutoCommit(false);
+      for (String statement : statements) {
+        Jdbc.execute(connection, statement);
+      }
+      connection.commit();
+    } catch (SQLException failure) {
+      throw new IOException(
+          "privileges were not restored; repeat the restore on an empty cluster: "
+              + failure.getMessage(),
+          failure);
+    }
+  }
+}
