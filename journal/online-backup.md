@@ -51,3 +51,11 @@ still has that OID.
 2,023 partitions with 700,000 rows took 5.6 s to back up and 23 s to restore into 2 shards, one run each.
 2.55 million rows, about 420 MB of text, took 14 s and 25 s at a load average of 75, on tmpfs. Nothing
 larger has been measured.
+
+## Privileges
+
+A restore undid an operator's `REVOKE`, because the archive had no privileges. Those of `pg_dump` are
+differences from PostgreSQL's built-in defaults, so they would not remove what the target's default privileges
+grant; that option was rejected by reasoning. The manifest instead stores, from the same snapshot, a `REVOKE
+ALL` from the client roles and their `GRANT`s for each object. The first version also covered schemas, until
+its test showed that the operator cannot create one.

@@ -69,9 +69,8 @@ One recursive query follows `pg_depend`, rules, policies, casts and, for a write
 constraints and cascades. It starts from every object that any token of the statement can denote, and
 is repeated with the tokens of each string body that it reaches. Unknown code is refused.
 
-Direct clients run DDL unseen, so the query runs for each statement that names a routine or an
-unpartitioned table. For other statements, a result per set of names is refreshed in the background
-twice a second.
+Direct clients run DDL unseen, so at first the query ran for each statement that named a routine or an
+unpartitioned table. For other statements, a result per set of names was reused for up to 1 s.
 
 | Cost, with 601 partitions, 501 routines and 11 extensions, on a shared machine | Measured |
 |---|---|
@@ -87,11 +86,30 @@ overload of `~~` refuse everything. Pattern operators now need their keyword.
 
 **New triggers.** The cache hid a new trigger for 1 s. No check before a write is exact, because the write
 can then wait for the lock of `CREATE TRIGGER` and fire it. After the write, its own lock blocks that DDL.
-So the agent scans `pg_trigger` once per batch or session write, before the commit, and runs the full query
-if an adopted table has a trigger. It uses another connection, as the client's snapshot may be older.
+So the agent scanned `pg_trigger` once per batch or session write, before the commit, and ran the full query
+if an adopted table had a trigger. It used another connection, as the client's snapshot may be older.
 The fastest of 2,000 single-row updates rose from 295 to 353 µs in autocommit mode, and from 170 to 244 µs in
 a transaction. That is one run each on a loaded machine with data on tmpfs; noise dominated the medians
 (1,496 to 737 µs, and 553 to 543 µs).
+
+**Catalog versions.** The same second hid a new constraint, rule, policy or overload. Now a verdict is valid
+only for a hash of the `xmin` of the user objects' rows in 14 catalogs. Concurrent statements share one read
+of it. A session reads it before each statement and again after a write; a batch reads it once, before its
+commit. That replaced the expiry, the background refresh, the trigger scan, and the invalidation after DDL
+and after errors of class 42. A REPEATABLE READ transaction with its own DDL was checked only in its
+snapshot; it is now also checked against the committed catalog. All five new test cases failed before.
+
+| Option | Against it |
+|---|---|
+| An event trigger that counts DDL | Needs a superuser. |
+| The WAL position or the snapshot as the version | Every write changes it. |
+| No cache | The full query for each distinct statement of a batch. |
+| The hash | Linear in the catalog's size, and any DDL, also on a temporary table, retires all verdicts. Chosen, and the only one built. |
+
+On PostgreSQL 15 the hash takes 0.22 to 0.24 ms with 17 partitions and 17 routines on the server, and 3.1 to
+3.5 ms with 600 of each (pgbench means, three runs of 500, on an overloaded machine). So a server with a large
+catalog pays more than before; the effect on clients' latency was not measured. A read is not checked again,
+so DDL that commits between its check and its execution is still missed.
 
 ## Writes inside reads
 
