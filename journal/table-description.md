@@ -9,8 +9,9 @@ output was rejected by reasoning: it cannot see an uncommitted clone, and adopte
 major version. A partition that is created under a NOT VALID constraint gets a validated one, so an inherited
 constraint is described with its parent's validity.
 
-The clone is compared before the change's DDL runs on it, when it must be equal. Not covered: a property
-that the fingerprints do not know and that a direct client sets after Begin.
+The clone is compared before the change's DDL runs on it, when it must be equal. That missed a property
+which a direct client set after Begin, so an adopted table's fingerprint now includes every non-local property.
+An ordinary table has none, and its stored fingerprint stays valid.
 
 ## Restore
 
@@ -23,7 +24,7 @@ transaction that rolls back, and then takes the same path.
 `VACUUM (FREEZE)` and `ANALYZE` precede the commit that ends INDEXING, so they need no new checkpoint format.
 The first attempt left 0% of three small partitions all-visible, and 98% of one large one. The copy commits
 asynchronously, and a row counts as all-visible only once its commit is flushed. One local commit before the
-vacuum gave 100%. A partition of up to 1 MiB is vacuumed after its checkpoint, so a failover can skip that.
+vacuum gave 100%. A partition of up to 1 MiB is vacuumed after its checkpoint, so a resumed build vacuums those with `relallvisible = 0`.
 The cost of these steps has not been measured.
 
 ## Disk estimate

@@ -22,6 +22,8 @@ import java.util.function.Predicate;
  * requires, and constants follow its time zone.
  */
 public record RelationDescription(String name, List<CatalogObject> objects) {
+  private static final String PROPERTY_PREFIX = "property ";
+
   /** The properties in which a partition may differ from its parent. All others are structure. */
   private static final Set<String> LOCAL_PROPERTIES =
       Set.of(
@@ -107,10 +109,15 @@ public record RelationDescription(String name, List<CatalogObject> objects) {
         }
       }
       for (Map.Entry<String, String> property : new TreeMap<>(object.properties()).entrySet()) {
-        lines.add("property " + property + " of " + subject);
+        lines.add(PROPERTY_PREFIX + property + " of " + subject);
       }
     }
     return lines;
+  }
+
+  /** Returns the lines of {@link #listStructure} that no deparsed definition expresses. */
+  public List<String> listStructuralProperties() {
+    return listStructure().stream().filter(line -> line.startsWith(PROPERTY_PREFIX)).toList();
   }
 
   public RelationDescription withoutProperties(Set<String> names) {

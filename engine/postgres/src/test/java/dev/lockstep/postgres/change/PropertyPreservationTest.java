@@ -107,6 +107,35 @@ class PropertyPreservationTest {
   }
 
   @Test
+  void failsIfAPropertyThatTheCloneLacksIsSetDuringTheCopy() throws Exception {
+    try (TableFixture table = TableFixture.createAdoptedTable(POSTGRES, 3)) {
+      ChangeExecution change = table.buildChange("CREATE INDEX ON t (n)");
+      table.executeOnBoth(
+          "CREATE TYPE event AS (day int, id int, v text, n int); ALTER TABLE t OF event");
+      assertThatThrownBy(() -> table.prepareChange(change))
+          .hasMessageContaining("modified these tables during the change: t");
+      table.abortAndCompare(change);
+    }
+  }
+
+  @Test
+  void vacuumsASmallPartitionWhoseBuildStoppedAfterItsCheckpoint() throws Exception {
+    try (TableFixture table = TableFixture.createStandardTable(POSTGRES, SMALL_ROW_COUNT)) {
+      table.buildChange(REWRITE).close();
+      // This is the catalog row that the checkpoint's transaction leaves.
+      Jdbc.execute(
+          table.openSession(POSTGRES.getAdminLogin()),
+          "UPDATE pg_class SET relallvisible = 0 WHERE oid = '%s.p1'::regclass"
+              .formatted(table.getLayout().shadowNamespace()));
+      table.commitAndCompare(table.reopenChange());
+      assertThat(
+              table.queryNumber(
+                  "SELECT relallvisible / relpages FROM pg_class WHERE oid = 'p1'::regclass"))
+          .isOne();
+    }
+  }
+
+  @Test
   void aPartitionThatIsNewerThanAnUnvalidatedConstraintHasTheSameStructure() throws Exception {
     try (TableFixture table = TableFixture.createAdoptedTable(POSTGRES, 3)) {
       table.executeOnBoth(

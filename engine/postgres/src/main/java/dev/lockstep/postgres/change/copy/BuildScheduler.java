@@ -257,11 +257,15 @@ final class BuildScheduler {
     context.throttle().checkFreeDisk(0);
     new DirectPartitionDdl(context).followPartitions(this);
     if (!initialized) {
-      context
-          .connections()
-          .callInTransaction(
-              Durability.ASYNCHRONOUS,
-              new CaptureLifecycle(context.layout(), context.checkpoints())::initializeCapture);
+      Checkpoints.Stage stage =
+          context
+              .connections()
+              .callInTransaction(
+                  Durability.ASYNCHRONOUS,
+                  new CaptureLifecycle(context.layout(), context.checkpoints())::initializeCapture);
+      if (stage == Checkpoints.Stage.BUILDING) {
+        new ShadowMaintenance(context).repeatSkippedVacuums();
+      }
       EmptyPartitions.capturePartitions(context);
       boolean predecessorsStarted = true;
       for (PartitionBuild build : listWaitingBuilds()) {

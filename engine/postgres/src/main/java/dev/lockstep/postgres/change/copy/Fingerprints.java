@@ -5,6 +5,7 @@ import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.HierarchyDefinition;
 import dev.lockstep.postgres.change.plan.TableProperty;
+import dev.lockstep.postgres.definition.RelationDescription;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -74,7 +75,14 @@ final class Fingerprints {
               .collect(
                   Collectors.groupingBy(
                       TableProperty::tableName,
+                      HashMap::new,
                       Collectors.mapping(TableProperty::setStatement, Collectors.joining(";"))));
+      // A property that the clone does not know must also lead to another CloneCheck.
+      for (RelationDescription relation : RelationDescription.readHierarchy(connection, table)) {
+        relation
+            .listStructuralProperties()
+            .forEach(property -> properties.merge(relation.name(), property, String::concat));
+      }
       for (Map.Entry<String, String> signature :
           Jdbc.queryList(
               connection,

@@ -46,6 +46,9 @@ final class PartitionBuild {
   /** True before {@code phase} is READY, while the backlog of the verification is replayed. */
   private volatile boolean verified;
 
+  /** The copy of a small partition commits its READY checkpoint before the vacuum. */
+  private boolean requiresVacuum;
+
   PartitionBuild(
       BuildContext context,
       PartitionCheckpoint checkpoint,
@@ -111,6 +114,9 @@ final class PartitionBuild {
       PartitionCheckpoint checkpoint = readCheckpoint();
       if (checkpoint.phase() != PartitionPhase.PENDING) {
         totalRowCount = checkpoint.rowCount();
+      }
+      if (checkpoint.phase() == PartitionPhase.READY && requiresVacuum) {
+        new ShadowMaintenance(context).vacuumPartition(partition);
       }
       phase = checkpoint.phase();
       phaseListener.run();
@@ -205,6 +211,7 @@ final class PartitionBuild {
     statements.add(context.mapping().buildInsert(partition.getShadowTable(), rows));
     statements.add(ShadowMaintenance.buildAnalyzeStatement(partition));
     context.throttle().awaitRowBudget(checkpoint.rowCount());
+    requiresVacuum = true;
     try {
       context
           .throttle()
@@ -230,7 +237,6 @@ final class PartitionBuild {
     } catch (SQLException failure) {
       throw new RejectedRowLocator(context, partition).addRowKey(failure, List.of(), rows);
     }
-    new ShadowMaintenance(context).vacuumPartition(partition);
   }
 
   private void catchUpAndVerify(PartitionCheckpoint checkpoint)

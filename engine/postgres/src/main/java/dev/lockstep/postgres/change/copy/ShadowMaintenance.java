@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.change.copy;
 
 import dev.lockstep.common.Polling;
+import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
@@ -14,7 +15,8 @@ import java.util.Set;
 /**
  * Vacuums and analyzes the shadow. Autovacuum cannot be left to do that: a failover or a crash
  * discards its counters, and it never analyzes a parent. Each step precedes its checkpoint in the
- * WAL, so a promoted standby has either the result or the obligation to repeat the step.
+ * WAL, so a promoted standby has either the result or the obligation to repeat the step. The
+ * exception is the vacuum of a small partition; see {@link #repeatSkippedVacuums}.
  */
 record ShadowMaintenance(BuildContext context) {
   private static final Duration HORIZON_TIMEOUT = Duration.ofSeconds(2);
@@ -29,6 +31,14 @@ record ShadowMaintenance(BuildContext context) {
         WHERE application_name = current_setting('application_name') AND pid <> pg_backend_pid()
           AND NOT starts_with(query, 'VACUUM')
           AND greatest(age(backend_xmin), age(backend_xid)) > age(?::xid8::xid))
+      """;
+
+  private static final long SMALL_BLOCK_COUNT = PartitionBuild.SMALL_PARTITION_BYTES / 8192;
+
+  private static final String QUERY_UNVACUUMED_PARTITIONS =
+      """
+      SELECT relname FROM pg_inherits JOIN pg_class ON oid = inhrelid
+      WHERE inhparent = ?::regclass AND relpages > 0 AND relallvisible = 0
       """;
 
   private static final String QUERY_HAS_STATISTICS =
@@ -75,14 +85,43 @@ record ShadowMaintenance(BuildContext context) {
         .runInTransaction(
             Durability.LOCAL,
             connection -> context.checkpoints().lockStage(connection, Set.of(Stage.BUILDING)));
-    runThrottled(
-        connection -> {
-          Jdbc.execute(connection, SET_COST_LIMIT);
-          Jdbc.execute(
-              connection,
-              "VACUUM (FREEZE, TRUNCATE false, PARALLEL 0) " + partition.getShadowTable());
-          Jdbc.execute(connection, "RESET vacuum_cost_delay");
-        });
+    runThrottled(connection -> runVacuum(connection, partition));
+  }
+
+  /**
+   * Vacuums the small partitions whose build was interrupted after the READY checkpoint. It does
+   * not wait for the throttle, because the scheduler's thread runs it.
+   */
+  void repeatSkippedVacuums() throws SQLException, InterruptedException {
+    context
+        .connections()
+        .callWithConnection(
+            connection -> {
+              Set<String> names =
+                  Set.copyOf(
+                      Jdbc.queryList(
+                          connection,
+                          QUERY_UNVACUUMED_PARTITIONS,
+                          row -> row.getString(1),
+                          context.layout().getShadowTable()));
+              for (Checkpoints.PartitionCheckpoint checkpoint :
+                  context.checkpoints().readPartitions(connection)) {
+                if (checkpoint.phase() == PartitionPhase.READY
+                    && checkpoint.blockCount() <= SMALL_BLOCK_COUNT
+                    && names.contains(checkpoint.tables().name())) {
+                  runVacuum(connection, checkpoint.tables());
+                }
+              }
+              return true;
+            });
+  }
+
+  private static void runVacuum(Connection connection, PartitionTables partition)
+      throws SQLException {
+    Jdbc.execute(connection, SET_COST_LIMIT);
+    Jdbc.execute(
+        connection, "VACUUM (FREEZE, TRUNCATE false, PARALLEL 0) " + partition.getShadowTable());
+    Jdbc.execute(connection, "RESET vacuum_cost_delay");
   }
 
   /** Returns whether the build is unfinished and only the live parent has statistics. */
