@@ -31,3 +31,8 @@ used the parent's invalid transaction id. `StoredColumns` now lists the columns 
 shard knows, and a query that can read one gets it from there. Copying the stored id is not enough for `age`,
 because each shard has its own counter, so `RemoteCall` evaluates the whole call remotely. The cost is
 availability: JDBC's `getColumns` now needs every shard that has a partition.
+
+**Allowlist.** NULL from an unlisted function looked like an answer, so `FunctionAllowlist` now refuses such calls.
+It tests the function and not the argument, because a subquery can rename an OID column. An index or constraint of
+a single partition has no parent row to copy. Refusing every query that could see one would break `\di`, so its
+scalar columns and definition are read from its shard. `pg_node_tree` has no input function, so the rest is refused.

@@ -42,7 +42,7 @@ record CatalogFunctions(String remoteRelations) {
                     expression,
                     renderLookup(remoteCall.oid(), remoteCall.expression()),
                     remoteCall.resultType());
-      } else if (isCall && name.startsWith("pg_") && end > index + 3) {
+      } else if (isCall && end > index + 3) {
         replacement =
             rewriteCall(name, expression, tokens.getGroupContent(index + 1).splitAtCommas());
       } else if (!isCall
@@ -78,7 +78,23 @@ record CatalogFunctions(String remoteRelations) {
           arguments.size() == 1 || arguments.get(1).getText().equals("0")
               ? CatalogTables.renameNamespaces(
                   "COALESCE(" + call + ", " + renderLookup(first, name) + ")")
-              : renderCallOnParent(call, first);
+              : "COALESCE(%s, %s::jsonb ->> ((%s) || ' ' || %s))"
+                  .formatted(
+                      renderCallOnParent(call, first),
+                      renderLookup(first, "index_columns"),
+                      arguments.get(1),
+                      renderPrettyFlag(arguments, 2));
+      case "pg_get_constraintdef" ->
+          renderConstraintCall(call, first, "'pretty ' || " + renderPrettyFlag(arguments, 1));
+      case "obj_description" ->
+          arguments.getLast().get(0).value().equals("pg_constraint")
+              ? renderConstraintCall(call, first, "'comment'")
+              : null;
+      case "col_description" ->
+          equals(LOCAL)
+              ? null
+              : "COALESCE(%s, %s::jsonb ->> (%s)::text)"
+                  .formatted(call, renderLookup(first, "comments"), arguments.getLast());
       case "pg_get_expr" -> {
         TokenRange relation = arguments.get(Math.min(1, arguments.size() - 1));
         yield first.get(first.size() - 1).isWord("relpartbound")
@@ -89,6 +105,18 @@ record CatalogFunctions(String remoteRelations) {
           "COALESCE(" + call + ", " + renderLookup(first, "name") + " IS NOT NULL)";
       default -> null;
     };
+  }
+
+  private static String renderPrettyFlag(List<TokenRange> arguments, int index) {
+    return index < arguments.size() ? "(" + arguments.get(index) + ")::bool" : "false";
+  }
+
+  /** A constraint that is not inherited has a virtual OID in the range of its partition. */
+  private @Nullable String renderConstraintCall(TokenRange call, TokenRange oid, String property) {
+    return equals(LOCAL)
+        ? null
+        : "COALESCE(%1$s, %2$s -> ((%3$s)::oid::int8 / %4$d * %4$d)::text -> 'constraints' -> (%3$s)::text ->> (%5$s))"
+            .formatted(call, remoteRelations, oid, RemoteRelations.OIDS_PER_PARTITION, property);
   }
 
   /** Returns {@code call} with a virtual {@code oid} replaced by the OID of its parent. */

@@ -71,7 +71,8 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
     List<Parameter> parameters = new ArrayList<>(clientParameters);
     RelationArguments arguments = new RelationArguments(catalog, names);
     TokenRange resolved = arguments.rewriteArguments(tokens, parameters);
-    CatalogScope scope = new CatalogScope(ParsedQuery.parseQuery(tokens), clientParameters, names);
+    CatalogScope scope =
+        new CatalogScope(ParsedQuery.parseQuery(tokens), clientParameters, names, List.of());
     int shardId = selectShard(arguments.getShardIds(), scope);
     if (scope.query().relations().stream()
         .map(RelationReference::name)
@@ -81,6 +82,10 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
                     || CatalogView.listsPartitions(name))) {
       context.confirmCatalog();
     }
+    List<String> remoteIndexNames =
+        new RemoteRelations(catalog)
+            .findIndexNames(scope.findUnknownNames(catalog), shardId, context);
+    scope = new CatalogScope(scope.query(), clientParameters, names, remoteIndexNames);
     boolean computesNames = !ComputedNames.findNames(resolved).isEmpty();
     if (computesNames) {
       resolved =
@@ -93,6 +98,7 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
         computesNames || scope.needsRemotePartitions(shardId)
             ? addParameter(parameters, JSONB_OID, readRemoteRelations(shardId, scope, context))
             : null;
+    boolean hasTextBounds = remoteRelations != null && !scope.containsIdentifier("relpartbound");
     SequenceOptions sequences = new SequenceOptions(shardId, context.getShardCount());
     CatalogFunctions functions =
         remoteRelations == null ? CatalogFunctions.LOCAL : new CatalogFunctions(remoteRelations);
@@ -107,7 +113,8 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
       } else if (isCatalogRelation(reference)) {
         reference.replaceSource(
             editor,
-            CatalogTables.renderSource(reference.name().name(), remoteRelations, sequences));
+            CatalogTables.renderSource(
+                reference.name().name(), remoteRelations, sequences, hasTextBounds));
       }
     }
     return new Result(shardId, editor.renderText(), parameters);
@@ -138,26 +145,32 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
             table -> table.getPartitionsOnShard(shardId).size() == table.partitions().size())) {
       return "{}";
     }
+    FunctionAllowlist.checkCalls(scope.query().tree());
     TokenRange tokens = scope.query().tokens();
-    if (tokens.containsIndex(
-        index ->
-            tokens.get(index).isWord("relpartbound")
-                && !tokens.get(index - 1).isWord("as")
-                && !tokens
-                    .get(index - (tokens.get(index - 1).isSymbol(".") ? 4 : 2))
-                    .isWord("pg_get_expr"))) {
+    StoredColumns columns = findStoredColumns(scope);
+    if ((columns.readsWholeRow("pg_class") && scope.containsIdentifier("relpartbound"))
+        || tokens.containsIndex(
+            index ->
+                tokens.get(index).isWord("relpartbound")
+                    && !tokens.get(index - 1).isWord("as")
+                    && !tokens
+                        .get(index - (tokens.get(index - 1).isSymbol(".") ? 4 : 2))
+                        .isWord("pg_get_expr"))) {
       throw SqlException.createUnsupported(
           "the relpartbound of another shard's partition is available only as text",
-          "Use pg_get_expr(relpartbound, oid) or relispartition.");
+          "List the columns, with pg_get_expr(relpartbound, oid) or relispartition.");
     }
     RemoteRelations relations = new RemoteRelations(catalog);
-    StoredColumns columns =
-        new StoredColumns(scope.query(), catalog.tables().stream().anyMatch(Table::isAdopted));
     return RemoteCall.findExpressions(columns).isEmpty()
             && columns.isEmpty()
+            && !scope.containsIdentifier("col_description")
             && !scope.needsRemoteIndexes(shardId, catalog, context)
         ? relations.readNamesAndBounds(shardId, scope, context)
         : relations.readDetails(shardId, scope, columns, context);
+  }
+
+  private StoredColumns findStoredColumns(CatalogScope scope) {
+    return new StoredColumns(scope.query(), catalog.tables().stream().anyMatch(Table::isAdopted));
   }
 
   /** A query about one partition runs on its shard, which has all of its catalog rows. */

@@ -20,8 +20,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Determines which relations of other shards a query on the OID-based system tables can see. Most
  * such queries concern one relation, and must not depend on the availability of every shard.
+ *
+ * @param remoteIndexNames indexes of other shards whose names do not identify their partitions
  */
-record CatalogScope(ParsedQuery query, List<Parameter> parameters, NameResolver names) {
+record CatalogScope(
+    ParsedQuery query,
+    List<Parameter> parameters,
+    NameResolver names,
+    List<String> remoteIndexNames) {
   private static final Set<String> RELATION_COLUMNS =
       Words.parseSet(
           "oid relname attrelid indrelid indexrelid conrelid adrelid prrelid inhrelid inhparent");
@@ -103,6 +109,21 @@ record CatalogScope(ParsedQuery query, List<Parameter> parameters, NameResolver 
     return _ -> true;
   }
 
+  /** Returns the values that the query requires of relname and that the metadata does not know. */
+  List<String> findUnknownNames(Catalog catalog) {
+    return streamExtendedTables()
+        .flatMap(reference -> findRelationConditions(reference).stream())
+        .filter(condition -> condition.getColumnName().equals("relname"))
+        .flatMap(condition -> condition.values().stream())
+        .filter(
+            name ->
+                names.findRelation(name) == null
+                    && names.findOwningPartition(name) == null
+                    && catalog.findTableByIndex(name).isEmpty())
+        .distinct()
+        .toList();
+  }
+
   boolean containsIdentifier(String name) {
     return query.tokens().asList().stream()
         .anyMatch(token -> token.isIdentifier() && token.value().equals(name));
@@ -121,7 +142,8 @@ record CatalogScope(ParsedQuery query, List<Parameter> parameters, NameResolver 
             .flatMap(reference -> reference.getFilter().asList().stream())
             .anyMatch(
                 token -> token.kind() == Token.Kind.STRING && token.value().matches("[rpvmSf]"));
-    return query.tokens().containsIndex(this::selectsIndexes)
+    return !remoteIndexNames.isEmpty()
+        || query.tokens().containsIndex(this::selectsIndexes)
         || referencesTable("pg_index")
         || referencesTable("pg_constraint")
         || !(selectsKinds || referencesTable("pg_attribute") || referencesTable("pg_type"));
@@ -147,7 +169,7 @@ record CatalogScope(ParsedQuery query, List<Parameter> parameters, NameResolver 
         .anyMatch(name -> catalog.findTableByIndex(name).isPresent());
   }
 
-  private boolean referencesTable(String name) {
+  boolean referencesTable(String name) {
     return query.relations().stream().anyMatch(reference -> reference.name().name().equals(name));
   }
 
@@ -206,6 +228,6 @@ record CatalogScope(ParsedQuery query, List<Parameter> parameters, NameResolver 
 
   private boolean isOnShard(String name, int shardId) {
     Partition partition = names.findOwningPartition(name);
-    return partition == null || partition.shardId() == shardId;
+    return partition == null ? !remoteIndexNames.contains(name) : partition.shardId() == shardId;
   }
 }

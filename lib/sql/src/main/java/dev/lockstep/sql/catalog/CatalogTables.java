@@ -56,9 +56,13 @@ final class CatalogTables {
    * Returns the subquery for {@code table}.
    *
    * @param remoteRelations an expression for the jsonb of {@link RemoteRelations}, or null
+   * @param hasTextBounds whether relpartbound is text, because pg_node_tree has no input function
    */
   static String renderSource(
-      String table, @Nullable String remoteRelations, SequenceOptions sequences) {
+      String table,
+      @Nullable String remoteRelations,
+      SequenceOptions sequences,
+      boolean hasTextBounds) {
     boolean isExtended = remoteRelations != null && EXTENDED_TABLES.contains(table);
     String remoteSource =
         """
@@ -66,12 +70,12 @@ final class CatalogTables {
            FROM pg_catalog.jsonb_each(%s),
            pg_catalog.jsonb_to_record(value) AS e (name name, kind "char", partition oid, owner name,
              method name, tablespace name, toast oid, class_row jsonb, index_row jsonb,
-             namespace text, attribute_rows jsonb, constraints jsonb) OFFSET 0) AS r
+             namespace text, bound text, attribute_rows jsonb, constraints jsonb) OFFSET 0) AS r
         """
             .formatted(remoteRelations);
     return "("
-        + renderLocalRows(table, sequences)
-        + (isExtended ? " UNION ALL " + renderRemoteRows(table, remoteSource) : "")
+        + renderLocalRows(table, sequences, hasTextBounds)
+        + (isExtended ? " UNION ALL " + renderRemoteRows(table, remoteSource, hasTextBounds) : "")
         + ")";
   }
 
@@ -79,7 +83,8 @@ final class CatalogTables {
    * The columns of pg_constraint and pg_attribute differ between PostgreSQL versions, so the
    * replaced column is renamed by position and remains as an additional column.
    */
-  private static String renderLocalRows(String table, SequenceOptions sequences) {
+  private static String renderLocalRows(
+      String table, SequenceOptions sequences, boolean hasTextBounds) {
     String filter =
         " WHERE NOT EXISTS (SELECT FROM pg_catalog.pg_class hidden WHERE hidden.oid = %s AND %s)"
             .formatted(RELATION_COLUMNS.get(table), IS_HIDDEN);
@@ -95,10 +100,10 @@ final class CatalogTables {
             reltablespace, relpages, reltuples, relallvisible, reltoastrelid, relhasindex,
             relisshared, relpersistence, relkind, relnatts, relchecks, relhasrules, relhastriggers,
             relhassubclass, relrowsecurity, relforcerowsecurity, relispopulated, relreplident,
-            relispartition, relrewrite, relfrozenxid, relminmxid, relacl, reloptions, relpartbound
+            relispartition, relrewrite, relfrozenxid, relminmxid, relacl, reloptions, relpartbound%s
           FROM pg_catalog.pg_class hidden WHERE NOT %s
           """
-              .formatted(mapNamespace("relnamespace"), IS_HIDDEN);
+              .formatted(mapNamespace("relnamespace"), hasTextBounds ? "::text" : "", IS_HIDDEN);
       case "pg_constraint" ->
           "SELECT *, %s AS connamespace FROM pg_catalog.pg_constraint c (oid, conname, lockstep_oid)%s"
               .formatted(mapNamespace("lockstep_oid"), filter);
@@ -126,7 +131,7 @@ final class CatalogTables {
   /**
    * A remote row is that of its parent, which every shard has, with its own {@link StoredColumns}.
    */
-  private static String renderRemoteRows(String table, String remoteSource) {
+  private static String renderRemoteRows(String table, String remoteSource, boolean hasTextBounds) {
     return switch (table) {
       case "pg_class" ->
           """
@@ -138,16 +143,17 @@ final class CatalogTables {
             c.relpages, c.reltuples, c.relallvisible, COALESCE(r.toast, 0), c.relhasindex, false,
             COALESCE(c.relpersistence, 'p'), r.kind, c.relnatts, c.relchecks, c.relhasrules, c.relhastriggers,
             false, c.relrowsecurity, c.relforcerowsecurity, true, c.relreplident, p.oid IS NOT NULL,
-            0::oid, c.relfrozenxid, c.relminmxid, c.relacl, c.reloptions, p.relpartbound
+            0::oid, c.relfrozenxid, c.relminmxid, c.relacl, c.reloptions, %s
           %s LEFT JOIN pg_catalog.pg_class p ON p.oid = r.parent,
             pg_catalog.jsonb_populate_record(p, r.class_row) AS c
           """
-              .formatted(remoteSource);
+              .formatted(hasTextBounds ? "r.bound" : "p.relpartbound", remoteSource);
       case "pg_index" ->
           """
-          SELECT i.* %s JOIN pg_catalog.pg_index p ON indexrelid = r.parent,
+          SELECT i.* %s LEFT JOIN pg_catalog.pg_index p ON indexrelid = r.parent,
             pg_catalog.jsonb_populate_record(p,
               r.index_row || pg_catalog.jsonb_build_object('indexrelid', r.oid, 'indrelid', r.partition)) AS i
+          WHERE r.kind = 'i'
           """
               .formatted(remoteSource);
       case "pg_attribute" ->
@@ -165,13 +171,13 @@ final class CatalogTables {
           """
               .formatted(remoteSource);
       case "pg_constraint" ->
-          // The OID is that of the parent's constraint, for which pg_get_constraintdef works.
           """
-          SELECT k.*, 'public'::regnamespace::oid %s
-          CROSS JOIN pg_catalog.jsonb_array_elements(r.constraints) AS document
-          JOIN pg_catalog.pg_constraint p
+          SELECT k.*, pg_catalog.to_regnamespace(r.namespace)::oid %s
+          CROSS JOIN pg_catalog.jsonb_each(r.constraints) AS entry (key, document)
+          LEFT JOIN pg_catalog.pg_constraint p
             ON p.conrelid = r.parent AND p.conname = document ->> 'parent_name',
-          pg_catalog.jsonb_populate_record(p, document || jsonb_build_object('oid', p.oid)) AS k
+          pg_catalog.jsonb_populate_record(p, document || pg_catalog.jsonb_build_object('oid', COALESCE(p.oid::text, key),
+            'conparentid', CASE document ->> 'conparentid' WHEN '0' THEN 0 ELSE p.oid END)) AS k
           """
               .formatted(remoteSource);
       default ->

@@ -36,18 +36,21 @@ record RemoteCall(String oid, String expression, String resultType) {
                   "pg_(relation|table|indexes|total_relation)_size|pg_stat_get_(numscans|(xact_)?tuples_\\w+|\\w+_tuples|blocks_\\w+|\\w+_since_\\w+|(auto)?(vacuum|analyze)_count)"),
               "int8",
           Pattern.compile("pg_stat_get_last(scan|_\\w+_time)"), "timestamptz",
-          Pattern.compile("has_(table|any_column|column)_privilege|row_security_active"), "bool",
+          Pattern.compile(
+                  "has_(table|any_column|column)_privilege|row_security_active|pg_relation_is_publishable"),
+              "bool",
           Pattern.compile("pg_relation_filenode"), "oid",
-          Pattern.compile("pg_relation_filepath"), "text");
+          Pattern.compile("pg_relation_filepath|obj_description|pg_get_partition_constraintdef"),
+              "text");
 
   /** Returns the call whose name is the token at {@code index}, or null if it has another form. */
   static @Nullable RemoteCall parseCall(TokenRange tokens, int index) {
-    if (!Expressions.isCall(tokens, index)) {
+    if (!Expressions.isCall(tokens, index) || describesOtherCatalog(tokens, index)) {
       return null;
     } else if (tokens.get(index).isAnyWord(AGE_FUNCTIONS)) {
       return parseAge(tokens, index);
     }
-    String resultType = findResultType(tokens.get(index));
+    String resultType = findResultType(tokens.get(index).value());
     if (resultType == null) {
       return null;
     }
@@ -83,9 +86,10 @@ record RemoteCall(String oid, String expression, String resultType) {
       if (call != null) {
         expressions.add(call.expression());
       } else if (Expressions.isCall(tokens, index)
+          && !describesOtherCatalog(tokens, index)
           && (name.isAnyWord(AGE_FUNCTIONS)
               ? AGE_COLUMNS.stream().anyMatch(column -> columns.readsColumn("pg_class", column))
-              : (findResultType(name) != null || name.isWord("pg_partition_root"))
+              : findResultType(name.value()) != null
                   && containsOidColumn(tokens.getGroupContent(index + 1)))) {
         throw SqlException.createUnsupported(
             "this call of "
@@ -96,6 +100,21 @@ record RemoteCall(String oid, String expression, String resultType) {
       }
     }
     return List.copyOf(expressions);
+  }
+
+  static boolean isRemoteFunction(String name) {
+    return AGE_FUNCTIONS.contains(name) || findResultType(name) != null;
+  }
+
+  private static boolean describesOtherCatalog(TokenRange tokens, int index) {
+    TokenRange arguments = tokens.getGroupContent(index + 1);
+    return tokens.get(index).isWord("obj_description")
+        && arguments.splitAtCommas().stream()
+            .skip(1)
+            .anyMatch(
+                name ->
+                    name.get(0).kind() == Token.Kind.STRING
+                        && !name.get(0).value().equals("pg_class"));
   }
 
   /** Each shard has its own transaction counter. */
@@ -122,9 +141,9 @@ record RemoteCall(String oid, String expression, String resultType) {
         .orElse(null);
   }
 
-  private static @Nullable String findResultType(Token name) {
+  private static @Nullable String findResultType(String name) {
     return RESULT_TYPES.entrySet().stream()
-        .filter(entry -> entry.getKey().matcher(name.value()).matches())
+        .filter(entry -> entry.getKey().matcher(name).matches())
         .map(Map.Entry::getValue)
         .findFirst()
         .orElse(null);
@@ -136,7 +155,10 @@ record RemoteCall(String oid, String expression, String resultType) {
   }
 
   private static boolean isConstant(TokenRange argument) {
-    return argument.size() == 1
+    return (argument.size() == 1
+            || (argument.size() == 3
+                && argument.get(1).isSymbol("::")
+                && (argument.get(2).isWord("name") || argument.get(2).isWord("text"))))
         && (argument.get(0).kind() == Token.Kind.STRING
             || argument.get(0).isAnyWord(USER_KEYWORDS));
   }

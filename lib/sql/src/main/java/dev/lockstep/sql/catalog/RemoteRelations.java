@@ -5,12 +5,14 @@ import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.key.KeyCodec;
 import dev.lockstep.sql.query.ManagedRelation;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -23,7 +25,10 @@ record RemoteRelations(Catalog catalog) {
   static final long FIRST_VIRTUAL_OID = 3L << 30;
 
   /** The offset 0 is the partition, followed by its indexes in name order and its TOAST table. */
-  private static final int OIDS_PER_PARTITION = 256;
+  static final int OIDS_PER_PARTITION = 256;
+
+  /** The offsets from this one on identify the constraints that are not inherited. */
+  private static final int FIRST_CONSTRAINT_OFFSET = 128;
 
   private record Entry(Table table, Partition partition) {
     long getVirtualOid() {
@@ -61,7 +66,19 @@ record RemoteRelations(Catalog catalog) {
             entry ->
                 new Location(
                     entry.partition().shardId(),
-                    "((" + renderMemberArray(entry.renderRealOid()) + ")[" + (offset + 1) + "])"));
+                    offset < FIRST_CONSTRAINT_OFFSET
+                        ? "((%s)[%d])"
+                            .formatted(renderMemberArray(entry.renderRealOid()), offset + 1)
+                        : "((%s)[%d])"
+                            .formatted(
+                                renderConstraintArray(entry.renderRealOid()),
+                                offset - FIRST_CONSTRAINT_OFFSET + 1)));
+  }
+
+  /** An inherited constraint has the OID of its parent instead, for which all functions work. */
+  private static String renderConstraintArray(String partitionOid) {
+    return "ARRAY(SELECT x.oid FROM pg_catalog.pg_constraint x WHERE x.conrelid = %s AND x.coninhcount = 0 ORDER BY x.conname)"
+        .formatted(partitionOid);
   }
 
   private static String renderMemberArray(String partitionOid) {
@@ -130,17 +147,78 @@ record RemoteRelations(Catalog catalog) {
     boolean includesToast =
         columns.readsColumn("pg_class", "reltoastrelid")
             || columns.readsColumn("pg_class", "relfrozenxid");
-    Map<Integer, String> queries =
-        streamEntries(localShardId, scope.getPartitionFilter())
-            .collect(
-                Collectors.groupingBy(
-                    entry -> entry.partition().shardId(),
-                    Collectors.collectingAndThen(
-                        Collectors.toList(),
-                        entries ->
-                            renderDetailQuery(entries, properties)
-                                + (includesToast ? "" : " WHERE c.relkind <> 't'"))));
-    return "{" + String.join(",", context.queryShards(queries)) + "}";
+    List<Entry> entries = streamEntries(localShardId, scope.getPartitionFilter()).toList();
+    checkPartitionObjects(
+        entries, PartitionObjects.renderUnsupportedQuery(scope, columns), context);
+    List<String> members =
+        queryShards(
+            entries.stream(),
+            rows ->
+                renderDetailQuery(rows, properties)
+                    + (includesToast ? "" : " WHERE c.relkind <> 't'"),
+            context);
+    return "{" + String.join(",", members) + "}";
+  }
+
+  /**
+   * Returns those of {@code names} that no local relation but an index of an adopted partition has.
+   */
+  List<String> findIndexNames(List<String> names, int localShardId, CatalogContext context) {
+    if (names.isEmpty() || catalog.tables().stream().noneMatch(Table::isAdopted)) {
+      return List.of();
+    }
+    String absenceQuery =
+        """
+        SELECT name FROM pg_catalog.unnest(%s::name[]) AS name
+        WHERE NOT EXISTS (SELECT FROM pg_catalog.pg_class WHERE relname = name)
+        """
+            .formatted(Sql.quoteLiteral(Sql.formatArray(names)));
+    List<String> absentNames = context.queryShards(Map.of(localShardId, absenceQuery));
+    if (absentNames.isEmpty()) {
+      return List.of();
+    }
+    return queryShards(
+        streamEntries(localShardId, _ -> true).filter(entry -> entry.table().isAdopted()),
+        rows ->
+            """
+            SELECT relname FROM (VALUES %s) AS partitions (virtual_oid, real_oid)
+              JOIN pg_catalog.pg_index ON indrelid = real_oid JOIN pg_catalog.pg_class c ON c.oid = indexrelid
+            WHERE relname = ANY (%s::name[])
+            """
+                .formatted(rows, Sql.quoteLiteral(Sql.formatArray(absentNames))),
+        context);
+  }
+
+  private static void checkPartitionObjects(
+      List<Entry> entries, String nameQuery, CatalogContext context) {
+    if (nameQuery.isEmpty()) {
+      return;
+    }
+    List<String> names =
+        queryShards(
+            entries.stream().filter(entry -> entry.table().isAdopted()),
+            rows ->
+                "SELECT name FROM (VALUES %s) AS partitions (virtual_oid, real_oid), LATERAL (%s) AS objects (name) LIMIT 1"
+                    .formatted(rows, nameQuery),
+            context);
+    if (!names.isEmpty()) {
+      throw SqlException.createUnsupported(
+          "the query reads details of \"%s\", which exists only on one partition of another shard"
+              .formatted(names.getFirst()),
+          "Select one relation by relname, or use pg_get_indexdef or pg_get_constraintdef.");
+    }
+  }
+
+  /** {@code renderQuery} receives the VALUES rows (virtual OID, real OID) of one shard. */
+  private static List<String> queryShards(
+      Stream<Entry> entries, UnaryOperator<String> renderQuery, CatalogContext context) {
+    return context.queryShards(
+        entries.collect(
+            Collectors.groupingBy(
+                entry -> entry.partition().shardId(),
+                Collectors.mapping(
+                    entry -> "(" + entry.getVirtualOid() + "," + entry.renderRealOid() + ")",
+                    Collectors.collectingAndThen(Collectors.joining(","), renderQuery)))));
   }
 
   /** Returns the arguments of json_build_object for the costly properties that the query uses. */
@@ -150,19 +228,36 @@ record RemoteRelations(Catalog catalog) {
                 .map(expression -> ", " + Sql.quoteLiteral(expression) + ", " + expression)
                 .collect(Collectors.joining())
             + (scope.containsIdentifier("pg_get_indexdef")
-                ? ", 'pg_get_indexdef', pg_get_indexdef(c.oid)"
+                ? """
+                , 'pg_get_indexdef', pg_get_indexdef(c.oid), 'index_columns', (
+                  SELECT json_object_agg(number || ' ' || pretty, pg_get_indexdef(c.oid, number, pretty))
+                  FROM generate_series(1, c.relnatts) number, unnest(ARRAY[false, true]) pretty
+                  WHERE c.relkind = 'i' AND NOT c.relispartition)
+                """
                 : "")
+            + (scope.containsIdentifier("col_description")
+                ? """
+                , 'comments', (SELECT json_object_agg(objsubid, description) FROM pg_description
+                  WHERE objoid = c.oid AND classoid = c.tableoid)
+                """
+                : "")
+            + (columns.readsWholeRow("pg_class") ? ", 'bound', c.relpartbound::text" : "")
             + renderStoredColumns(scope, columns);
     return !scope.containsIdentifier("pg_constraint")
         ? functions
         : functions
             + """
-            , 'constraints', ARRAY(SELECT to_jsonb(k) - 'conbin' || jsonb_build_object(
-              'parent_name', COALESCE((SELECT conname FROM pg_constraint WHERE oid = k.conparentid), conname),
-              'conrelid', virtual_oid, 'conindid', COALESCE(virtual_oid - 1 + array_position(%s, conindid), 0))
-              FROM pg_catalog.pg_constraint k WHERE conrelid = c.oid)
+            , 'constraints', (SELECT jsonb_object_agg(
+              COALESCE(virtual_oid + %d - 1 + array_position(%s, k.oid), k.oid::int8),
+              to_jsonb(k) - 'conbin' || jsonb_build_object(
+                'conrelid', virtual_oid, 'conindid', COALESCE(virtual_oid - 1 + array_position(member_oids, conindid), 0))
+              || CASE coninhcount WHEN 0 THEN jsonb_build_object('comment', obj_description(k.oid, 'pg_constraint'),
+                'pretty false', pg_get_constraintdef(k.oid), 'pretty true', pg_get_constraintdef(k.oid, true))
+              ELSE jsonb_build_object('parent_name',
+                COALESCE((SELECT conname FROM pg_constraint WHERE oid = k.conparentid), conname)) END)
+              FROM pg_catalog.pg_constraint k WHERE conrelid = c.oid AND (coninhcount > 0 OR conname !~ '^lockstep_'))
             """
-                .formatted(renderMemberArray("real_oid"));
+                .formatted(FIRST_CONSTRAINT_OFFSET, renderConstraintArray("real_oid"));
   }
 
   /** OIDs differ between shards, so roles, access methods and tablespaces are passed by name. */
@@ -192,11 +287,7 @@ record RemoteRelations(Catalog catalog) {
         .collect(Collectors.joining(", ", "json_build_object(", ")"));
   }
 
-  private static String renderDetailQuery(List<Entry> entries, String optionalProperties) {
-    String rows =
-        entries.stream()
-            .map(entry -> "(" + entry.getVirtualOid() + "," + entry.renderRealOid() + ")")
-            .collect(Collectors.joining(","));
+  private static String renderDetailQuery(String rows, String optionalProperties) {
     return """
     SELECT '"' || virtual_oid + position - 1 || '":' || pg_catalog.json_build_object(
       'name', c.relname, 'kind', c.relkind, 'partition', virtual_oid, 'namespace', %4$s,

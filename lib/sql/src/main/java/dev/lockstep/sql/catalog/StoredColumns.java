@@ -8,6 +8,7 @@ import dev.lockstep.sql.query.RelationReference;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The columns of system tables that a query uses and that only a partition's own shard knows. All
@@ -28,7 +29,10 @@ record StoredColumns(ParsedQuery query, boolean adopted) {
               """),
           "pg_index",
           Words.parseSet(
-              "indisclustered indisvalid indcheckxmin indisready indislive indisreplident indkey"),
+              """
+              indisclustered indisvalid indcheckxmin indisready indislive indisreplident indkey indnatts
+              indnkeyatts indisunique indnullsnotdistinct indisprimary indisexclusion indimmediate indoption
+              """),
           "pg_attribute",
           Words.parseSet(
               """
@@ -55,17 +59,22 @@ record StoredColumns(ParsedQuery query, boolean adopted) {
   }
 
   boolean readsColumn(String table, String column) {
-    TokenRange tokens = query.tokens();
-    return query.relations().stream()
-        .filter(reference -> reference.name().name().equals(table))
+    return readsWholeRow(table)
+        || (streamReferences(table).findAny().isPresent()
+            && query.tokens().asList().stream()
+                .anyMatch(token -> token.isIdentifier() && token.value().equals(column)));
+  }
+
+  boolean readsWholeRow(String table) {
+    return streamReferences(table)
         .anyMatch(
             reference ->
                 reference.columnsRenamed()
-                    || tokens.containsIndex(
-                        index ->
-                            (tokens.get(index).isIdentifier()
-                                    && tokens.get(index).value().equals(column))
-                                || isWholeRow(reference, index)));
+                    || query.tokens().containsIndex(index -> isWholeRow(reference, index)));
+  }
+
+  private Stream<RelationReference> streamReferences(String table) {
+    return query.relations().stream().filter(reference -> reference.name().name().equals(table));
   }
 
   /** Returns whether the token at {@code index} selects all columns of {@code reference}. */

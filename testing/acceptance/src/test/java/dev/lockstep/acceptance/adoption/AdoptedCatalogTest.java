@@ -270,6 +270,51 @@ class AdoptedCatalogTest {
     runCli("verify");
   }
 
+  @Test
+  void describesTheObjectsOfOnePartitionAsItsServerDoes() throws Exception {
+    try (Connection gateway = connectAsOperator();
+        Connection server = SERVERS.get(2).connectAsAdmin()) {
+      createPartition(2, 70);
+      assertThat(countRows(gateway, "SELECT FROM events WHERE bucket = 70")).isOne();
+      Jdbc.execute(
+          server,
+          """
+          CREATE INDEX own_index ON events_70 (abs(id), amount DESC) WHERE id > 0;
+          ALTER TABLE events_70 ADD CONSTRAINT own_key UNIQUE (id), ADD CONSTRAINT own_check CHECK (id > 0);
+          COMMENT ON TABLE events_70 IS 'table';
+          COMMENT ON COLUMN events_70.id IS 'column';
+          COMMENT ON CONSTRAINT own_check ON events_70 IS 'constraint'
+          """);
+      String queries =
+          """
+          SELECT (relname, indisunique, indkey, indoption, pg_get_indexdef(indexrelid), pg_get_indexdef(indexrelid, 1, true))::text FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE relname ~ '^(own|events_70)_'
+          SELECT relkind FROM pg_class WHERE relname = 'own_index'
+          SELECT (conname, contype, conkey, pg_get_constraintdef(oid), pg_get_constraintdef(oid, true), obj_description(oid, 'pg_constraint'))::text FROM pg_constraint WHERE conname ~ '^(own|events_70)_'
+          SELECT (relname, obj_description(oid, 'pg_class'), obj_description(oid))::text FROM pg_class WHERE relname ~ '^events_70'
+          SELECT (attname, col_description(attrelid, attnum))::text FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE relname ~ '^events_70$' AND NOT attisdropped
+          """;
+      for (String sql : queries.lines().toList()) {
+        assertThat(Jdbc.queryList(gateway, sql, row -> row.getString(1)))
+            .as(sql)
+            .isNotEmpty()
+            .containsExactlyInAnyOrderElementsOf(
+                Jdbc.queryList(server, sql, row -> row.getString(1)));
+      }
+      for (String sql :
+          List.of("SELECT indpred FROM pg_index", "SELECT conbin FROM pg_constraint")) {
+        assertThatThrownBy(() -> countRows(gateway, sql))
+            .hasFieldOrPropertyWithValue("SQLState", "0A000")
+            .hasMessageContaining("own_");
+      }
+    } finally {
+      SERVERS
+          .get(2)
+          .executeAsAdmin(
+              "DROP INDEX own_index; ALTER TABLE events_70 DROP CONSTRAINT own_key, DROP CONSTRAINT"
+                  + " own_check");
+    }
+  }
+
   private static Connection connectAsOperator() throws SQLException {
     return cluster.getConnection().getOperatorEndpoints().getFirst().openConnection(Map.of());
   }

@@ -45,3 +45,10 @@ SELECT pg_catalog.pg_class.relname FROM pg_catalog.pg_class JOIN pg_catalog.pg_n
 SELECT tablename, pg_total_relation_size(schemaname || '.' || tablename) FROM pg_tables WHERE tablename LIKE 'tickets%'
 SELECT table_name, obj_description(('"' || table_schema || '"."' || table_name || '"')::regclass, 'pg_class') FROM information_schema.tables WHERE table_schema = 'public'
 SELECT tablename, count(*) FROM pg_tables JOIN pg_attribute ON attrelid = format('%I.%I', schemaname, tablename)::regclass WHERE schemaname = 'public' AND attnum > 0 AND NOT attisdropped GROUP BY 1
+SELECT relname, to_json(c) ->> 'relpartbound' LIKE '{PARTITIONBOUND%' FROM pg_class c WHERE relname LIKE 'tickets%'
+SELECT *, pg_get_expr(relpartbound, oid) FROM pg_class -- unsupported
+SELECT relname, pg_get_partition_constraintdef(oid), pg_get_partkeydef(oid), pg_relation_is_publishable(oid) FROM pg_class WHERE relname LIKE 'tickets%'
+SELECT pg_describe_object(1259, id, 0) FROM (SELECT oid AS id FROM pg_class) AS classes -- unsupported
+SELECT pg_index_has_property(indexrelid, 'index_scan') FROM pg_index -- unsupported
+SELECT pg_get_constraintdef(oid), count(*) FROM pg_constraint WHERE connamespace = 'public'::regnamespace GROUP BY pg_get_constraintdef(oid)
+SELECT k.conname, p.conname FROM pg_constraint k JOIN pg_constraint p ON p.oid = k.conparentid AND p.conparentid = 0
