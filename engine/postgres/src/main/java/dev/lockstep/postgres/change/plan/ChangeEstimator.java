@@ -75,10 +75,12 @@ public final class ChangeEstimator {
       long tableBytes = sizes.stream().mapToLong(PartitionSize::totalBytes).sum();
       Sizes written = predictSizes(connection, layout, plan, sizes);
       long extraBytes = written.tableBytes() + written.indexBytes();
-      if (exceedsUncheckedLimit(environment, extraBytes)) {
+      // A sample can miss most rows, and nothing stops a copy that fills a disk of unknown size.
+      long possibleBytes = Math.max(extraBytes, plan.strategy() == Strategy.COPY ? tableBytes : 0);
+      if (exceedsUncheckedLimit(environment, possibleBytes)) {
         throw new SQLException(
-            "the change needs %d MiB on shard %d, whose free disk space is unknown: add disk_capacity to its URL and run adopt again"
-                .formatted(extraBytes >> 20, shardId),
+            "the change can need %d MiB on shard %d, whose free disk space is unknown: add disk_capacity to its URL and run adopt again"
+                .formatted(possibleBytes >> 20, shardId),
             SqlState.DISK_FULL);
       }
       // The WAL contains each copied row, and its page again when it is frozen.
