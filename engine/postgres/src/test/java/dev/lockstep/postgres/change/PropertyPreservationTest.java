@@ -98,7 +98,9 @@ class PropertyPreservationTest {
               Jdbc.queryList(
                   session,
                   """
-                  SELECT relallvisible::float / relpages
+                  -- Concurrent streams can extend a heap by pages that remain uninitialized.
+                  SELECT relallvisible::float
+                    / (SELECT count(DISTINCT (ctid::text::point)[0]) FROM t WHERE t.tableoid = relid)
                   FROM pg_partition_tree('t') JOIN pg_class ON oid = relid WHERE isleaf
                   """,
                   row -> row.getDouble(1)))
