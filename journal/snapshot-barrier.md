@@ -44,5 +44,20 @@ elsewhere, so most polls ran into their timeout.
 | Hold the barrier until the gateway releases it | A paused gateway stops commits | A commit revokes it after 400 ms, and the shard checks it after Bind |
 | Give every late REPEATABLE READ join 40001 | Under continuous transfers each retry fails again | The connection remembers the shards and takes their snapshots together |
 
-A multi-shard UPDATE or DELETE in READ COMMITTED is not covered. PostgreSQL takes its snapshot at Execute and does not
-signal it, and the statement can wait for a row of the very commit that its barrier would defer.
+## UPDATE and DELETE in READ COMMITTED
+
+PostgreSQL takes a write's snapshot at Execute and does not signal it, and the statement can wait for a row of the very
+commit that its barrier would defer. So a DELETE could remove half of the rows that one transaction had inserted.
+Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Validate afterwards and repeat | Reads starved that way with a far shorter interval, see above |
+| Run it in REPEATABLE READ and repeat | Impossible inside a transaction, and starves on a frequently updated row |
+| Start all shards under the barrier | Needs a signal for the snapshot, and two equal statements deadlock |
+| Read the primary keys, then write those that still match | Misses a row whose key has changed, and evaluates a volatile condition twice |
+| Bind `SELECT ctid … FOR UPDATE` under the barrier, then fetch and write shard by shard | Chosen. The row lock performs the same recheck as the write, and keeps the ctid valid. |
+
+The price is a lock record in the WAL per row, three parallel round trips, and one more per written partition and batch.
+Each write names its partition's bounds, because `tableoid` prunes nothing and every partition would be probed with every ctid.
+A locking read needed no change: it has its snapshot at Bind like any query.

@@ -37,6 +37,9 @@ final class FilterResolver implements RouteResolver {
         shardIds.stream()
             .mapToObj(shardId -> new ShardStatement(shardId, sql, parameters))
             .toList(),
-        List.of());
+        List.of(),
+        query.syntax().tokens().containsKeywords("where", "current", "of")
+            ? null
+            : new FilteredWrite(query, parameters));
   }
 }

@@ -5,6 +5,7 @@ import dev.lockstep.sql.key.KeyEvaluator;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.query.ResolvedQuery;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Where and how one execution of a query runs. */
 public sealed interface Route {
@@ -23,8 +24,12 @@ public sealed interface Route {
    * concatenated in list order. A shard can occur more than once.
    *
    * @param rowIndexes for each VALUES row of the statements, its index in the client's statement
+   * @param filteredWrite null for an INSERT, and for a write through a cursor
    */
-  record MultiShardWrite(List<ShardStatement> statements, List<Integer> rowIndexes)
+  record MultiShardWrite(
+      List<ShardStatement> statements,
+      List<Integer> rowIndexes,
+      @Nullable FilteredWrite filteredWrite)
       implements Route {
     /** Puts the concatenated RETURNING rows in the client's order, if each VALUES row has one. */
     public <T> void restoreRowOrder(List<T> rows) {

@@ -42,6 +42,7 @@ record RoutedRow(int index, OptionalLong key, int shardId) {
         start = end;
       }
     }
-    return new Route.MultiShardWrite(statements, rows.stream().map(RoutedRow::index).toList());
+    return new Route.MultiShardWrite(
+        statements, rows.stream().map(RoutedRow::index).toList(), null);
   }
 }

@@ -50,6 +50,11 @@ public record Execution(
   }
 
   BoundStatement bindStatement(PlannedQuery query, ShardStatement shardStatement) {
+    return bindStatement(query, shardStatement, named || !shardStatement.parameters().isEmpty());
+  }
+
+  BoundStatement bindStatement(
+      PlannedQuery query, ShardStatement shardStatement, boolean reusable) {
     List<Parameter> values = shardStatement.parameters();
     return new BoundStatement(
         new StatementTemplate(
@@ -57,7 +62,7 @@ public record Execution(
             BoundStatement.getTypes(values),
             query.versions(),
             query.access(),
-            named || !values.isEmpty()),
+            reusable),
         BoundStatement.encodeBindings(values, resultFormats));
   }
 }

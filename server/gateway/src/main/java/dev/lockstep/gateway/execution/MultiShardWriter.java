@@ -56,7 +56,7 @@ final class MultiShardWriter {
                   executeBatch(batch);
                   participants.markAttemptApplied();
                 });
-      } else {
+      } else if (!executeOnLockedRows(route, context)) {
         executeBatch(route);
       }
     } catch (RuntimeException failure) {
@@ -82,9 +82,40 @@ final class MultiShardWriter {
     };
   }
 
+  /** Returns false, without a write, if the shards' snapshots need no synchronization. */
+  private boolean executeOnLockedRows(Route route, QueryContext context) {
+    if (!(route instanceof Route.MultiShardWrite write)
+        || write.filteredWrite() == null
+        || !session.getTransaction().getIsolationLevel().startsWith("read ")) {
+      return false;
+    }
+    List<Integer> shardIds = getShardIds(route);
+    participants.joinForWrites(shardIds);
+    TargetRowLocker locker = new TargetRowLocker(write.filteredWrite(), shardIds, context);
+    if (!locker.isRequired()) {
+      return false;
+    }
+    locker.lockRows(
+        target -> {
+          // A generic plan could search the array of tuple ids linearly for each row.
+          sendWrite(target.shardId(), execution.bindStatement(query, target, false));
+          collectResults();
+        });
+    return true;
+  }
+
+  private static List<Integer> getShardIds(Route route) {
+    return Route.getWriteStatements(route).stream().map(ShardStatement::shardId).toList();
+  }
+
+  private void sendWrite(int shardId, BoundStatement statement) {
+    ShardSession shardSession = participants.getWriteSession(shardId);
+    pendingWrites.add(new PendingWrite(shardId, shardSession.executeStatement(statement)));
+    shardSession.flush();
+  }
+
   private void executeBatch(Route route) {
-    participants.joinForWrites(
-        Route.getWriteStatements(route).stream().map(ShardStatement::shardId).toList());
+    participants.joinForWrites(getShardIds(route));
     int firstRowIndex = rows.size();
     Map<Integer, Integer> pendingBytes = new HashMap<>();
     for (ShardStatement target : Route.getWriteStatements(route)) {
@@ -97,11 +128,8 @@ final class MultiShardWriter {
         collectResults();
         pendingBytes.clear();
       }
-      ShardSession shardSession = participants.getWriteSession(target.shardId());
-      pendingWrites.add(
-          new PendingWrite(target.shardId(), shardSession.executeStatement(statement)));
+      sendWrite(target.shardId(), statement);
       pendingBytes.merge(target.shardId(), size, Integer::sum);
-      shardSession.flush();
     }
     collectResults();
     if (route instanceof Route.MultiShardWrite write) {

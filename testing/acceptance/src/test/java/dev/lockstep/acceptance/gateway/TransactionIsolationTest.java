@@ -3,14 +3,18 @@ package dev.lockstep.acceptance.gateway;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.common.Parallel;
 import dev.lockstep.postgres.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -19,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads see each cross-shard transaction on all shards or on none. */
@@ -68,6 +73,70 @@ class TransactionIsolationTest {
           }
           return null;
         });
+  }
+
+  /** The statement waits on its first shard while a transaction on all shards commits. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          updated | UPDATE updated SET note = 'x' WHERE amount = 1 RETURNING id
+          joined  | UPDATE joined j SET note = n FROM (VALUES (1, 'x')) v (a, n) WHERE j.amount = a RETURNING id
+          deleted | DELETE FROM deleted WHERE amount = 1 RETURNING id
+          locked  | SELECT id FROM locked WHERE amount = 1 FOR UPDATE
+          """)
+  void selectsRowsInOneSnapshotAndRechecksTheirNewestVersions(String table, String sql)
+      throws Exception {
+    try (Connection client = GATEWAY.createTable(table);
+        Connection writer = GATEWAY.openConnection(1);
+        Connection shard = GATEWAY.getCluster().connectToShard(0)) {
+      Jdbc.execute(
+          writer,
+          "INSERT INTO %s (id, amount) SELECT s + n, sign(n) FROM generate_series(0, 2000, 1000) s, generate_series(0, 2) n"
+              .formatted(table));
+      writer.setAutoCommit(false);
+      // On each shard, row 0 starts to match, row 1 stops, row 2 still matches and row 3 is new.
+      Jdbc.execute(writer, "UPDATE " + table + " SET amount = (id % 1000 <> 1)::int");
+      Jdbc.execute(
+          writer, "INSERT INTO " + table + " (id, amount) VALUES (3, 1), (1003, 1), (2003, 1)");
+      FutureTask<List<Integer>> ids =
+          new FutureTask<>(() -> Jdbc.queryList(client, sql, row -> row.getInt(1)));
+      Thread.startVirtualThread(ids);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () -> queryText(shard, "SELECT count(*) FROM pg_locks WHERE NOT granted"),
+              "1"::equals);
+      writer.commit();
+
+      assertThat(ids.get()).containsExactlyInAnyOrder(2, 1002, 2002);
+    }
+  }
+
+  @Test
+  void updatesEachRowOnceAcrossBatchesAndDuplicateJoinRows() throws SQLException {
+    try (Connection connection = GATEWAY.openConnection(0)) {
+      Jdbc.execute(
+          connection,
+          """
+          CREATE TABLE bulk (day date, id int, amount int, PRIMARY KEY (day, id)) PARTITION BY RANGE (day);
+          CREATE TABLE "Bulk.0" PARTITION OF bulk FOR VALUES FROM (MINVALUE) TO ('2027-01-02');
+          CREATE TABLE bulk_1 PARTITION OF bulk FOR VALUES FROM ('2027-01-02') TO (MAXVALUE);
+          INSERT INTO bulk SELECT date '2027-01-01' + n % 2, n, 0 FROM generate_series(1, 24000) n
+          """);
+      Jdbc.update(connection, "UPDATE bulk SET amount = amount + ?", 1);
+      Jdbc.update(
+          connection,
+          "UPDATE bulk SET amount = amount + ? FROM generate_series(1, ?) n WHERE (id > ? OR n <"
+              + " 0)",
+          1,
+          3,
+          0);
+
+      assertThat(queryText(connection, "SELECT count(*) FROM bulk WHERE amount = 2"))
+          .isEqualTo("24000");
+    }
   }
 
   /** The second query outlasts the time for which a shard defers a commit. */
