@@ -110,6 +110,16 @@ final class QueryExecutor {
           .getParticipants()
           .markSequenceUse(shardId -> mayUseSequence(execution.getTraits(), query.plan(), shardId));
     }
+    if (query.access() == Access.READ
+        && transaction.isSingleStatement()
+        && session.getRetryCount() > 0) {
+      transaction
+          .getParticipants()
+          .markRepeatedRead(
+              shardId ->
+                  hostsRoutines(query.plan(), shardId)
+                      && !mayUseSequence(execution.getTraits(), query.plan(), shardId));
+    }
     if (route instanceof Route.CrossShard read) {
       transaction.getParticipants().joinForQuery(getReadShardIds(read));
     } else if (route instanceof Route.InsertSelect insert) {
@@ -153,7 +163,11 @@ final class QueryExecutor {
     return traits.callsNextval()
         || (shardId == Session.HOME_SHARD_ID
             ? mayCallRoutine || plan.hasUserRelation()
-            : mayCallRoutine && plan.getTables().stream().anyMatch(Table::isAdopted));
+            : mayCallRoutine && hostsRoutines(plan, shardId));
+  }
+
+  private static boolean hostsRoutines(QueryPlan plan, int shardId) {
+    return shardId == Session.HOME_SHARD_ID || plan.getTables().stream().anyMatch(Table::isAdopted);
   }
 
   private void checkSessionFunctions(StatementTraits traits, PlannedQuery query) {

@@ -1,6 +1,7 @@
 package dev.lockstep.gateway.routing;
 
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.Words;
 import dev.lockstep.sql.query.Calls;
 import dev.lockstep.sql.query.Command;
 import dev.lockstep.sql.query.Expressions;
@@ -9,13 +10,15 @@ import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
  * The syntactic properties of a query that select its execution path. Each errs on the side of
  * true.
  *
- * @param callsUnknownFunction whether it calls a function that may write or change session state
+ * @param callsUnknownFunction whether it calls a function or operator that may write or change
+ *     session state
  * @param castsToUnknownType whether it has a cast that may run a routine
  * @param locksExistingRows whether it has FOR UPDATE, FOR SHARE, ON CONFLICT, UPDATE or DELETE
  * @param takesSessionLock whether it takes an advisory lock that outlives the transaction
@@ -42,9 +45,16 @@ public record StatementTraits(
   private static final Pattern SESSION_LOCK_FUNCTION =
       Pattern.compile("pg_(try_)?advisory_lock(_shared)?");
 
+  /** The names in pg_operator, and the alias {@code !=}. */
+  private static final Set<String> BUILT_IN_OPERATORS =
+      Words.parseSet(
+          "!! != !~ !~* !~~ !~~* # ## #- #> #>> % & && &< &<| &> * *< *<= *<> *= *> *>= + - -> ->>"
+              + " -|- / < <-> << <<= <<| <= <> <@ <^ = > >= >> >>= >^ ? ?# ?& ?- ?-| ?| ?|| @ @-@"
+              + " @> @? @@ @@@ ^ ^@ | |&> |/ |>> || ||/ ~ ~* ~<=~ ~<~ ~= ~>=~ ~>~ ~~ ~~*");
+
   static StatementTraits analyzeQuery(ParsedQuery query) {
     Node tree = query.tree();
-    boolean callsUnknownFunction = false;
+    boolean callsUnknownFunction = hasUnknownOperator(tree);
     boolean takesSessionLock = false;
     boolean readsSequenceState = false;
     boolean callsNextval = false;
@@ -81,6 +91,17 @@ public record StatementTraits(
         readsSequenceState,
         callsNextval,
         List.copyOf(setConfigCalls));
+  }
+
+  private static boolean hasUnknownOperator(Node tree) {
+    for (Node operation : tree.findNodes(NodeKind.INFIX, NodeKind.PREFIX, NodeKind.ANY)) {
+      for (String name : operation.getNames()) {
+        if (!Character.isLetter(name.charAt(0)) && !BUILT_IN_OPERATORS.contains(name)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static boolean mayHaveSideEffect(Node call) {

@@ -73,6 +73,12 @@ class AdoptedRoutineTest {
       CREATE FUNCTION note() RETURNS bigint RETURN count_events();
       CREATE SEQUENCE numbers;
       CREATE VIEW next_number AS SELECT nextval('numbers');
+      CREATE TABLE visits (id int);
+      CREATE FUNCTION add_visit() RETURNS int LANGUAGE sql AS 'INSERT INTO visits VALUES (1) RETURNING id';
+      CREATE VIEW next_visit AS SELECT add_visit();
+      CREATE FUNCTION visit_pair(int, boolean) RETURNS int RETURN add_visit();
+      CREATE OPERATOR <+> (LEFTARG = int, RIGHTARG = boolean, FUNCTION = visit_pair);
+      CREATE OPERATOR + (LEFTARG = int, RIGHTARG = boolean, FUNCTION = visit_pair);
       """;
 
   private static final String CREATE_TRIGGER =
@@ -331,23 +337,22 @@ class AdoptedRoutineTest {
     }
   }
 
-  @Test
-  void doesNotRepeatAViewThatWritesAfterALostReply() throws Exception {
-    SERVERS
-        .getFirst()
-        .executeAsAdmin(
-            """
-            SET ROLE lockstep_app;
-            CREATE TABLE visits (id int);
-            CREATE FUNCTION add_visit() RETURNS int LANGUAGE sql AS 'INSERT INTO visits VALUES (1) RETURNING id';
-            CREATE VIEW next_visit AS SELECT add_visit();
-            """);
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE next_visit",
+        "SELECT 1 <+> true",
+        "SELECT 1 + true",
+        "SELECT amount + true FROM events WHERE bucket = 0 AND id = -1"
+      })
+  void doesNotRepeatAQueryThatWritesAfterALostReply(String sql) throws Exception {
+    executeSql("DELETE FROM visits");
     try (Connection admin = SERVERS.getFirst().connectAsAdmin();
         ExecutorService executor = Executors.newSingleThreadExecutor()) {
       Future<?> read;
       try {
         setStandbyNames(admin, "absent");
-        read = executor.submit(() -> assertSqlState("40003", "TABLE next_visit"));
+        read = executor.submit(() -> assertSqlState("40003", sql));
         awaitStandbyWait(admin, read);
         Jdbc.execute(admin, "SELECT pg_terminate_backend(pid, 30000)" + WAITING_COMMITS);
       } finally {
