@@ -37,9 +37,39 @@ portal, and so its snapshot, in the open transaction, and the copy waited for th
 | Batches, one-shard commits, the decision commit, CALL and DO | Already 40003 once the commit may have been sent |
 | The second phase | Retries, then 40003 |
 
+## Servers that cannot prepare
+
+`max_prepared_transactions = 0` is PostgreSQL's default, so a refusal would stop most migration tools on adopted servers.
+Without PREPARE the row cannot promise to commit, so the aim is the shortest interval with a true error.
+
+| Option | Verdict |
+|---|---|
+| Commit the row first | An aborted change then looks applied, which no later run notices |
+| The gateway watches its transaction and cancels the change | Misses the gateway's own death |
+| A repeated migration skips DDL that equals the last change | Reports success for a second, intended `USING amount * 100` |
+| The row's commit is the change's decision | Exact, but moves the decision out of the metadata to a server that may be unreplicated |
+| The row's shard votes no once the transaction has ended | Chosen, and the only one built. The interval shrinks from the whole change to its vote and cutover. |
+
+The change id carries the shard and the xid, so no record changed, and an older agent just ignores it. Deferred
+constraints are checked before the change; they used to fail after it. The first version only failed the operation, which is
+repeated forever: a no vote must be in the shard's report.
+
+## The version row's horizon
+
+Prepared or open, its xid is the xmin of every later snapshot on that server.
+
+| Step | Effect |
+|---|---|
+| `CREATE INDEX CONCURRENTLY` | None: it waits once for a fixed list of backends with a snapshot, and the row's transaction has none |
+| The drain of an adopted table | Needed a moment without any snapshot, so two overlapping readers blocked it. It now waits for three generations of transactions. |
+| `VACUUM (FREEZE)` | Does not wait, but cannot freeze the copy on that shard |
+
+Generations are weaker than xmin, because no view shows that a transaction has imported its snapshot. Parallel `pg_dump`
+needs two. They apply only while a change's own transaction is older than the mirroring.
+
 ## What remains
 
 - Several DDL groups are not atomic together. The row commits only if all of them do.
-- An adopted server with `max_prepared_transactions = 0` keeps the old order, without the idle timeout.
+- An adopted server with `max_prepared_transactions = 0` can lose the row between its vote and the end of the cutover.
 - The metadata remembers 4,096 catalog requests, and none after a recovery from the shards. A shard that asks
   later than that rolls the row back.

@@ -213,7 +213,7 @@ public record SchemaExecutor(Session session) {
     }
     String lastId = generateId(groups.getLast());
     new DdlCommit(session, new DdlTransactionId(isChange(groups.getLast().getFirst()), lastId))
-        .commitWithWrites(() -> applyGroups(groups, lastId));
+        .commitWithWrites(commandId -> applyGroups(groups, commandId));
   }
 
   private static String generateId(List<Statement> group) {

@@ -27,6 +27,7 @@ final class LocalChange {
   private volatile ShardChange record;
   private volatile StoredState.StoredChange stored;
   private volatile @Nullable LeasedView sourceVersionLease;
+  private volatile BuildProgress.@Nullable Failure externalFailure;
 
   LocalChange(ShardChange record, ChangeEngine engine, StoredState state) throws SQLException {
     this.record = record;
@@ -46,6 +47,11 @@ final class LocalChange {
 
   Intent getIntent() {
     return Objects.requireNonNull(record.intent());
+  }
+
+  /** Makes the shard vote no, for a permanent cause outside the build. */
+  void recordFailure(BuildProgress.Failure failure) {
+    externalFailure = failure;
   }
 
   void setStoredChange(StoredState.StoredChange change) {
@@ -113,7 +119,7 @@ final class LocalChange {
     StoredState.StoredChange current = stored;
     ShardPhase phase = getPhase(current);
     BuildProgress progress = execution.getProgress();
-    BuildProgress.Failure failure = progress.failure();
+    BuildProgress.Failure failure = externalFailure != null ? externalFailure : progress.failure();
     // A yes vote is final.
     boolean votesNo = phase != ShardPhase.PREPARED && phase != ShardPhase.COMMITTED;
     Intent intent = getIntent();

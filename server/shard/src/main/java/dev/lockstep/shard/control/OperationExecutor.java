@@ -5,6 +5,7 @@ import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.AbortReasons;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.Step;
+import dev.lockstep.core.model.SubmittingTransaction;
 import dev.lockstep.core.participant.Operation;
 import dev.lockstep.core.participant.OperationResult;
 import dev.lockstep.core.participant.OperationScheduler;
@@ -72,6 +73,23 @@ record OperationExecutor(
     return result;
   }
 
+  /** A crash or a failover can reassign a transaction id, so the backend's name must match too. */
+  private boolean hasLostSubmitter(String changeId) throws SQLException {
+    SubmittingTransaction submitter = SubmittingTransaction.parseChangeId(changeId).orElse(null);
+    if (submitter == null || submitter.shardId() != shardId) {
+      return false;
+    }
+    return store.callWithConnection(
+        connection ->
+            Jdbc.queryOne(
+                connection,
+                "SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE backend_xid ="
+                    + " ?::xid8::xid AND application_name = ?)",
+                row -> row.getBoolean(1),
+                Long.toString(submitter.transactionId()),
+                SubmittingTransaction.APPLICATION_NAME));
+  }
+
   private void runAction(Operation operation, ShardChange record)
       throws SQLException, InterruptedException {
     TransactionHook hook = createHook(operation, record);
@@ -82,6 +100,12 @@ record OperationExecutor(
       return;
     }
     LocalChange change = state.openChange(record);
+    if ((operation.action() == ShardAction.DRAIN || operation.action() == ShardAction.PREPARE)
+        && hasLostSubmitter(operation.changeId())) {
+      String message = "the transaction that submitted the change was rolled back";
+      change.recordFailure(new BuildProgress.Failure(SqlState.SERIALIZATION_FAILURE, message));
+      throw new SQLException(message, SqlState.SERIALIZATION_FAILURE);
+    }
     ChangeExecution execution = change.getExecution();
     switch (operation.action()) {
       case BEGIN -> execution.begin(hook);

@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.change.copy;
 
 import dev.lockstep.core.SqlState;
+import dev.lockstep.core.model.SubmittingTransaction;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
@@ -10,6 +11,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,20 +40,28 @@ final class StaleSnapshots {
   /**
    * The newest checkpoint row has the id of the last transaction that started mirroring. While an
    * older write transaction runs, new snapshots cannot be told from stale ones, so no session is
-   * terminable. Nor is one that has not used the table, or that the agent may not signal.
+   * terminable. Nor is one that has not used the table, or that the agent may not signal. A
+   * transaction that has submitted a change outlasts the drain, and never uses the table.
    */
   private static final String QUERY_SESSIONS =
       """
-      WITH horizon AS (SELECT min(age(id)) FROM (SELECT xmin FROM %s UNION ALL SELECT xmin FROM %s) checkpoints(id))
+      WITH checkpoint AS (SELECT id FROM (SELECT xmin FROM %1$s UNION ALL SELECT xmin FROM %2$s) checkpoints(id)
+          ORDER BY age(id) LIMIT 1),
+        horizon AS (SELECT age(id) FROM checkpoint),
+        submitters(id) AS (SELECT transaction FROM pg_prepared_xacts WHERE starts_with(gid, 'lockstep:2:change:')
+          UNION ALL SELECT backend_xid FROM pg_stat_activity WHERE application_name = '%3$s')
       SELECT pid, age(pg_snapshot_xmin(pg_current_snapshot())::xid) >= (TABLE horizon),
         pid IN (SELECT pid FROM pg_locks WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database())
           AND relation IN (SELECT ?::regclass::oid UNION SELECT inhrelid FROM pg_inherits WHERE inhparent = ?::regclass))
-        AND (current_setting('is_superuser')::boolean OR NOT (SELECT rolsuper FROM pg_roles WHERE oid = usesysid))
+        AND (current_setting('is_superuser')::boolean OR NOT (SELECT rolsuper FROM pg_roles WHERE oid = usesysid)),
+        concat(pid, ' ', extract(epoch FROM xact_start)),
+        (SELECT id::text FROM checkpoint WHERE age(id) <= ANY (SELECT age(id) FROM submitters))
       FROM pg_stat_activity
       WHERE datname = current_database() AND age(backend_xmin) >= (TABLE horizon)
         AND (backend_type IN ('autovacuum worker', 'parallel worker')) IS NOT TRUE
         AND pid NOT IN (SELECT pid FROM pg_stat_progress_vacuum)
         AND (usename = session_user AND application_name ~ '^lockstep_t[0-9]+_w[0-9]+$') IS NOT TRUE
+        AND application_name IS DISTINCT FROM '%3$s'
       ORDER BY xact_start
       """;
 
@@ -62,10 +73,21 @@ final class StaleSnapshots {
       UNION ALL SELECT format('prepared transaction %L', gid) FROM pg_prepared_xacts WHERE transaction = (TABLE oldest_writer)
       """;
 
-  private record Holder(int pid, boolean hasOlderWriter, boolean terminable) {}
+  /**
+   * A session whose xmin predates the mirroring.
+   *
+   * @param pinnedHorizon the checkpoint's transaction id if a change's own transaction is older
+   */
+  private record Holder(
+      int pid,
+      boolean hasOlderWriter,
+      boolean terminable,
+      String transactionKey,
+      @Nullable String pinnedHorizon) {}
 
   private final TableLayout layout;
   private final ChangeConnections connections;
+  private final TransactionGenerations generations = new TransactionGenerations();
   private @Nullable Long firstPollNanos;
   private List<Holder> lastHolders = List.of();
   private volatile boolean drained;
@@ -190,11 +212,30 @@ final class StaleSnapshots {
   }
 
   private List<Holder> findHolders(Connection connection) throws SQLException {
-    return Jdbc.queryList(
-        connection,
-        QUERY_SESSIONS.formatted(layout.qualifyWork("change"), layout.qualifyWork("partitions")),
-        row -> new Holder(row.getInt(1), row.getBoolean(2), row.getBoolean(3)),
-        layout.getLiveTable(),
-        layout.getLiveTable());
+    List<Holder> holders =
+        Jdbc.queryList(
+            connection,
+            QUERY_SESSIONS.formatted(
+                layout.qualifyWork("change"),
+                layout.qualifyWork("partitions"),
+                SubmittingTransaction.APPLICATION_NAME),
+            row ->
+                new Holder(
+                    row.getInt(1),
+                    row.getBoolean(2),
+                    row.getBoolean(3),
+                    row.getString(4),
+                    row.getString(5)),
+            layout.getLiveTable(),
+            layout.getLiveTable());
+    String pinnedHorizon = holders.isEmpty() ? null : holders.getFirst().pinnedHorizon();
+    if (pinnedHorizon == null) {
+      return holders;
+    }
+    Set<String> keys =
+        generations.selectTransactions(
+            pinnedHorizon,
+            holders.stream().map(Holder::transactionKey).collect(Collectors.toSet()));
+    return holders.stream().filter(holder -> keys.contains(holder.transactionKey())).toList();
   }
 }

@@ -1,0 +1,168 @@
+package dev.lockstep.acceptance.adoption;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.lockstep.cluster.ClusterLayout;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.external.Fleet;
+import dev.lockstep.testkit.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Transactions with DDL and a version row; by default their server cannot prepare them. */
+@Timeout(120)
+class AdoptedMigrationTest {
+  private static final String SUCCESS = "00000";
+  private static final String ADD_BY_COPY = "ALTER TABLE events ADD %s float8 DEFAULT random()";
+
+  private static final List<PlainServer> SERVERS = new ArrayList<>();
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void adoptServers(@TempDir Path directory) throws Exception {
+    SERVERS.add(new PlainServer(0, "public"));
+    SERVERS.add(new PlainServer(1, "public"));
+    restartFirstServer(0);
+    SERVERS
+        .getFirst()
+        .executeAsAdmin(
+            """
+            CREATE TABLE public.schema_version (version int UNIQUE INITIALLY DEFERRED);
+            GRANT ALL ON public.schema_version TO lockstep_app
+            """);
+    Path shardFile =
+        Files.write(
+            directory.resolve("shards.txt"), SERVERS.stream().map(PlainServer::formatUrl).toList());
+    cluster =
+        new TestCluster(ClusterLayout.ofLocalNodes(2, 1, 1, 1, 1), Fleet.parseFile(shardFile));
+    assertThat(cluster.runCli("adopt", shardFile.toString(), "events").exitCode()).isZero();
+  }
+
+  @AfterAll
+  static void stopServers() throws IOException {
+    if (cluster != null) {
+      cluster.close();
+    }
+    for (PlainServer server : SERVERS) {
+      server.close();
+    }
+  }
+
+  /** The version row's transaction gives every snapshot an xmin that predates the change. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void commitsACopyAndAnIndexDuringOverlappingSnapshots(int preparedLimit) throws Exception {
+    restartFirstServer(preparedLimit);
+    String column = "weight_" + preparedLimit;
+    int version = 100 + preparedLimit;
+    try (Connection first = SERVERS.getFirst().connectAsApplication();
+        Connection second = SERVERS.getFirst().connectAsApplication()) {
+      for (String ddl :
+          List.of(ADD_BY_COPY.formatted(column), "CREATE INDEX ON events (" + column + ")")) {
+        Future<String> migration = startMigration(ddl, ++version);
+        while (!migration.isDone()) {
+          for (Connection reader : List.of(first, second)) {
+            Jdbc.execute(reader, "ROLLBACK");
+            Jdbc.execute(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+            Thread.sleep(50);
+          }
+        }
+        assertThat(migration.get()).isEqualTo(SUCCESS);
+        assertApplied(column, version, true);
+      }
+    } finally {
+      // Recovery cannot replay a PREPARE with a limit of 0.
+      SERVERS.getFirst().executeAsAdmin("CHECKPOINT");
+      restartFirstServer(0);
+    }
+  }
+
+  @Test
+  void abortsAChangeWhoseVersionRowWasLostInACrash() throws Exception {
+    String ddl = ADD_BY_COPY.formatted("volume");
+    Future<String> migration;
+    try (Connection blocker = SERVERS.getLast().connectAsAdmin()) {
+      // The vote waits for this snapshot.
+      Jdbc.execute(blocker, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      migration = startMigration(ddl, 1);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> hasRows("lockstep.changes WHERE waiting_for LIKE '%predate%'"));
+      restartFirstServer(0);
+    }
+
+    assertThat(migration.get()).isEqualTo("40001");
+    assertApplied("volume", 1, false);
+    assertThat(startMigration(ddl, 1).get()).isEqualTo(SUCCESS);
+    assertApplied("volume", 1, true);
+  }
+
+  @Test
+  void checksDeferredConstraintsBeforeTheChange() throws Exception {
+    String script = "ALTER TABLE events ADD height int; INSERT INTO schema_version VALUES (2)";
+
+    assertThat(startMigration(script, 2).get()).isEqualTo("23505");
+    assertApplied("height", 2, false);
+  }
+
+  /** Stops the server without a checkpoint. */
+  private static void restartFirstServer(int preparedLimit) throws IOException {
+    SERVERS
+        .getFirst()
+        .getServer()
+        .start(Map.of("max_prepared_transactions", Integer.toString(preparedLimit)));
+  }
+
+  /** The result is the transaction's SQLSTATE. */
+  private static Future<String> startMigration(String ddl, int version) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .until(() -> hasRows("events WHERE bucket = 0"));
+    FutureTask<String> migration =
+        new FutureTask<>(
+            () -> {
+              try (Connection connection = cluster.connectToGateway()) {
+                connection.setAutoCommit(false);
+                Jdbc.execute(connection, ddl);
+                Jdbc.update(connection, "INSERT INTO schema_version VALUES (?)", version);
+                connection.commit();
+                return SUCCESS;
+              } catch (SQLException error) {
+                return error.getSQLState();
+              }
+            });
+    Thread.startVirtualThread(migration);
+    return migration;
+  }
+
+  private static void assertApplied(String column, int version, boolean expected)
+      throws SQLException {
+    assertThat(hasRows("schema_version WHERE version = " + version)).isEqualTo(expected);
+    assertThat(hasRows("events WHERE to_jsonb(events) -> '" + column + "' IS NOT NULL"))
+        .isEqualTo(expected);
+  }
+
+  private static boolean hasRows(String source) throws SQLException {
+    try (Connection connection = cluster.connectToGateway()) {
+      return Jdbc.queryOne(connection, "SELECT count(*) FROM " + source, row -> row.getLong(1)) > 0;
+    }
+  }
+}
