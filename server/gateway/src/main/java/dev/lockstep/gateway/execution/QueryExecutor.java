@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.execution;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.query.RowCursor;
 import dev.lockstep.gateway.routing.AnalyzedStatement;
@@ -17,6 +18,7 @@ import dev.lockstep.sql.route.ShardStatement;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.StatementTemplate;
@@ -38,12 +40,16 @@ final class QueryExecutor {
   private int deferredBytes;
   private int lastDeferredShardId;
 
+  /** Whether a shard has refused a write of the current statement as an autocommit read. */
+  private boolean writeDetected;
+
   QueryExecutor(Session session) {
     this.session = session;
   }
 
   /** Starts a query; returns null if its completion was deferred. */
   @Nullable Result executeQuery(Execution execution) {
+    writeDetected = false;
     return session
         .runWithRetry(router -> Optional.ofNullable(attemptQuery(router, execution)))
         .orElse(null);
@@ -108,17 +114,9 @@ final class QueryExecutor {
         || route instanceof Route.InsertSelect) {
       transaction
           .getParticipants()
-          .markSequenceUse(shardId -> mayUseSequence(execution.getTraits(), query.plan(), shardId));
-    }
-    if (query.access() == Access.READ
-        && transaction.isSingleStatement()
-        && session.getRetryCount() > 0) {
-      transaction
-          .getParticipants()
-          .markRepeatedRead(
+          .markSequenceUse(
               shardId ->
-                  hostsRoutines(query.plan(), shardId)
-                      && !mayUseSequence(execution.getTraits(), query.plan(), shardId));
+                  writeDetected || mayUseSequence(execution.getTraits(), query.plan(), shardId));
     }
     if (route instanceof Route.CrossShard read) {
       transaction.getParticipants().joinForQuery(getReadShardIds(read));
@@ -137,6 +135,12 @@ final class QueryExecutor {
                 new MultiShardWriter(session, execution, query).executeRoute(route, context);
           };
     } catch (PostgresException error) {
+      if (error.getSqlState().equals(SqlState.READ_ONLY_SQL_TRANSACTION)
+          && transaction.isSingleStatement()
+          && !writeDetected) {
+        writeDetected = true;
+        throw new LinkException(LinkException.Kind.ABORTED, "the query requires a transaction");
+      }
       boolean verbatim =
           route instanceof Route.SingleShard single
               && single.statement().sql().equals(execution.statement().getStatement().sql());
@@ -163,11 +167,7 @@ final class QueryExecutor {
     return traits.callsNextval()
         || (shardId == Session.HOME_SHARD_ID
             ? mayCallRoutine || plan.hasUserRelation()
-            : mayCallRoutine && hostsRoutines(plan, shardId));
-  }
-
-  private static boolean hostsRoutines(QueryPlan plan, int shardId) {
-    return shardId == Session.HOME_SHARD_ID || plan.getTables().stream().anyMatch(Table::isAdopted);
+            : mayCallRoutine && plan.getTables().stream().anyMatch(Table::isAdopted));
   }
 
   private void checkSessionFunctions(StatementTraits traits, PlannedQuery query) {
@@ -227,7 +227,8 @@ final class QueryExecutor {
     ShardSession shardSession =
         mayWrite
             ? participants.getWriteSession(shardId)
-            : participants.getSession(shardId, !transaction.isSingleStatement());
+            : participants.getSession(
+                shardId, !transaction.isSingleStatement() || traits.readsAccessMode());
     if (mayWrite) {
       participants.markWritten(shardId);
     }

@@ -24,6 +24,7 @@ import java.util.regex.Pattern;
  * @param takesSessionLock whether it takes an advisory lock that outlives the transaction
  * @param readsSequenceState whether it calls lastval or currval
  * @param callsNextval whether it calls nextval
+ * @param readsAccessMode whether it can read transaction_read_only, which an autocommit read sets
  * @param setConfigCalls the argument lists of its calls to set_config
  */
 public record StatementTraits(
@@ -34,9 +35,10 @@ public record StatementTraits(
     boolean takesSessionLock,
     boolean readsSequenceState,
     boolean callsNextval,
+    boolean readsAccessMode,
     List<TokenRange> setConfigCalls) {
   static final StatementTraits NONE =
-      new StatementTraits(false, false, false, false, false, false, false, List.of());
+      new StatementTraits(false, false, false, false, false, false, false, false, List.of());
 
   /** STABLE functions that assign a transaction id or run queries. */
   private static final Pattern STATEFUL_FUNCTION =
@@ -44,6 +46,9 @@ public record StatementTraits(
 
   private static final Pattern SESSION_LOCK_FUNCTION =
       Pattern.compile("pg_(try_)?advisory_lock(_shared)?");
+
+  private static final Set<String> SETTING_READERS =
+      Words.parseSet("current_setting pg_settings pg_show_all_settings");
 
   /** The names in pg_operator, and the alias {@code !=}. */
   private static final Set<String> BUILT_IN_OPERATORS =
@@ -90,6 +95,8 @@ public record StatementTraits(
         takesSessionLock,
         readsSequenceState,
         callsNextval,
+        query.getCommand() == Command.SELECT
+            && tree.containsNode(node -> SETTING_READERS.contains(node.getName())),
         List.copyOf(setConfigCalls));
   }
 

@@ -48,7 +48,6 @@ public final class Participants {
   private final Map<Integer, Participant> participants = new TreeMap<>();
   private final List<String> controlStatements = new ArrayList<>();
   private @Nullable IntPredicate attemptSequenceShards;
-  private IntPredicate repeatedReadShards = _ -> false;
   private @Nullable TransactionSnapshot snapshot;
   private boolean attemptReadsRows = true;
   private int attempt;
@@ -109,8 +108,7 @@ public final class Participants {
     Participant participant = requireNonNull(participants.get(shardId));
     participant.mayHaveUsedSequence |=
         attemptSequenceShards != null && attemptSequenceShards.test(shardId);
-    if ((needsTransaction || participant.mayHaveUsedSequence || repeatedReadShards.test(shardId))
-        && !participant.inTransaction) {
+    if ((needsTransaction || participant.mayHaveUsedSequence) && !participant.inTransaction) {
       participant.inTransaction = true;
       participant.session.executeSql("BEGIN");
       session.getTransaction().findInitialModes().ifPresent(participant.session::executeSql);
@@ -175,27 +173,6 @@ public final class Participants {
    */
   public void markSequenceUse(IntPredicate shardFilter) {
     attemptSequenceShards = shardFilter;
-  }
-
-  /**
-   * Declares the shards on which an earlier attempt of a read may have autocommitted. An overload
-   * of a built-in operator or function can write there, so this attempt commits only if it does
-   * not.
-   */
-  public void markRepeatedRead(IntPredicate shardFilter) {
-    repeatedReadShards = shardFilter;
-  }
-
-  private void checkNoRepeatedWrite(List<Participant> writers) {
-    for (Participant writer : writers) {
-      if (repeatedReadShards.test(writer.session.getShardId())) {
-        throw ClientErrors.createUnknownOutcome(
-            new LinkException(
-                LinkException.Kind.OUTCOME_UNKNOWN,
-                "the query writes on shard %d, and its interrupted attempt may have committed"
-                    .formatted(writer.session.getShardId())));
-      }
-    }
   }
 
   boolean hasJoined(int shardId) {
@@ -326,7 +303,6 @@ public final class Participants {
       return;
     }
     List<Participant> writers = getWriters();
-    checkNoRepeatedWrite(writers);
     if (writers.size() > 1) {
       restoreAccessMode(writers.getFirst().session);
     }

@@ -231,11 +231,20 @@ public final class BackendConnection implements AutoCloseable {
 
   /** Opens a transaction in the round trip of the next statement, which fails if BEGIN does. */
   public void sendBegin() {
-    BoundStatement begin = BoundStatement.ofSql("BEGIN");
+    sendTransactionStart("BEGIN");
+    transactionStatus = 'T';
+  }
+
+  /** Makes the implicit transaction of the next statement read-only, in the same round trip. */
+  public void sendReadOnlyStart() {
+    sendTransactionStart("SET transaction_read_only = on");
+  }
+
+  private void sendTransactionStart(String sql) {
+    BoundStatement begin = BoundStatement.ofSql(sql);
     sendBind(begin.template(), 0, "", begin.bindings());
     sendExecute("", 0);
     beginUnconfirmed = true;
-    transactionStatus = 'T';
   }
 
   private void confirmBegin() throws IOException {

@@ -51,6 +51,7 @@ final class RoutineIsolation {
   private @Nullable StatementTemplate uncheckedWrite;
   private @Nullable DependencyGuard dependencyGuard;
   private boolean probeRequired;
+  private boolean readOnlyRequired;
   private boolean transactionIdAssigned;
 
   RoutineIsolation(ShardResources resources) {
@@ -69,6 +70,7 @@ final class RoutineIsolation {
       boolean ddlExecuted)
       throws IOException, InterruptedException {
     probeRequired = false;
+    readOnlyRequired = false;
     invocation = null;
     uncheckedWrite = null;
     dependencyGuard = null;
@@ -104,8 +106,20 @@ final class RoutineIsolation {
       }
       // A gateway commits every shard on which it has appended rows.
       probeRequired = isQuery && template.access() != Access.APPEND && mayWriteUnseen(connection);
+      readOnlyRequired =
+          isQuery && template.access() == Access.READ && !connection.isInTransaction();
     }
     connection.applySettings(settings, resources.getAdmission().getLiveNamespaces());
+  }
+
+  /**
+   * Must directly precede a statement's Bind. A gateway repeats an autocommit read after any
+   * failure, so it must not write, as an overload of a built-in operator or function could.
+   */
+  void restrictAccessMode(BackendConnection connection) {
+    if (readOnlyRequired) {
+      connection.sendReadOnlyStart();
+    }
   }
 
   private void guardDependencies(BackendConnection connection)

@@ -237,6 +237,7 @@ public final class SessionLinkHandler {
         } else {
           template = session.getRoutines().restrictTemplate(template);
         }
+        session.getRoutines().restrictAccessMode(connection);
         sendExecutions(connection, template, request, payload);
       }
       case LinkProtocol.FETCH -> {

@@ -363,6 +363,20 @@ class AdoptedRoutineTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SHOW transaction_read_only",
+        "SELECT current_setting('transaction_read_only')",
+        "SELECT setting FROM pg_settings WHERE name = 'transaction_read_only'"
+      })
+  void reportsAnAutocommitSessionAsWritable(String sql) throws SQLException {
+    try (Connection connection = cluster.connectToGateway()) {
+      Jdbc.execute(connection, "SELECT 1");
+      assertThat(Jdbc.queryList(connection, sql, row -> row.getString(1))).containsExactly("off");
+    }
+  }
+
   private static void awaitStandbyWait(Connection admin, Future<?> statement) {
     await()
         .atMost(Duration.ofMinutes(1))
