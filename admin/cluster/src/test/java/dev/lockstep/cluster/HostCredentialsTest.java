@@ -3,6 +3,7 @@ package dev.lockstep.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.client.ShardMethods;
 import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.rpc.Credentials;
 import dev.lockstep.rpc.NodeContext;
@@ -55,7 +56,9 @@ class HostCredentialsTest {
     try (PortReservation ports = new PortReservation(layout.getPortCount())) {
       ClusterInitializer.initializeCluster(directory, layout.withBasePort(ports.getBasePort()));
       try (NodeContext shard = NodeContext.open(directory, "shard-0", directory.resolve("data"))) {
-        var method = new RpcMethod<>("ApplyStep", String.class, String.class);
+        var method =
+            new RpcMethod<>(
+                "ApplyStep", String.class, String.class, ShardMethods.APPLY_STEP.callerRoles());
         shard.rpcServer().register(method, request -> request);
         assertThat(callAs("coordinator-0", method)).isEqualTo("step");
         assertThat(callAs(Credentials.CLIENT_IDENTITY, method)).isEqualTo("step");

@@ -1,16 +1,17 @@
 package dev.lockstep.client;
 
 import dev.lockstep.rpc.RpcMethod;
+import java.util.Set;
 
 /** The methods with which a backup pauses the client commits of a primary. Never repeat a call. */
 public final class BackupMethods {
   /** Answers true once no commit is running, and false if the pause has timed out before that. */
   public static final RpcMethod<PauseRequest, Boolean> PAUSE_COMMITS =
-      new RpcMethod<>("PauseCommits", PauseRequest.class, Boolean.class);
+      new RpcMethod<>("PauseCommits", PauseRequest.class, Boolean.class, Set.of());
 
   /** Answers whether the pause lasted until this call, and all earlier commits have replicated. */
   public static final RpcMethod<ResumeRequest, Boolean> RESUME_COMMITS =
-      new RpcMethod<>("ResumeCommits", ResumeRequest.class, Boolean.class);
+      new RpcMethod<>("ResumeCommits", ResumeRequest.class, Boolean.class, Set.of());
 
   private BackupMethods() {}
 

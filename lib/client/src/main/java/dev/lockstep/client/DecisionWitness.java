@@ -2,6 +2,7 @@ package dev.lockstep.client;
 
 import dev.lockstep.common.DurableFiles;
 import dev.lockstep.common.Json;
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.core.metadata.ChangeList;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.rpc.NodeContext;
@@ -27,15 +28,16 @@ import java.util.stream.Stream;
 public final class DecisionWitness {
   /** Durably stores the changes with a new id, and returns the number of stored changes. */
   public static final RpcMethod<ChangeList, Integer> STORE =
-      new RpcMethod<>("StoreDecisions", ChangeList.class, Integer.class);
+      new RpcMethod<>("StoreDecisions", ChangeList.class, Integer.class, Set.of(NodeRole.METADATA));
 
   /** Returns those of the ids that are not stored. */
   public static final RpcMethod<ChangeIds, ChangeIds> FIND_MISSING =
-      new RpcMethod<>("FindMissingDecisions", ChangeIds.class, ChangeIds.class);
+      new RpcMethod<>(
+          "FindMissingDecisions", ChangeIds.class, ChangeIds.class, Set.of(NodeRole.METADATA));
 
   /** Returns the stored changes. */
   public static final RpcMethod<String, ChangeList> READ =
-      new RpcMethod<>("ReadDecisions", String.class, ChangeList.class);
+      new RpcMethod<>("ReadDecisions", String.class, ChangeList.class, Set.of());
 
   private static final int FORMAT_VERSION = 1;
   private static final String SUFFIX = ".json";

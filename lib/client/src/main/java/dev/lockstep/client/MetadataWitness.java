@@ -2,6 +2,7 @@ package dev.lockstep.client;
 
 import dev.lockstep.common.DurableFiles;
 import dev.lockstep.common.Json;
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.metadata.ShardView;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,11 +28,16 @@ import org.slf4j.LoggerFactory;
 public final class MetadataWitness {
   /** Returns the stored position, whose index is 0 if the node has never seen one. */
   public static final RpcMethod<String, WitnessedPosition> GET_POSITION =
-      new RpcMethod<>("GetWitnessedPosition", String.class, WitnessedPosition.class);
+      new RpcMethod<>(
+          "GetWitnessedPosition", String.class, WitnessedPosition.class, Set.of(NodeRole.METADATA));
 
   /** Durably advances the stored position, and returns the result. */
   public static final RpcMethod<WitnessedPosition, WitnessedPosition> STORE_POSITION =
-      new RpcMethod<>("StoreWitnessedPosition", WitnessedPosition.class, WitnessedPosition.class);
+      new RpcMethod<>(
+          "StoreWitnessedPosition",
+          WitnessedPosition.class,
+          WitnessedPosition.class,
+          Set.of(NodeRole.METADATA));
 
   private static final Logger LOG = LoggerFactory.getLogger(MetadataWitness.class);
   private static final int FORMAT_VERSION = 1;

@@ -2,19 +2,25 @@ package dev.lockstep.client;
 
 import dev.lockstep.client.ShardMethods.ExportRequest;
 import dev.lockstep.client.ShardMethods.ExportedState;
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.rpc.RpcMethod;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The methods that every shard node serves, whatever the roles of its replicas. */
 public final class ReplicaMethods {
   public static final RpcMethod<ReplicaProbe, ReplicaProbe.Response> PROBE =
-      new RpcMethod<>("ProbeReplicas", ReplicaProbe.class, ReplicaProbe.Response.class);
+      new RpcMethod<>(
+          "ProbeReplicas",
+          ReplicaProbe.class,
+          ReplicaProbe.Response.class,
+          Set.of(NodeRole.values()));
 
   /** Reads what a replica other than a serving primary has stored of the metadata. */
   public static final RpcMethod<ExportRequest, OfflineExport> EXPORT_OFFLINE =
-      new RpcMethod<>("ExportOffline", ExportRequest.class, OfflineExport.class);
+      new RpcMethod<>("ExportOffline", ExportRequest.class, OfflineExport.class, Set.of());
 
   private ReplicaMethods() {}
 

@@ -1,16 +1,19 @@
 package dev.lockstep.client;
 
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.rpc.RpcMethod;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The idempotent methods of a shard's primary for the sequences of sharded tables. */
 public final class SequenceMethods {
   /** Returns whether a sharded table owns the sequence. */
   public static final RpcMethod<SequenceName, Boolean> FIND_SEQUENCE =
-      new RpcMethod<>("FindSequence", SequenceName.class, Boolean.class);
+      new RpcMethod<>("FindSequence", SequenceName.class, Boolean.class, Set.of(NodeRole.GATEWAY));
 
   public static final RpcMethod<AdvanceRequest, AdvanceResult> ADVANCE_SEQUENCE =
-      new RpcMethod<>("AdvanceSequence", AdvanceRequest.class, AdvanceResult.class);
+      new RpcMethod<>(
+          "AdvanceSequence", AdvanceRequest.class, AdvanceResult.class, Set.of(NodeRole.GATEWAY));
 
   private SequenceMethods() {}
 

@@ -1,5 +1,6 @@
 package dev.lockstep.client;
 
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.Catalog;
@@ -14,45 +15,54 @@ import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.rpc.RpcMethod;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The control methods of a shard's primary. Any other replica declines them. */
 public final class ShardMethods {
   public static final RpcMethod<StepRequest, StepResult> APPLY_STEP =
-      new RpcMethod<>("ApplyStep", StepRequest.class, StepResult.class);
+      new RpcMethod<>(
+          "ApplyStep", StepRequest.class, StepResult.class, Set.of(NodeRole.COORDINATOR));
 
   /** Reports IDLE for a change that the shard does not know. */
   public static final RpcMethod<ReportRequest, ShardReport> GET_REPORT =
-      new RpcMethod<>("GetReport", ReportRequest.class, ShardReport.class);
+      new RpcMethod<>(
+          "GetReport",
+          ReportRequest.class,
+          ShardReport.class,
+          Set.of(NodeRole.METADATA, NodeRole.COORDINATOR));
 
   /** Validates DDL without effect. One shard plans for all. */
   public static final RpcMethod<PlanRequest, PlanResult> PLAN_CHANGE =
-      new RpcMethod<>("PlanChange", PlanRequest.class, PlanResult.class);
+      new RpcMethod<>("PlanChange", PlanRequest.class, PlanResult.class, Set.of(NodeRole.GATEWAY));
 
   /** Runs the preflight checks of a plan on one shard. */
   public static final RpcMethod<EstimateRequest, EstimateResult> ESTIMATE_CHANGE =
-      new RpcMethod<>("EstimateChange", EstimateRequest.class, EstimateResult.class);
+      new RpcMethod<>(
+          "EstimateChange", EstimateRequest.class, EstimateResult.class, Set.of(NodeRole.GATEWAY));
 
   /** Validates a CREATE TABLE statement without effect. */
   public static final RpcMethod<ValidateRequest, ValidateResult> VALIDATE_TABLE =
-      new RpcMethod<>("ValidateTable", ValidateRequest.class, ValidateResult.class);
+      new RpcMethod<>(
+          "ValidateTable", ValidateRequest.class, ValidateResult.class, Set.of(NodeRole.GATEWAY));
 
   /**
    * Returns once the shard serves and has applied a catalog version, so version 0 is a readiness
    * probe. The shard declines the request if that takes longer than five seconds.
    */
   public static final RpcMethod<SyncRequest, SyncResult> SYNC_CATALOG =
-      new RpcMethod<>("SyncCatalog", SyncRequest.class, SyncResult.class);
+      new RpcMethod<>("SyncCatalog", SyncRequest.class, SyncResult.class, Set.of(NodeRole.GATEWAY));
 
   /** Reads what the shard has stored of the metadata. It requires no metadata quorum. */
   public static final RpcMethod<ExportRequest, ExportedState> EXPORT_STATE =
-      new RpcMethod<>("ExportState", ExportRequest.class, ExportedState.class);
+      new RpcMethod<>("ExportState", ExportRequest.class, ExportedState.class, Set.of());
 
   /**
    * Records in the catalog the partition DDL that direct clients of an external server have run.
    */
   public static final RpcMethod<FollowRequest, FollowResult> FOLLOW_PARTITIONS =
-      new RpcMethod<>("FollowPartitions", FollowRequest.class, FollowResult.class);
+      new RpcMethod<>(
+          "FollowPartitions", FollowRequest.class, FollowResult.class, Set.of(NodeRole.GATEWAY));
 
   private ShardMethods() {}
 

@@ -1,8 +1,10 @@
 package dev.lockstep.rpc;
 
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.participant.BlockedOperation;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The reply of a node that has finished starting; {@code problem} says why it does not serve. */
@@ -14,7 +16,7 @@ public record NodeHealth(
     @OptionalField List<BlockedOperation> blocked) {
   /** The request is the name of the node. */
   public static final RpcMethod<String, NodeHealth> METHOD =
-      new RpcMethod<>("GetHealth", String.class, NodeHealth.class);
+      new RpcMethod<>("GetHealth", String.class, NodeHealth.class, Set.of(NodeRole.values()));
 
   NodeHealth redactFailures() {
     return new NodeHealth(

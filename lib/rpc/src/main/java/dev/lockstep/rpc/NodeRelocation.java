@@ -8,13 +8,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Tells a running node the new hosts and ports of other nodes. Repeating it has no effect. */
 public record NodeRelocation(List<NodeConfig> nodes) {
   /** Responds with whether an address changed. */
   public static final RpcMethod<NodeRelocation, Boolean> METHOD =
-      new RpcMethod<>("RelocateNodes", NodeRelocation.class, Boolean.class);
+      new RpcMethod<>("RelocateNodes", NodeRelocation.class, Boolean.class, Set.of());
 
   /** A role that holds connections outside {@link RpcClient}. */
   public interface Listener {

@@ -1,14 +1,21 @@
 package dev.lockstep.rpc;
 
 import dev.lockstep.common.Json;
+import dev.lockstep.common.NodeRole;
 import io.grpc.MethodDescriptor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Set;
 
-/** A remote method with request type {@code Q} and response type {@code R}. */
-public record RpcMethod<Q, R>(String name, Class<Q> requestType, Class<R> responseType) {
+/**
+ * A remote method with request type {@code Q} and response type {@code R}.
+ *
+ * @param callerRoles the roles that may call it besides the operator, who may call every method
+ */
+public record RpcMethod<Q, R>(
+    String name, Class<Q> requestType, Class<R> responseType, Set<NodeRole> callerRoles) {
   /** The largest encoded request or response. */
   public static final int MAX_MESSAGE_BYTES = 64 << 20;
 

@@ -2,6 +2,7 @@ package dev.lockstep.rpc;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.common.NodeRole;
 import io.grpc.Grpc;
 import io.grpc.HandlerRegistry;
 import io.grpc.Server;
@@ -17,8 +18,11 @@ import io.prometheus.metrics.model.snapshots.Unit;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +73,14 @@ public final class RpcServer implements AutoCloseable {
   }
 
   public <Q, R> void register(RpcMethod<Q, R> method, Handler<Q, R> handler) {
+    register(method, _ -> method.callerRoles(), handler);
+  }
+
+  /**
+   * Registers a method whose caller must also have one of the {@code requestRoles} of its request.
+   */
+  public <Q, R> void register(
+      RpcMethod<Q, R> method, Function<Q, Set<NodeRole>> requestRoles, Handler<Q, R> handler) {
     var descriptor = method.toDescriptor();
     methods.put(
         descriptor.getFullMethodName(),
@@ -77,9 +89,11 @@ public final class RpcServer implements AutoCloseable {
             (call, headers) -> {
               Handler<Q, R> checkedHandler =
                   request -> {
+                    SSLSession session =
+                        requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
+                    policy.checkCaller(session, method.name(), method.callerRoles());
                     policy.checkCaller(
-                        requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION)),
-                        method.name());
+                        session, request.getClass().getSimpleName(), requestRoles.apply(request));
                     return handler.handleRequest(request);
                   };
               return ServerCalls.<Q, R>asyncUnaryCall(

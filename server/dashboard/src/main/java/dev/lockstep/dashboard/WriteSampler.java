@@ -1,5 +1,6 @@
 package dev.lockstep.dashboard;
 
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.rpc.Metrics;
 import dev.lockstep.rpc.RpcMethod;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -8,6 +9,7 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPoin
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -16,7 +18,7 @@ import java.util.stream.IntStream;
 final class WriteSampler implements AutoCloseable {
   /** The request is the name of the gateway. */
   static final RpcMethod<String, Samples> GET_SAMPLES =
-      new RpcMethod<>("GetWriteSamples", String.class, Samples.class);
+      new RpcMethod<>("GetWriteSamples", String.class, Samples.class, Set.of(NodeRole.GATEWAY));
 
   private static final String METRIC_NAME = "lockstep_gateway_request_duration_seconds";
   private static final int MAX_SAMPLE_COUNT = 600;

@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
  */
 final class DiskVerifier implements AutoCloseable {
   static final RpcMethod<String, ReplicaSurvey.Status> GET_STATUS =
-      new RpcMethod<>("GetRaftStatus", String.class, ReplicaSurvey.Status.class);
+      new RpcMethod<>(
+          "GetRaftStatus", String.class, ReplicaSurvey.Status.class, Set.of(NodeRole.METADATA));
 
   private static final Logger LOG = LoggerFactory.getLogger(DiskVerifier.class);
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);

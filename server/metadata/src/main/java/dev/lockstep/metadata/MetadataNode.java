@@ -48,7 +48,9 @@ public final class MetadataNode implements LeaderCandidate, NodeRelocation.Liste
   /** Starts the replica and registers its methods. */
   public static MetadataNode start(NodeContext context) throws IOException {
     MetadataNode node = new MetadataNode(context);
-    context.rpcServer().register(MetadataMethods.EXECUTE, node::executeCommand);
+    context
+        .rpcServer()
+        .register(MetadataMethods.EXECUTE, CommandSenders::getRoles, node::executeCommand);
     context
         .rpcServer()
         .register(

@@ -37,7 +37,7 @@ import java.util.stream.LongStream;
 public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
   /** Returns the state at the end of a replica's log. It requires no quorum. */
   static final RpcMethod<String, MetadataSnapshot> REPLAY_LOG =
-      new RpcMethod<>("ReplayMetadataLog", String.class, MetadataSnapshot.class);
+      new RpcMethod<>("ReplayMetadataLog", String.class, MetadataSnapshot.class, Set.of());
 
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Duration REPLAY_TIMEOUT = Duration.ofHours(1);

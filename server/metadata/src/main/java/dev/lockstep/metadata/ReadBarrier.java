@@ -1,11 +1,13 @@
 package dev.lockstep.metadata;
 
 import dev.lockstep.client.SharedRead;
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.rpc.RpcMethod;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
@@ -21,7 +23,7 @@ import org.apache.ratis.server.RaftServer;
  */
 final class ReadBarrier {
   private static final RpcMethod<String, Long> GET_READ_INDEX =
-      new RpcMethod<>("GetReadIndex", String.class, Long.class);
+      new RpcMethod<>("GetReadIndex", String.class, Long.class, Set.of(NodeRole.METADATA));
   private static final Duration TIMEOUT = Duration.ofMillis(600);
   private static final long APPLY_POLL_NANOS = 500_000;
 

@@ -13,6 +13,7 @@ import dev.lockstep.rpc.RpcException;
 import dev.lockstep.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -33,7 +34,8 @@ import org.slf4j.LoggerFactory;
  */
 final class RedundancyBarrier {
   private static final RpcMethod<WitnessedPosition, Boolean> AWAIT_REDUNDANCY =
-      new RpcMethod<>("AwaitRedundancy", WitnessedPosition.class, Boolean.class);
+      new RpcMethod<>(
+          "AwaitRedundancy", WitnessedPosition.class, Boolean.class, Set.of(NodeRole.METADATA));
 
   private static final Logger LOG = LoggerFactory.getLogger(RedundancyBarrier.class);
   private static final Duration FOLLOWER_TIMEOUT = Duration.ofMillis(200);

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +22,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class TermConfirmation {
   static final RpcMethod<String, Long> GET_TERM =
-      new RpcMethod<>("GetRaftTerm", String.class, Long.class);
+      new RpcMethod<>("GetRaftTerm", String.class, Long.class, Set.of(NodeRole.METADATA));
 
   private static final Duration TIMEOUT = Duration.ofMillis(600);
   private static final long HEDGE_DELAY_MILLIS = 20;

@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -39,7 +40,7 @@ import java.util.stream.Stream;
 /** Runs a replica's {@link TickPlanner} on real clocks and connections. Thread-safe. */
 final class TickDriver implements AutoCloseable {
   private static final RpcMethod<String, Boolean> HAS_CLIENTS =
-      new RpcMethod<>("HasClients", String.class, Boolean.class);
+      new RpcMethod<>("HasClients", String.class, Boolean.class, Set.of(NodeRole.METADATA));
   private static final Duration INTERVAL = Duration.ofMillis(ProtocolTimeouts.TICK_INTERVAL_MILLIS);
   private static final Duration CALL_TIMEOUT = Duration.ofMillis(TickPlanner.PROBE_TIMEOUT_MILLIS);
 

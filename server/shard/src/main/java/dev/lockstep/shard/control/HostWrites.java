@@ -1,6 +1,7 @@
 package dev.lockstep.shard.control;
 
 import dev.lockstep.common.NodeConfig;
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RpcMethod;
@@ -20,7 +21,7 @@ final class HostWrites {
   record Totals(Map<Integer, long[]> shards) {}
 
   private static final RpcMethod<String, Totals> READ_TOTALS =
-      new RpcMethod<>("ReadWriteLatencies", String.class, Totals.class);
+      new RpcMethod<>("ReadWriteLatencies", String.class, Totals.class, Set.of(NodeRole.SHARD));
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final NodeContext context;

@@ -2,6 +2,7 @@ package dev.lockstep.shard.data;
 
 import dev.lockstep.client.BackupMethods;
 import dev.lockstep.client.SequenceMethods;
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.rpc.CallerPolicy;
 import dev.lockstep.rpc.NodeContext;
@@ -28,6 +29,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import javax.net.ssl.SSLSocket;
@@ -131,7 +133,7 @@ public final class DataServer implements AutoCloseable {
     socket.setSoTimeout(0);
     PayloadReader payload = opening.openPayload();
     try {
-      callerPolicy.checkCaller(tls.getSession(), "OpenDataLink");
+      callerPolicy.checkCaller(tls.getSession(), "OpenDataLink", Set.of(NodeRole.GATEWAY));
       int version = payload.readInt();
       if (version < LinkProtocol.OLDEST_VERSION || version > LinkProtocol.VERSION) {
         throw new RequestDeclinedException(

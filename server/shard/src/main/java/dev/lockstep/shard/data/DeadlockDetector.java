@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 final class DeadlockDetector implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DeadlockDetector.class);
   private static final RpcMethod<WaitsRequest, WaitGraph> GET_LOCK_WAITS =
-      new RpcMethod<>("GetLockWaits", WaitsRequest.class, WaitGraph.class);
+      new RpcMethod<>("GetLockWaits", WaitsRequest.class, WaitGraph.class, Set.of(NodeRole.SHARD));
   private static final Duration SCAN_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RPC_TIMEOUT = Duration.ofSeconds(2);
 

@@ -2,6 +2,7 @@ package dev.lockstep.shard.replica;
 
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.ReplicaMethods;
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.PlacementCommand;
@@ -11,12 +12,14 @@ import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Reaches the metadata group and other shard nodes by RPC. */
 record RpcClusterAccess(RpcClient rpc, MetadataClient metadata) implements ClusterAccess {
   static final RpcMethod<StandbyRequest, StandbyPlan> PREPARE_STANDBY =
-      new RpcMethod<>("PrepareStandby", StandbyRequest.class, StandbyPlan.class);
+      new RpcMethod<>(
+          "PrepareStandby", StandbyRequest.class, StandbyPlan.class, Set.of(NodeRole.SHARD));
 
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.transaction;
 
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.rpc.RpcMethod;
 import dev.lockstep.wire.link.GlobalTransactionId;
@@ -32,7 +33,11 @@ import org.slf4j.LoggerFactory;
 public final class DecisionCollector implements AutoCloseable {
   /** Answered only by a primary on which the absence of all other transactions has replicated. */
   public static final RpcMethod<PreparedRequest, PreparedTransactions> LIST_PREPARED =
-      new RpcMethod<>("ListPrepared", PreparedRequest.class, PreparedTransactions.class);
+      new RpcMethod<>(
+          "ListPrepared",
+          PreparedRequest.class,
+          PreparedTransactions.class,
+          Set.of(NodeRole.SHARD));
 
   private static final Logger LOG = LoggerFactory.getLogger(DecisionCollector.class);
 

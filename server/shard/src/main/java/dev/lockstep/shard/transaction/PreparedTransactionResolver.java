@@ -1,6 +1,7 @@
 package dev.lockstep.shard.transaction;
 
 import dev.lockstep.client.DdlTransactionId;
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.Sql;
@@ -30,7 +31,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class PreparedTransactionResolver implements AutoCloseable {
   public static final RpcMethod<GlobalTransactionId, Resolution> RESOLVE_TRANSACTION =
-      new RpcMethod<>("ResolveTransaction", GlobalTransactionId.class, Resolution.class);
+      new RpcMethod<>(
+          "ResolveTransaction",
+          GlobalTransactionId.class,
+          Resolution.class,
+          Set.of(NodeRole.SHARD));
 
   private static final Logger LOG = LoggerFactory.getLogger(PreparedTransactionResolver.class);
   private static final Duration SCAN_INTERVAL = Duration.ofMillis(500);

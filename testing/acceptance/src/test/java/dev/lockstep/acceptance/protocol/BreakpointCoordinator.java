@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -33,13 +34,13 @@ import java.util.function.Supplier;
  */
 public final class BreakpointCoordinator implements CoordinatorTransport {
   static final RpcMethod<Breakpoint, Boolean> SET =
-      new RpcMethod<>("SetBreakpoint", Breakpoint.class, Boolean.class);
+      new RpcMethod<>("SetBreakpoint", Breakpoint.class, Boolean.class, Set.of());
   static final RpcMethod<String, Boolean> RELEASE =
-      new RpcMethod<>("ReleaseBreakpoint", String.class, Boolean.class);
+      new RpcMethod<>("ReleaseBreakpoint", String.class, Boolean.class, Set.of());
 
   /** Blocks until the breakpoint is hit, and returns the node's name. */
   static final RpcMethod<String, String> WAIT_FOR_HIT =
-      new RpcMethod<>("WaitForBreakpoint", String.class, String.class);
+      new RpcMethod<>("WaitForBreakpoint", String.class, String.class, Set.of());
 
   private record State(
       Breakpoint breakpoint, CompletableFuture<Void> hit, CompletableFuture<Void> released) {}
