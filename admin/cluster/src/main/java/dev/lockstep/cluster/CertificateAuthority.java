@@ -1,6 +1,7 @@
 package dev.lockstep.cluster;
 
 import dev.lockstep.rpc.Credentials;
+import dev.lockstep.rpc.RevocationList;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -15,6 +16,8 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
+import java.util.Set;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
@@ -66,6 +69,21 @@ public final class CertificateAuthority {
         identity,
         startCertificate(new X500Name("CN=" + identity), generateKeys(identity))
             .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names)));
+  }
+
+  /** Adds the certificate of {@code identity} to {@code revocations}, and issues another. */
+  void reissueCertificate(String identity, String host, RevocationList revocations)
+      throws IOException, GeneralSecurityException {
+    Path certificateFile = directory.resolve(identity + ".crt");
+    for (Path file : List.of(directory.resolve("ca.key"), certificateFile)) {
+      if (!Files.isReadable(file)) {
+        throw new IllegalArgumentException(
+            "cannot read " + file + "; run the command where the cluster was initialized");
+      }
+    }
+    revocations.addSerialNumbers(
+        Set.of(RevocationList.getSerialNumber(Credentials.readCertificate(certificateFile))));
+    issueCertificate(identity, host);
   }
 
   private KeyPair generateKeys(String identity) throws IOException, GeneralSecurityException {

@@ -68,10 +68,11 @@ public final class ClusterInitializer {
         generatePassword(),
         generatePassword(),
         generatePassword(),
-        generatePassword());
+        generatePassword(),
+        null);
   }
 
-  private static String generatePassword() {
+  static String generatePassword() {
     byte[] entropy = new byte[16];
     RANDOM.nextBytes(entropy);
     return HexFormat.of().formatHex(entropy);

@@ -6,6 +6,7 @@ import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.postgres.external.Fleet;
 import dev.lockstep.rpc.Credentials;
+import dev.lockstep.rpc.RevocationList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,6 +38,8 @@ public record HostExport(ClusterConnection connection) {
     for (String fileName : fileNames) {
       Files.copy(source.resolve(fileName), target.resolve(fileName));
     }
+    new RevocationList(target)
+        .addSerialNumbers(connection.credentials().getRevocations().getSerialNumbers());
     Set<NodeRole> roles = nodes.stream().map(NodeConfig::role).collect(Collectors.toSet());
     Path passwordFile =
         Files.write(

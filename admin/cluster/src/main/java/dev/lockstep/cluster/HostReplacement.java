@@ -53,7 +53,8 @@ public record HostReplacement(ClusterConnection connection) {
       var authority =
           new CertificateAuthority(connection.directory().resolve(Credentials.DIRECTORY_NAME));
       for (NodeConfig node : moved) {
-        authority.issueCertificate(node.name(), newHost);
+        authority.reissueCertificate(
+            node.name(), newHost, connection.credentials().getRevocations());
       }
     }
     if (moved.isEmpty()) {
@@ -114,7 +115,11 @@ public record HostReplacement(ClusterConnection connection) {
             .toList();
     Map<String, String> failures = new TreeMap<>();
     others.forEach(node -> failures.put(node.name(), "it does not respond"));
-    for (NodeConfig node : selectRunning(others)) {
+    List<NodeConfig> running = selectRunning(others);
+    // The revocation comes first, so that a restarted Raft server never accepts the old host.
+    Map<String, String> revocationFailures =
+        new CredentialRotation(connection).sendRevocations(running);
+    for (NodeConfig node : running) {
       try {
         boolean changed =
             connection
@@ -128,6 +133,7 @@ public record HostReplacement(ClusterConnection connection) {
         failures.put(node.name(), String.valueOf(failure.getMessage()));
       }
     }
+    revocationFailures.forEach(failures::putIfAbsent);
     return failures;
   }
 

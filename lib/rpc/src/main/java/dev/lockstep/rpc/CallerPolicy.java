@@ -19,8 +19,10 @@ public final class CallerPolicy {
       new X500Principal("CN=" + Credentials.CLIENT_IDENTITY);
 
   private final Map<Principal, NodeRole> rolesByCaller = new HashMap<>();
+  private final RevocationList revocations;
 
-  public CallerPolicy(ClusterConfig cluster) {
+  public CallerPolicy(ClusterConfig cluster, RevocationList revocations) {
+    this.revocations = revocations;
     cluster
         .nodes()
         .forEach(node -> rolesByCaller.put(new X500Principal("CN=" + node.name()), node.role()));
@@ -33,6 +35,9 @@ public final class CallerPolicy {
   public void checkCaller(SSLSession session, String operation, Set<NodeRole> callerRoles)
       throws SSLPeerUnverifiedException {
     Principal caller = session.getPeerPrincipal();
+    if (revocations.isRevoked(session.getPeerCertificates()[0])) {
+      throw new RequestDeclinedException("the certificate " + caller.getName() + " is revoked");
+    }
     NodeRole role = rolesByCaller.get(caller);
     if (!caller.equals(OPERATOR) && (role == null || !callerRoles.contains(role))) {
       throw new RequestDeclinedException(

@@ -1,5 +1,6 @@
 package dev.lockstep.rpc;
 
+import dev.lockstep.common.DurableFiles;
 import dev.lockstep.common.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,8 +12,10 @@ import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXBuilderParameters;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -32,7 +35,8 @@ public final class Credentials {
 
   private final Path directory;
   private final String identity;
-  private final Passwords passwords;
+  private volatile Passwords passwords;
+  private final RevocationList revocations;
   private final KeyManagerFactory keys;
   private final TrustManagerFactory trust;
   private final SSLContext sslContext;
@@ -41,8 +45,8 @@ public final class Credentials {
   public Credentials(Path clusterFile, String identity) throws IOException {
     this.directory = clusterFile.resolveSibling(DIRECTORY_NAME);
     this.identity = identity;
-    passwords =
-        Json.fromBytes(Files.readAllBytes(directory.resolve("passwords.json")), Passwords.class);
+    revocations = new RevocationList(directory);
+    passwords = readPasswords(directory);
     if (passwords.formatVersion() != Passwords.FORMAT_VERSION) {
       throw new IOException(
           "passwords.json in %s has format version %d; expected %d"
@@ -57,7 +61,11 @@ public final class Credentials {
       trust = TrustManagerFactory.getInstance("PKIX");
       KeyStore trustStore = createKeyStore();
       trustStore.setCertificateEntry("ca", readCertificate(getCaCertificateFile()));
-      trust.init(trustStore);
+      PKIXBuilderParameters validation = new PKIXBuilderParameters(trustStore, null);
+      // The checker replaces CRL and OCSP lookups, for which the authority has no server.
+      validation.setRevocationEnabled(false);
+      validation.addCertPathChecker(revocations.createChecker());
+      trust.init(new CertPathTrustManagerParameters(validation));
       sslContext = SSLContext.getInstance("TLS");
       sslContext.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
     } catch (GeneralSecurityException failure) {
@@ -71,6 +79,26 @@ public final class Credentials {
 
   public Passwords getPasswords() {
     return passwords;
+  }
+
+  private static Passwords readPasswords(Path directory) throws IOException {
+    return Json.fromBytes(Files.readAllBytes(directory.resolve("passwords.json")), Passwords.class);
+  }
+
+  /** Durably applies {@code update}, and returns whether this process had another password. */
+  public synchronized boolean updatePassword(PasswordUpdate update) throws IOException {
+    byte[] content = Json.toBytes(readPasswords(directory).applyUpdate(update));
+    // Only its owner can read a temporary file.
+    Path temporary = Files.write(Files.createTempFile(directory, ".passwords", ".tmp"), content);
+    DurableFiles.syncPath(temporary);
+    DurableFiles.moveAtomically(temporary, directory.resolve("passwords.json"));
+    Passwords previous = passwords;
+    passwords = previous.applyUpdate(update);
+    return !passwords.equals(previous);
+  }
+
+  public RevocationList getRevocations() {
+    return revocations;
   }
 
   /** Returns a context that presents this identity and trusts only the cluster's authority. */

@@ -2,6 +2,7 @@ package dev.lockstep.rpc;
 
 import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.common.NodeConfig;
+import dev.lockstep.common.NodeRole;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,7 +29,9 @@ public record NodeContext(
         Files.createDirectories(dataDirectory.toAbsolutePath()),
         credentials,
         new RpcServer(
-            node.getBindAddress(node.getRpcPort()), credentials, new CallerPolicy(cluster)),
+            node.getBindAddress(node.getRpcPort()),
+            credentials,
+            new CallerPolicy(cluster, credentials.getRevocations())),
         new RpcClient(cluster, credentials),
         new PrometheusRegistry());
   }
@@ -36,6 +39,16 @@ public record NodeContext(
   /** Returns the cluster configuration with the current address of every node. */
   public ClusterConfig cluster() {
     return rpcClient.getCluster();
+  }
+
+  /** Lets the operator revoke certificates and, on a gateway, rotate passwords. */
+  public void registerCredentialHandlers() {
+    rpcServer.register(
+        RevocationList.REVOKE,
+        request -> credentials.getRevocations().addSerialNumbers(request.serialNumbers()));
+    if (node.role() == NodeRole.GATEWAY) {
+      rpcServer.register(PasswordUpdate.METHOD, credentials::updatePassword);
+    }
   }
 
   @Override

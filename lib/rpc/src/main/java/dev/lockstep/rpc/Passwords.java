@@ -4,17 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.core.ClientLogin;
+import dev.lockstep.core.OptionalField;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The generated passwords of a cluster.
  *
  * @param operator of the gateway and dashboard login
  * @param application of the gateway login
+ * @param reader of the gateway login, or null before the first rotation
  */
 public record Passwords(
     int formatVersion,
@@ -23,7 +26,8 @@ public record Passwords(
     String postgresSuperuser,
     String postgresReplication,
     String postgresAgent,
-    String postgresApplication) {
+    String postgresApplication,
+    @OptionalField @Nullable String reader) {
   public static final int FORMAT_VERSION = 1;
 
   /** Returns a copy in which the passwords that {@code roles} do not use are empty. */
@@ -37,11 +41,25 @@ public record Passwords(
         hasShard ? postgresSuperuser : "",
         hasShard ? postgresReplication : "",
         hasShard ? postgresAgent : "",
-        hasShard ? postgresApplication : "");
+        hasShard ? postgresApplication : "",
+        hasGateway ? reader : null);
+  }
+
+  Passwords applyUpdate(PasswordUpdate update) {
+    ClientLogin login = update.login();
+    return new Passwords(
+        formatVersion,
+        login == ClientLogin.OPERATOR ? update.password() : operator,
+        login == ClientLogin.APPLICATION ? update.password() : application,
+        postgresSuperuser,
+        postgresReplication,
+        postgresAgent,
+        postgresApplication,
+        login == ClientLogin.READER ? update.password() : getLoginPassword(ClientLogin.READER));
   }
 
   /** Throws unless the passwords that {@code role} uses are present. */
-  void checkRole(NodeRole role) throws IOException {
+  public void checkRole(NodeRole role) throws IOException {
     if ((role == NodeRole.GATEWAY && operator.isEmpty())
         || (role == NodeRole.SHARD && postgresSuperuser.isEmpty())) {
       throw new IOException(
@@ -55,7 +73,7 @@ public record Passwords(
     return switch (login) {
       case OPERATOR -> operator;
       case APPLICATION -> application;
-      case READER -> deriveReaderPassword();
+      case READER -> reader == null ? deriveReaderPassword() : reader;
     };
   }
 

@@ -26,7 +26,8 @@ public final class Dashboard implements AutoCloseable {
     server = createServer(context);
     sampler = new WriteSampler(context.metrics());
     context.rpcServer().register(WriteSampler.GET_SAMPLES, _ -> sampler.getSamples());
-    LoginSessions sessions = new LoginSessions(context.credentials().getPasswords().operator());
+    LoginSessions sessions =
+        new LoginSessions(() -> context.credentials().getPasswords().operator());
     server.createContext("/", new RequestHandler(sessions, new DashboardApi(connection)));
     server.setExecutor(Thread::startVirtualThread);
     server.start();

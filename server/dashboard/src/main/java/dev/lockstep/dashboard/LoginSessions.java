@@ -9,6 +9,7 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 
 /**
  * The bearer tokens of signed-in operators. They are not cookies, because a browser sends a cookie
@@ -18,27 +19,29 @@ final class LoginSessions {
   private static final Duration LIFETIME = Duration.ofHours(24);
   private static final int MAX_SESSION_COUNT = 1_000;
 
-  private final Cache<String, Boolean> tokens =
+  /** The password with which each token was obtained, so that a rotation invalidates it. */
+  private final Cache<String, String> tokens =
       Caffeine.newBuilder().expireAfterWrite(LIFETIME).maximumSize(MAX_SESSION_COUNT).build();
-  private final byte[] operatorPassword;
 
-  LoginSessions(String operatorPassword) {
-    this.operatorPassword = operatorPassword.getBytes(UTF_8);
+  private final Supplier<String> operatorPassword;
+
+  LoginSessions(Supplier<String> operatorPassword) {
+    this.operatorPassword = operatorPassword;
   }
 
   /** Returns a new token if {@code user} and {@code password} are the operator's. */
   Optional<String> openSession(String user, String password) {
-    if (!MessageDigest.isEqual(operatorPassword, password.getBytes(UTF_8))
+    if (!MessageDigest.isEqual(operatorPassword.get().getBytes(UTF_8), password.getBytes(UTF_8))
         || !user.equals(ClientLogin.OPERATOR.getName())) {
       return Optional.empty();
     }
     String token = UUID.randomUUID().toString();
-    tokens.put(token, true);
+    tokens.put(token, password);
     return Optional.of(token);
   }
 
   boolean isOpen(String token) {
-    return tokens.getIfPresent(token) != null;
+    return operatorPassword.get().equals(tokens.getIfPresent(token));
   }
 
   void closeSession(String token) {

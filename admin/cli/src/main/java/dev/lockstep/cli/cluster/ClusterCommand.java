@@ -2,15 +2,21 @@ package dev.lockstep.cli.cluster;
 
 import dev.lockstep.cli.option.ClusterOption;
 import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.CredentialRotation;
 import dev.lockstep.cluster.HostExport;
 import dev.lockstep.cluster.LocalCluster;
 import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.common.Parallel;
+import dev.lockstep.core.ClientLogin;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code cluster} commands that signal local nodes. */
@@ -84,5 +90,55 @@ public final class ClusterCommand {
     try (ClusterConnection connection = cluster.openConnection()) {
       new HostExport(connection).exportHost(host, outputDirectory);
     }
+  }
+
+  @Command(
+      name = "rotate-certificate",
+      description = {
+        "Revokes and reissues the certificates of stopped nodes, or the operator's (client).",
+        "Exits with 1 if a node was not informed; run it without NAME once that node is up."
+      })
+  int rotateCertificates(
+      @Mixin ClusterOption cluster,
+      @Parameters(paramLabel = "NAME", arity = "0..*") @Nullable List<String> identities)
+      throws IOException, GeneralSecurityException, InterruptedException {
+    try (ClusterConnection connection = cluster.openConnection()) {
+      return reportFailures(
+          new CredentialRotation(connection)
+              .rotateCertificates(identities == null ? List.of() : identities));
+    }
+  }
+
+  @Command(
+      name = "rotate-password",
+      description = {
+        "Gives LOGIN a new password, which cluster status --show-credentials prints.",
+        "Exits with 1 if a gateway was not informed; run it with --resend once that is up."
+      })
+  int rotatePassword(
+      @Mixin ClusterOption cluster,
+      @Parameters(paramLabel = "LOGIN", description = "operator, application or reader")
+          String loginName,
+      @Option(names = "--resend", description = "Sends the current password instead of a new one.")
+          boolean resend)
+      throws IOException {
+    ClientLogin login =
+        ClientLogin.findByName(loginName)
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "unknown login "
+                            + loginName
+                            + "; expected operator, application or reader"));
+    try (ClusterConnection connection = cluster.openConnection()) {
+      CredentialRotation rotation = new CredentialRotation(connection);
+      return reportFailures(resend ? rotation.sendPassword(login) : rotation.rotatePassword(login));
+    }
+  }
+
+  /** Prints the nodes that were not informed, and returns the exit code. */
+  private static int reportFailures(Map<String, String> failures) {
+    failures.forEach((name, reason) -> System.out.println(name + " was not informed: " + reason));
+    return failures.isEmpty() ? 0 : 1;
   }
 }

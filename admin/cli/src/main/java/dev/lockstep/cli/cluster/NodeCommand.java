@@ -48,6 +48,7 @@ public final class NodeCommand {
     NodeContext context =
         NodeContext.open(
             cluster.getPath(), name, dataDirectory == null ? defaultDirectory : dataDirectory);
+    context.registerCredentialHandlers();
     AutoCloseable role = startRole(context);
     NodeRelocation.registerHandler(context, cluster.getPath(), role);
     List<AutoCloseable> started = new ArrayList<>(List.of(role, context));

@@ -15,9 +15,10 @@ import dev.lockstep.wire.ScramKeys;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The server side of SCRAM-SHA-256 for the gateway logins. Thread-safe. */
 final class Authenticator {
@@ -25,17 +26,27 @@ final class Authenticator {
   private static final int MAX_MESSAGE_BYTES = 1024;
 
   private final String salt = ScramKeys.generateNonce();
-  private final Map<String, ScramKeys> keysByLogin;
+  private final Map<String, ScramKeys> keysByLogin = new HashMap<>();
+  private final Supplier<Passwords> passwords;
+  private @Nullable Passwords derivedPasswords;
 
   /** An unknown login fails at the same step as a wrong password. */
   private final ScramKeys unknownLoginKeys = deriveKeys(ScramKeys.generateNonce());
 
-  Authenticator(Passwords passwords) {
-    keysByLogin =
-        Stream.of(ClientLogin.values())
-            .collect(
-                Collectors.toMap(
-                    ClientLogin::getName, login -> deriveKeys(passwords.getLoginPassword(login))));
+  Authenticator(Supplier<Passwords> passwords) {
+    this.passwords = passwords;
+  }
+
+  /** Derives the keys of all logins again after a rotation. */
+  private synchronized ScramKeys getKeys(String loginName) {
+    Passwords current = passwords.get();
+    if (!current.equals(derivedPasswords)) {
+      for (ClientLogin login : ClientLogin.values()) {
+        keysByLogin.put(login.getName(), deriveKeys(current.getLoginPassword(login)));
+      }
+      derivedPasswords = current;
+    }
+    return keysByLogin.getOrDefault(loginName, unknownLoginKeys);
   }
 
   private ScramKeys deriveKeys(String password) {
@@ -65,7 +76,7 @@ final class Authenticator {
 
     String clientFinal = "c=" + channelBinding + ",r=" + nonce;
     String transcript = String.join(",", clientFirst.substring(3), serverFirst, clientFinal);
-    ScramKeys keys = keysByLogin.getOrDefault(login, unknownLoginKeys);
+    ScramKeys keys = getKeys(login);
     String expectedResponse = clientFinal + ",p=" + keys.computeClientProof(transcript);
     if (!MessageDigest.isEqual(
         expectedResponse.getBytes(UTF_8), readResponse(reader, writer).readRemainder())) {

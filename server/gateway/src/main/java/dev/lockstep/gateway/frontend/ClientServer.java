@@ -73,7 +73,7 @@ public final class ClientServer implements SocketListener.Handler {
   public ClientServer(GatewayServices services, Credentials credentials) {
     this.services = services;
     this.sslContext = credentials.getSslContext();
-    this.authenticator = new Authenticator(credentials.getPasswords());
+    this.authenticator = new Authenticator(credentials::getPasswords);
   }
 
   public int getConnectionCount() {

@@ -25,6 +25,7 @@ import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.LinkProtocol;
 import java.io.IOException;
 import java.net.Socket;
+import java.security.cert.Certificate;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
@@ -41,6 +42,7 @@ public final class DataServer implements AutoCloseable {
   private final NodeContext node;
   private final CallerPolicy callerPolicy;
   private final Map<Integer, DataService> services = new ConcurrentHashMap<>();
+  private final Map<Socket, Certificate> linkCertificates = new ConcurrentHashMap<>();
   private final RequestMemory requestMemory = new RequestMemory();
   private final DeadlockDetector deadlockDetector;
   private final SocketListener listener;
@@ -48,7 +50,8 @@ public final class DataServer implements AutoCloseable {
 
   public DataServer(NodeContext node) throws IOException {
     this.node = node;
-    this.callerPolicy = new CallerPolicy(node.cluster());
+    this.callerPolicy = new CallerPolicy(node.cluster(), node.credentials().getRevocations());
+    node.credentials().getRevocations().addListener(this::closeRevokedLinks);
     registerMethods(node.rpcServer());
     listener =
         new SocketListener(
@@ -133,6 +136,7 @@ public final class DataServer implements AutoCloseable {
     socket.setSoTimeout(0);
     PayloadReader payload = opening.openPayload();
     try {
+      linkCertificates.put(socket, tls.getSession().getPeerCertificates()[0]);
       callerPolicy.checkCaller(tls.getSession(), "OpenDataLink", Set.of(NodeRole.GATEWAY));
       int version = payload.readInt();
       if (version < LinkProtocol.OLDEST_VERSION || version > LinkProtocol.VERSION) {
@@ -158,7 +162,18 @@ public final class DataServer implements AutoCloseable {
       writer.flush();
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
+    } finally {
+      linkCertificates.remove(socket);
     }
+  }
+
+  private void closeRevokedLinks() {
+    linkCertificates.forEach(
+        (socket, certificate) -> {
+          if (node.credentials().getRevocations().isRevoked(certificate)) {
+            Sockets.closeQuietly(socket);
+          }
+        });
   }
 
   @Override

@@ -4,12 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.client.MetadataMethods;
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.common.ClusterConfig;
+import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.rpc.Credentials;
+import dev.lockstep.rpc.NodeHealth;
 import dev.lockstep.rpc.RpcClient;
+import dev.lockstep.rpc.RpcException;
+import dev.lockstep.testkit.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,6 +50,80 @@ class CredentialsTest {
       assertThat(resolveStatus(gateway)).isInstanceOf(CommandResult.ChangeResult.class);
       assertThatThrownBy(() -> resolveStatus(coordinator))
           .hasMessageContaining("CN=coordinator-0 may not call ResolveStatus");
+    }
+  }
+
+  private static void assertExitCode(int expected, String... arguments) throws Exception {
+    var output = GATEWAY.getCluster().runCli(arguments);
+    assertThat(output.exitCode()).as(output.toString()).isEqualTo(expected);
+  }
+
+  @Test
+  void rejectsARotatedCertificateOnOpenAndNewConnections() throws Exception {
+    var cluster = GATEWAY.getCluster();
+    assertThat(cluster.runCli("cluster", "rotate-certificate", "gateway-1").stderr())
+        .contains("gateway-1 is running");
+    try (RpcClient connected = openClient("gateway-1");
+        RpcClient unconnected = openClient("gateway-1")) {
+      resolveStatus(connected);
+      cluster.getNode("gateway-1").kill();
+      assertExitCode(0, "cluster", "rotate-certificate", "gateway-1");
+      assertThatThrownBy(() -> resolveStatus(connected))
+          .hasMessageContaining("CN=gateway-1 is revoked");
+      // The handshake fails, so the call does not reach the caller check.
+      assertThatThrownBy(() -> resolveStatus(unconnected))
+          .isInstanceOf(RpcException.class)
+          .hasMessageNotContaining("CN=gateway-1");
+
+      cluster.getNode("gateway-0").kill();
+      cluster.startNodes("gateway-0", "gateway-1");
+      assertThatThrownBy(() -> connected.call("gateway-0", NodeHealth.METHOD, "", TIMEOUT))
+          .isInstanceOf(RpcException.class);
+    }
+    try (RpcClient reissued = openClient("gateway-1");
+        var connection = GATEWAY.openConnection(1)) {
+      assertThat(reissued.call("gateway-0", NodeHealth.METHOD, "", TIMEOUT)).isNotNull();
+      assertThat(GatewayFixture.queryText(connection, "SELECT count(*) > 0 FROM pg_class"))
+          .isEqualTo("t");
+    }
+    assertExitCode(0, "cluster", "rotate-certificate");
+  }
+
+  @Test
+  void rotatesTheOperatorCertificateAndEachPassword() throws Exception {
+    try (TestCluster cluster = TestCluster.startMinimal(1);
+        var session = cluster.connectToGateway()) {
+      ClusterConnection original = cluster.getConnection();
+      for (ClientLogin login : ClientLogin.values()) {
+        SqlEndpoint previous = original.getGatewayEndpoints(login).getFirst();
+        previous.openConnection().close();
+        assertThat(cluster.runCli("cluster", "rotate-password", login.getName()).exitCode())
+            .isZero();
+        GatewayFixture.assertSqlState("28P01", previous::openConnection);
+        assertStoredPasswordsAreValid(original.directory());
+      }
+      assertThat(GatewayFixture.queryText(session, "SELECT 1")).isEqualTo("1");
+
+      cluster.getNode("gateway-0").kill();
+      assertThat(cluster.runCli("cluster", "rotate-password", "reader").exitCode()).isOne();
+      cluster.startNodes("gateway-0");
+      assertThat(cluster.runCli("cluster", "rotate-certificate", "client").exitCode()).isZero();
+      assertThatThrownBy(() -> resolveStatus(original.rpcClient()))
+          .isInstanceOf(RpcException.class);
+      assertThat(cluster.runCli("cluster", "rotate-password", "reader", "--resend").exitCode())
+          .isZero();
+      assertStoredPasswordsAreValid(original.directory());
+    }
+  }
+
+  private static void assertStoredPasswordsAreValid(Path directory) throws Exception {
+    try (ClusterConnection cluster = ClusterConnection.open(directory)) {
+      for (ClientLogin login : ClientLogin.values()) {
+        try (var connection = cluster.getGatewayEndpoints(login).getFirst().openConnection()) {
+          assertThat(GatewayFixture.queryText(connection, "SELECT current_user"))
+              .isEqualTo(login.getName());
+        }
+      }
     }
   }
 }

@@ -1,0 +1,96 @@
+package dev.lockstep.cluster;
+
+import dev.lockstep.common.NodeConfig;
+import dev.lockstep.common.NodeRole;
+import dev.lockstep.common.Parallel;
+import dev.lockstep.core.ClientLogin;
+import dev.lockstep.rpc.Credentials;
+import dev.lockstep.rpc.PasswordUpdate;
+import dev.lockstep.rpc.RevocationList;
+import dev.lockstep.rpc.RpcException;
+import dev.lockstep.rpc.RpcMethod;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/**
+ * Replaces certificates and passwords on a running cluster. Each method returns the reason for each
+ * node that it could not notify, by node name.
+ */
+public record CredentialRotation(ClusterConnection connection) {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+
+  /**
+   * Revokes and reissues certificates, and sends all revocations so far to the other nodes.
+   *
+   * @param identities names of stopped nodes, or {@link Credentials#CLIENT_IDENTITY}
+   */
+  public Map<String, String> rotateCertificates(List<String> identities)
+      throws IOException, GeneralSecurityException, InterruptedException {
+    Map<String, String> hosts = new TreeMap<>();
+    for (String identity : identities) {
+      boolean isNode = !identity.equals(Credentials.CLIENT_IDENTITY);
+      hosts.put(identity, isNode ? connection.config().getNode(identity).host() : identity);
+      if (isNode && connection.probeNode(identity).isPresent()) {
+        throw new IllegalArgumentException(
+            identity + " is running; stop it before rotating its certificate");
+      }
+    }
+    Credentials credentials = connection.credentials();
+    CertificateAuthority authority = new CertificateAuthority(credentials.getDirectory());
+    for (var entry : hosts.entrySet()) {
+      authority.reissueCertificate(entry.getKey(), entry.getValue(), credentials.getRevocations());
+    }
+    // The certificate of the existing connection can be one of the revoked ones.
+    try (ClusterConnection reopened = ClusterConnection.open(connection.directory())) {
+      return new CredentialRotation(reopened)
+          .sendRevocations(
+              connection.config().nodes().stream()
+                  .filter(node -> !identities.contains(node.name()))
+                  .toList());
+    }
+  }
+
+  Map<String, String> sendRevocations(List<NodeConfig> nodes)
+      throws IOException, InterruptedException {
+    var request =
+        new RevocationList.Request(connection.credentials().getRevocations().getSerialNumbers());
+    Map<String, String> failures = new ConcurrentSkipListMap<>();
+    Parallel.forEach(nodes, node -> notifyNode(node, RevocationList.REVOKE, request, failures));
+    return failures;
+  }
+
+  /** Stores a new password for {@code login}, and sends it to the gateways. */
+  public Map<String, String> rotatePassword(ClientLogin login) throws IOException {
+    connection.credentials().getPasswords().checkRole(NodeRole.GATEWAY);
+    connection
+        .credentials()
+        .updatePassword(new PasswordUpdate(login, ClusterInitializer.generatePassword()));
+    return sendPassword(login);
+  }
+
+  /** Sends the stored password of {@code login} to the gateways. */
+  public Map<String, String> sendPassword(ClientLogin login) throws IOException {
+    connection.credentials().getPasswords().checkRole(NodeRole.GATEWAY);
+    var update =
+        new PasswordUpdate(login, connection.credentials().getPasswords().getLoginPassword(login));
+    Map<String, String> failures = new TreeMap<>();
+    for (NodeConfig gateway : connection.config().getNodes(NodeRole.GATEWAY)) {
+      notifyNode(gateway, PasswordUpdate.METHOD, update, failures);
+    }
+    return failures;
+  }
+
+  private <Q> void notifyNode(
+      NodeConfig node, RpcMethod<Q, Boolean> method, Q request, Map<String, String> failures) {
+    try {
+      connection.rpcClient().call(node.name(), method, request, CALL_TIMEOUT);
+    } catch (RpcException failure) {
+      failures.put(node.name(), String.valueOf(failure.getMessage()));
+    }
+  }
+}
