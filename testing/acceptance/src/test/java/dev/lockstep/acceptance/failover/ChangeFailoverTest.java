@@ -204,7 +204,9 @@ class ChangeFailoverTest extends LoadedClusterTestBase {
       assertThat(cluster.runCli("wait", changeId).toString())
           .contains("ABORTED", "MiB are free on " + standbyName);
       String sql = StandardChange.B.buildStatements(loaded.readTable().name()).getFirst();
-      assertThat(runCli("alter", "--dry-run", "--json", "-c", sql).parseJson().get("nodes"))
+      CommandOutput dryRun = cluster.runCli("alter", "--dry-run", "--json", "-c", sql);
+      assertThat(dryRun.exitCode()).as("the free space is below the reserve").isEqualTo(2);
+      assertThat(dryRun.parseJson().get("nodes"))
           .filteredOn(node -> node.get("free_bytes").asLong() < 2 * freeBytes)
           .extracting(node -> node.get("node").asText())
           .containsExactly(standbyName);
