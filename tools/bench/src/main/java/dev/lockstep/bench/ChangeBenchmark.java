@@ -189,6 +189,7 @@ public record ChangeBenchmark(
                       WriteLatency.of(latencies.getHistogram(middleNanos, startNanos - interval))),
                   during,
                   after));
+      brokenLimits.addAll(verification.unreadStandbys());
       if (!record.describeErrors().isEmpty()) {
         brokenLimits.add("an operation was refused or failed");
       }
