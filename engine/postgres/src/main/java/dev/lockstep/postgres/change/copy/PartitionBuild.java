@@ -49,6 +49,11 @@ final class PartitionBuild {
   /** The copy of a small partition commits its READY checkpoint before the vacuum. */
   private boolean requiresVacuum;
 
+  /** Only the first attempt streams, so that repeated crashes cannot prevent progress. */
+  private boolean mayStream;
+
+  private boolean frozen;
+
   PartitionBuild(
       BuildContext context,
       PartitionCheckpoint checkpoint,
@@ -59,6 +64,7 @@ final class PartitionBuild {
     this.partition = checkpoint.tables();
     this.replayer = new LogReplayer(context, partition, () -> verified || isReady());
     this.phase = checkpoint.phase();
+    this.mayStream = checkpoint.phase() == PartitionPhase.PENDING;
     this.totalRowCount =
         checkpoint.phase() == PartitionPhase.PENDING ? estimatedRowCount : checkpoint.rowCount();
   }
@@ -123,7 +129,7 @@ final class PartitionBuild {
       switch (checkpoint.phase()) {
         case PENDING -> startCapture();
         case COPYING -> copyRows(checkpoint);
-        case INDEXING -> new ShadowIndexes(context, partition).buildAndAttach(checkpoint);
+        case INDEXING -> new ShadowIndexes(context, partition).buildAndAttach(checkpoint, frozen);
         case CATCHING_UP, VERIFYING -> catchUpAndVerify(checkpoint);
         case READY -> {}
       }
@@ -187,6 +193,11 @@ final class PartitionBuild {
     replayer.openTail();
     // A rewound tail leaves the rows to the phase CATCHING_UP, when the indexes exist.
     if (!(requiresShortSnapshots(checkpoint) && replayer.rewindTail())) {
+      if (mayStream) {
+        mayStream = false;
+        frozen =
+            new FrozenCopier(context, checkpoint, updateRate, copiedRowCount).tryCopyPartition();
+      }
       new ChunkCopier(context, checkpoint, copiedRowCount).copyChunks();
     }
     new StaleRowRemoval(context, partition).removeStaleRows();

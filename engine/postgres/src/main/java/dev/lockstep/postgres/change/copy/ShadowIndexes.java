@@ -140,8 +140,11 @@ final class ShadowIndexes {
   /**
    * Builds the missing indexes in parallel, vacuums, analyzes and attaches the partition, and ends
    * the INDEXING phase.
+   *
+   * @param frozen whether the copy froze every row, so that no older snapshot affects the vacuum
    */
-  void buildAndAttach(PartitionCheckpoint checkpoint) throws SQLException, InterruptedException {
+  void buildAndAttach(PartitionCheckpoint checkpoint, boolean frozen)
+      throws SQLException, InterruptedException {
     List<String> statements = checkpoint.indexStatements();
     int usableWorkerCount = context.throttle().getMaxWorkerCount() / Math.max(1, statements.size());
     ShadowMaintenance maintenance = new ShadowMaintenance(context);
@@ -149,7 +152,9 @@ final class ShadowIndexes {
     try {
       ParallelTasks.runTasks(
           statements.size(), index -> buildIndex(statements.get(index), usableWorkerCount));
-      maintenance.awaitHorizon(horizon);
+      if (!frozen) {
+        maintenance.awaitHorizon(horizon);
+      }
       maintenance.vacuumPartition(partition);
       context
           .throttle()
