@@ -14,6 +14,7 @@ import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.copy.Checkpoints.Stage;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -41,6 +42,17 @@ final class ChangeCleanup {
         AND d.classid = 'pg_class'::regclass AND c.relkind IN ('r', 'p') AND NOT c.relispartition
       """;
 
+  private static final String QUERY_LARGE_PARTITIONS =
+      """
+      SELECT inhrelid::regclass::text, total_bytes FROM pg_inherits, pg_total_relation_size(inhrelid) total_bytes
+      WHERE inhparent = ?::regclass AND total_bytes >= ? ORDER BY inhrelid
+      """;
+
+  private static final long LARGE_PARTITION_BYTES = 16L << 20;
+  private static final long DROP_BYTES_PER_SECOND = 1L << 30;
+
+  private record LargePartition(String table, long totalBytes) {}
+
   private record TriggerRemoval(String script, String table) {}
 
   private final TableLayout layout;
@@ -64,6 +76,7 @@ final class ChangeCleanup {
     // The copy goes first, because it holds the disk space and no reader delays it.
     dropNamespace(layout.shadowNamespace(), _ -> {});
     if (stage == Stage.SWAPPED) {
+      dropRetiredPartitions();
       dropNamespace(layout.retiredNamespace(), _ -> {});
       dropLocatorIndexes();
       new ForeignKeyValidation(layout, connections).validateKeys();
@@ -107,6 +120,51 @@ final class ChangeCleanup {
     if (wait != null) {
       throw new SQLException(wait, SqlState.LOCK_NOT_AVAILABLE);
     }
+  }
+
+  /**
+   * Drops each large retired partition in its own transaction, because a commit frees all of its
+   * files at once, on the primary and in the replay of each standby.
+   */
+  private void dropRetiredPartitions() throws SQLException, InterruptedException {
+    String namespace = quoteIdentifier(layout.retiredNamespace());
+    for (String table :
+        connections.callWithConnection(
+            connection ->
+                Jdbc.queryList(connection, QUERY_TABLES, row -> row.getString(1), namespace))) {
+      for (LargePartition partition : listDroppablePartitions(table)) {
+        connections.runInTransaction(
+            Durability.LOCAL,
+            connection ->
+                VerbatimSql.executeAll(
+                    connection,
+                    List.of(WriterLocks.SET_LONG_LOCK_TIMEOUT, "DROP TABLE " + partition.table())));
+        Thread.sleep(Duration.ofSeconds(partition.totalBytes()).dividedBy(DROP_BYTES_PER_SECOND));
+      }
+    }
+  }
+
+  /** Returns the large partitions of {@code table}, or throws if an object depends on it. */
+  private List<LargePartition> listDroppablePartitions(String table)
+      throws SQLException, InterruptedException {
+    return connections.callInTransaction(
+        Durability.ASYNCHRONOUS,
+        connection -> {
+          Jdbc.execute(connection, WriterLocks.SET_LONG_LOCK_TIMEOUT);
+          List<LargePartition> partitions =
+              Jdbc.queryList(
+                  connection,
+                  QUERY_LARGE_PARTITIONS,
+                  row -> new LargePartition(row.getString(1), row.getLong(2)),
+                  table,
+                  LARGE_PARTITION_BYTES);
+          if (!partitions.isEmpty()) {
+            VerbatimSql.executeAll(
+                connection,
+                List.of("SAVEPOINT dry_run", "DROP TABLE " + table, "ROLLBACK TO dry_run"));
+          }
+          return partitions;
+        });
   }
 
   private List<LockHolder> readLongHolders(String table) throws SQLException, InterruptedException {
