@@ -1,6 +1,7 @@
 package dev.lockstep.core.metadata;
 
 import dev.lockstep.core.model.AbortReasons;
+import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.ProtocolTimeouts;
@@ -107,6 +108,8 @@ final class TimerHandler {
       abortChange(active, "no coordinator was running, or the shards" + cause, tick);
     } else if (!unreachableShardIds.isEmpty()) {
       abortChange(active, AbortReasons.formatShardIds(unreachableShardIds) + cause, tick);
+    } else if (hasLostQuorumDuringVote(active.change(), tick)) {
+      abortChange(active, "a shard" + cause + ", and the quorum was lost meanwhile", tick);
     } else if (attemptCount >= ProtocolTimeouts.MAX_VOTE_ATTEMPTS) {
       abortChange(active, "a shard" + cause + " in " + attemptCount + " attempts", tick);
     } else {
@@ -121,6 +124,20 @@ final class TimerHandler {
               .withChange(active.change().withPhase(ChangePhase.COPYING).withEvent(event))
               .withVote(0, attemptCount));
     }
+  }
+
+  /**
+   * Clients may have received UNKNOWN then, so the answer must not wait for further attempts. The
+   * quorum clock stands still without a quorum, and the wall clock does not.
+   */
+  private static boolean hasLostQuorumDuringVote(Change change, TimerCommand.Tick tick) {
+    return change.events().reversed().stream()
+        .filter(event -> event.kind() == TimelineEvent.Kind.VOTE_OPENED)
+        .limit(1)
+        .anyMatch(
+            opening ->
+                tick.timestampMillis() - opening.timestampMillis()
+                    > ProtocolTimeouts.VOTE_TIMEOUT_MILLIS + ProtocolTimeouts.MAX_TICK_MILLIS);
   }
 
   private List<Integer> findUnreachableShards(long minimumMillis) {

@@ -144,6 +144,17 @@ class DeadlineTest {
     assertThat(expireVote(List.of()).reason()).endsWith("in 100 attempts");
   }
 
+  @Test
+  void voteThatSpansALostQuorumIsNotRepeated() {
+    suspectedShardIds = List.of();
+    metadata.apply(new CoordinatorCommand.OpenVote(1, "change", nowMillis));
+    runLeader(1, List.of());
+    nowMillis += 20_000;
+    planner = new TickPlanner();
+
+    assertThat(runLeader(35, List.of()).reason()).endsWith("the quorum was lost meanwhile");
+  }
+
   private static Command createCommit(int voteAttempt) {
     return new CoordinatorCommand.DecideCommit(
         1, "change", MetadataFixture.SHARD_IDS, 0, voteAttempt);
@@ -153,7 +164,7 @@ class DeadlineTest {
   private Change expireVote(List<Integer> unreachableShardIds) {
     runLeader(1, List.of());
     nowMillis += 4_000;
-    metadata.apply(new CoordinatorCommand.OpenVote(1, "change", 0));
+    metadata.apply(new CoordinatorCommand.OpenVote(1, "change", nowMillis));
     assertThat(runLeader(30, unreachableShardIds).phase()).isEqualTo(ChangePhase.VOTING);
     return runLeader(2, unreachableShardIds);
   }
@@ -173,7 +184,7 @@ class DeadlineTest {
                       Function.identity(), shardId -> !unreachableShardIds.contains(shardId)));
       planner.recordRound(new TickPlanner.ProbeRound(nowMillis, reachability, clientReachable));
       planner
-          .planTick(metadata.getView(), nowMillis, 0)
+          .planTick(metadata.getView(), nowMillis, nowMillis)
           .ifPresent(
               tick -> {
                 metadata.apply(tick);
