@@ -42,7 +42,6 @@ final class BuildScheduler {
   /** A larger round is a burst of WAL and processor use that delays client commits. */
   private static final long TARGET_ENTRIES_PER_ROUND = 2_500;
 
-  private static final Duration FAST_DOUBLING_TIME = Duration.ofMinutes(4);
   private static final Duration WRITE_RATE_WINDOW = Duration.ofSeconds(1);
   private static final int MAX_REPLAY_THREAD_COUNT = 6;
 
@@ -375,22 +374,12 @@ final class BuildScheduler {
         .sorted(
             Comparator.comparing(
                     (PartitionBuild build) -> build.getState().phase() == PartitionPhase.PENDING)
-                .thenComparing(build -> !isGrowingFast(build))
                 .thenComparingLong(
                     build -> recentWriteCounts.getOrDefault(build.getTables().oid(), 0L))
                 .thenComparingLong(
                     build -> lowerBounds.getOrDefault(build.getTables().name(), Long.MAX_VALUE))
                 .thenComparingLong(build -> build.getTables().oid()))
         .toList();
-  }
-
-  /** Waiting for the other partitions would multiply the work for this one. */
-  private boolean isGrowingFast(PartitionBuild build) {
-    long rowCount = getSize(build.getTables()).rowCount();
-    // The decaying sum of one-second samples converges to twice the rate.
-    long writesPerSecond = recentWriteCounts.getOrDefault(build.getTables().oid(), 0L) / 2;
-    return rowCount >= IncrementalBuild.MIN_ROW_COUNT
-        && writesPerSecond * FAST_DOUBLING_TIME.toSeconds() > rowCount;
   }
 
   private boolean tryStartBuild(PartitionBuild build) {
