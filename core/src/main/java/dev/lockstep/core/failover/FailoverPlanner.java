@@ -28,7 +28,7 @@ public final class FailoverPlanner {
   static final long REBALANCE_DELAY_MILLIS = 10_000;
   private static final long PROBE_INTERVAL_PER_NODE_MILLIS = 2;
   private static final long ELECTION_PROBE_INTERVAL_MILLIS = 50;
-  private static final long MAX_REBALANCE_DELAY_MILLIS = 3_600_000;
+
   private static final long MAX_WAL_SILENCE_MILLIS = 1_400;
   private static final long ISOLATION_TIMEOUT_MILLIS = 5_000;
   private static final long COMMIT_TIMEOUT_MILLIS = 30_000;
@@ -62,9 +62,6 @@ public final class FailoverPlanner {
   private final ConditionTimer majorityDetached = new ConditionTimer();
   private final ConditionTimer readyToRebalance = new ConditionTimer();
   private final Map<Integer, Long> resigningTerms = new HashMap<>();
-
-  /** Doubles with each switch, until the preferred replica is the primary. */
-  private final Map<Integer, Long> rebalanceDelays = new HashMap<>();
 
   private List<ShardPlacement> placements = List.of();
   private boolean rebalanceAllowed;
@@ -261,15 +258,9 @@ public final class FailoverPlanner {
             && preferred.caughtUp()
             && isInState(preferred, placement, ReplicaState.STREAMING)
             && hasMajorityInState(placement, statuses, ReplicaState.STREAMING);
-    if (preferred != null && isInState(preferred, placement, ReplicaState.PRIMARY)) {
-      rebalanceDelays.remove(placement.shardId());
-    }
-    long delayMillis = rebalanceDelays.getOrDefault(placement.shardId(), REBALANCE_DELAY_MILLIS);
-    if (resigningTerms.getOrDefault(placement.shardId(), Long.MAX_VALUE) < placement.term()) {
-      rebalanceDelays.put(
-          placement.shardId(), Math.min(2 * delayMillis, MAX_REBALANCE_DELAY_MILLIS));
-    }
-    if (readyToRebalance.measureAge(placement.shardId(), ready, nowMillis) >= delayMillis) {
+
+    if (readyToRebalance.measureAge(placement.shardId(), ready, nowMillis)
+        >= REBALANCE_DELAY_MILLIS) {
       resigningTerms.put(placement.shardId(), placement.term());
     } else {
       resigningTerms.remove(placement.shardId());
