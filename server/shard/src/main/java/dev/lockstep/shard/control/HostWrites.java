@@ -6,10 +6,13 @@ import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RpcMethod;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
@@ -23,6 +26,11 @@ final class HostWrites {
   private static final RpcMethod<String, Totals> READ_TOTALS =
       new RpcMethod<>("ReadWriteLatencies", String.class, Totals.class, Set.of(NodeRole.SHARD));
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** A node with fewer writes between two polls is polled rarely, because each poll costs CPU. */
+  private static final long BUSY_WRITE_COUNT = 100;
+
+  private static final long QUIET_POLL_MILLIS = 2_000;
 
   private final NodeContext context;
   private final Map<Integer, WriteLatencyMonitor> localMonitors = new ConcurrentHashMap<>();
@@ -50,13 +58,28 @@ final class HostWrites {
             context
                 .rpcClient()
                 .callAsync(node.name(), READ_TOTALS, node.name(), TIMEOUT)
-                .thenAccept(totals -> remoteTotals.putAll(totals.shards()))
-                .whenComplete((_, _) -> pendingNodeNames.remove(node.name()));
+                .handle((totals, failure) -> failure == null && recordTotals(totals))
+                .thenAccept(
+                    busy ->
+                        CompletableFuture.delayedExecutor(
+                                busy ? 0 : QUIET_POLL_MILLIS, TimeUnit.MILLISECONDS)
+                            .execute(() -> pendingNodeNames.remove(node.name())));
       }
     }
     Map<Integer, long[]> totals = new HashMap<>(remoteTotals);
     totals.putAll(readLocalTotals());
     return totals;
+  }
+
+  /** Returns whether a shard of {@code totals} was busy since its previous totals. */
+  private boolean recordTotals(Totals totals) {
+    boolean busy = false;
+    for (Map.Entry<Integer, long[]> shard : totals.shards().entrySet()) {
+      long[] previous = remoteTotals.put(shard.getKey(), shard.getValue());
+      long previousCount = previous == null ? 0 : Arrays.stream(previous).sum();
+      busy |= Arrays.stream(shard.getValue()).sum() - previousCount >= BUSY_WRITE_COUNT;
+    }
+    return busy;
   }
 
   private Map<Integer, long[]> readLocalTotals() {

@@ -52,11 +52,14 @@ public record PostgresTuning(Map<String, String> settings, int walSegmentMegabyt
     // After a checkpoint, almost every insert logs the image of an index page.
     settings.put("wal_compression", "lz4");
     settings.put("checkpoint_timeout", "15min");
-    // Dirty pages that accumulate in the kernel delay a later WAL flush.
-    settings.put("backend_flush_after", "256kB");
-    // A commit would otherwise flush and send all the WAL that bulk work has buffered.
-    settings.put("wal_writer_delay", "5ms");
-    settings.put("wal_writer_flush_after", "128kB");
+    // With hundreds of servers on one disk, the additional flushes would delay each other.
+    if (machine.serverCount() <= DENSE_SERVER_COUNT) {
+      // Dirty pages that accumulate in the kernel delay a later WAL flush.
+      settings.put("backend_flush_after", "256kB");
+      // A commit would otherwise flush and send all the WAL that bulk work has buffered.
+      settings.put("wal_writer_delay", "5ms");
+      settings.put("wal_writer_flush_after", "128kB");
+    }
 
     // Zero-filling a new segment blocks every commit for 30 ms or more (journal/copy-throttle.md).
     settings.put("wal_init_zero", "off");
