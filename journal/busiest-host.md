@@ -76,9 +76,21 @@ This is a shared signal, not yet one scheduler: the three primaries of a triple 
 and replay is not admitted at all. Its gain, and that of placing consecutive days on different triples, was not
 measured by itself.
 
+The first version polled every peer ten times a second: 2,400 RPCs/s when 120 shards share one machine. Early flushing
+also applied to all of their 360 servers. The demo used 22% more CPU than at `60f6736`, and in `FailuresAtScaleTest` the
+metadata did not answer for 5 s at the start of a change, so the coordinator lost its lease. We suspected both without
+isolating either. Quiet peers are now polled every 2 s, and machines with over 48 servers do not flush early.
+
 ## What remains
 
 With short snapshots, clients kept up at a p50 of 42 ms, but the busiest partition's build ran at little more than its
 growth. After 272 s the change aborted for lack of disk space. At 30,000 writes/s on a host with more steal time, it
-was still verifying after 405 s. Tuning will not find a factor of two here. The work must leave that host: by moving
+was still verifying after 405 s.
+Building a fast-growing partition first (commit "Build a fast-growing partition first",
+reverted) did not help either: on 120 machines that change aborted for disk space after 302 s.
+
+We do not expect tuning to find a factor of two here. The work must leave that host: by moving
 its cold partitions, or by spreading a day over several shards.
+
+At 20,000 writes/s, change B committed on 120 machines in 218 s at `eec7a93`. A machine was lost at about that time, and the
+benchmark then waited for its metrics without a timeout, so that run has no latencies and no check of the rows.

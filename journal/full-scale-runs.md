@@ -47,7 +47,7 @@ cluster, had no such stall.
 
 ## After the event loop and the new throttle
 
-The [current figures](../docs/benchmarks.md#120-shard-machines) came from these steps.
+The [figures below](#figures-at-6ef546c) came from these steps.
 
 - **The client's tunnel was the first limit.** Its one thread saturated at about 85,000 received segments
   per second. One of three gateways moved onto the client's host, which takes a third of the traffic off it.
@@ -64,3 +64,15 @@ The [current figures](../docs/benchmarks.md#120-shard-machines) came from these 
 - 255,000 rows/s in 100-row inserts, which one 32-core machine had held, fell 4.7 s behind here.
 
 Not tried: a statement-level trigger that logs a whole merged insert at once.
+
+## Figures at `6ef546c`
+
+Change B on 2,000 partitions of only 5,000 rows, with two coordinator kills and one client host; one run each.
+
+| Writes/s | Time | Write p99 before | During | Longest write |
+|--:|--:|--:|--:|--:|
+| 25,000 | 15 s | 25 ms | 73 ms | 270 ms |
+| 40,000 | 57 s | 37 ms | 893 ms | 971 ms |
+| 60,000 | 49 s | 5.5 s | 11 s | 12 s |
+
+The busiest agent peaked at 474 MiB resident, and one gateway at 731 MiB.

@@ -7,7 +7,8 @@ position from before its restart. With 40 s of lag, a healthy primary was depose
 The planner could compare positions, but they are up to a second old, and bytes do not say how long a replay
 takes. So the primary decides: it commits a marker, requires both standbys to replay it within 1 s, runs a
 checkpoint and tests again. It resigns only at the coordinator's next request, because a change may have
-started during the checkpoint.
+started during the checkpoint. We also doubled the delay after each switch that elected another node. Failover
+seed 685 then no longer returned to its preferred node in time, so that back-off was removed.
 
 **A failover far from a checkpoint ended in a clone.** `pg_rewind` needs the new primary's WAL from the last
 common checkpoint. Raising `wal_keep_size` to `max_wal_size` would keep that much on every server at all
