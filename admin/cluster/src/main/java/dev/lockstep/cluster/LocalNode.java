@@ -1,6 +1,7 @@
 package dev.lockstep.cluster;
 
 import dev.lockstep.common.NodeConfig;
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Polling;
 import dev.lockstep.postgres.server.SharedMemory;
 import java.io.File;
@@ -17,6 +18,13 @@ import java.util.stream.Stream;
 /** Controls the processes of one node on this machine: its JVM and its PostgreSQL servers. */
 public record LocalNode(Path clusterDirectory, NodeConfig config) {
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
+
+  /**
+   * Linux can share the processors equally among sessions, and each PostgreSQL backend is one.
+   * Hundreds of them would starve the holders of leases. Without the privilege this has no effect.
+   */
+  private static final String RAISE_SESSION_PRIORITY =
+      "echo -12 2>/dev/null >/proc/self/autogroup; exec \"$@\"";
 
   public Path getDataDirectory() {
     return clusterDirectory.resolve("data").resolve(config.name());
@@ -44,11 +52,19 @@ public record LocalNode(Path clusterDirectory, NodeConfig config) {
       return running.get();
     }
     Files.createDirectories(clusterDirectory.resolve("logs"));
-    ProcessBuilder builder =
-        JvmOptions.createProcessBuilder(JvmOptions.getNodeOptions(config.role()), getArguments())
-            .redirectInput(new File("/dev/null"))
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
-            .redirectErrorStream(true);
+    return startProcess(
+        JvmOptions.createProcessBuilder(JvmOptions.getNodeOptions(config.role()), getArguments()));
+  }
+
+  /** Starts the command of {@code builder} as this node's JVM. */
+  public ProcessHandle startProcess(ProcessBuilder builder) throws IOException {
+    builder
+        .redirectInput(new File("/dev/null"))
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
+        .redirectErrorStream(true);
+    if (config.role() == NodeRole.METADATA || config.role() == NodeRole.COORDINATOR) {
+      builder.command().addAll(0, List.of("sh", "-c", RAISE_SESSION_PRIORITY, "sh"));
+    }
     builder.command().addFirst("setsid");
     Process process = builder.start();
     Files.writeString(getPidFile(), Long.toString(process.pid()));

@@ -20,7 +20,6 @@ import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.rpc.RpcMethod;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -89,13 +88,7 @@ public final class BreakpointCoordinator implements CoordinatorTransport {
     builder
         .command()
         .set(builder.command().indexOf("node") - 1, BreakpointCoordinator.class.getName());
-    Process process =
-        builder
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(node.getLogFile().toFile()))
-            .start();
-    Files.writeString(
-        node.getLogFile().resolveSibling(name + ".pid"), Long.toString(process.pid()));
+    node.startProcess(builder);
   }
 
   @Override
