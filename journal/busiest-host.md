@@ -81,8 +81,9 @@ also applied to all of their 360 servers. The demo used 22% more CPU than at `60
 metadata did not answer for 5 s at the start of a change, so the coordinator lost its lease. We suspected both without
 isolating either. Quiet peers are now polled every 2 s, and machines with over 48 servers do not flush early.
 That test failed in the same way afterwards, so the guess was wrong or incomplete. Raft had no election; the coordinator's
-own calls started 0.8 s after their deadline. Linux's autogroups gave each control process the share of one PostgreSQL
-backend. The local launcher now raises the weight of the metadata's and coordinators' sessions where it may.
+own calls started 0.8 s after their deadline. We infer that Linux's autogroups gave each control process the share of one PostgreSQL
+backend. The local launcher now raises the weight of the metadata's and coordinators' sessions where it may, which
+requires `CAP_SYS_NICE`. The coordinator then kept its lease in one run.
 
 ## What remains
 

@@ -21,7 +21,7 @@ public record LocalNode(Path clusterDirectory, NodeConfig config) {
 
   /**
    * Linux can share the processors equally among sessions, and each PostgreSQL backend is one.
-   * Hundreds of them would starve the holders of leases. Without the privilege this has no effect.
+   * Hundreds of them would starve the holders of leases. Without CAP_SYS_NICE this has no effect.
    */
   private static final String RAISE_SESSION_PRIORITY =
       "echo -12 2>/dev/null >/proc/self/autogroup; exec \"$@\"";

@@ -12,6 +12,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -62,7 +63,9 @@ record ResourceUsage(long walBytes, long diskBytes, long tableBytes) {
       throws IOException, InterruptedException {
     URI uri = URI.create("http://" + node.host() + ":" + node.getHttpPort() + "/metrics");
     return client
-        .send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString())
+        .send(
+            HttpRequest.newBuilder(uri).timeout(Duration.ofSeconds(30)).build(),
+            HttpResponse.BodyHandlers.ofString())
         .body()
         .lines()
         .filter(line -> line.startsWith(DISK_METRIC))
