@@ -60,7 +60,8 @@ A run with seed 2 and 16 connections on 6 cores was meant to reach a million sta
 after 11 minutes at 168,794. Of these, 164,466 had results to compare, 1,689 got 0A000, and the others
 were errors whose SQLSTATEs were compared. There were 3 differences.
 
-Two have the form `SELECT (NOT k IN (SELECT …)) IS NULL … GROUP BY ROLLUP (NOT k IN (SELECT …), …)`.
+All three test a grouping set key that has a subquery, as in
+`SELECT (NOT k IN (SELECT …)) IS NULL … GROUP BY ROLLUP (NOT k IN (SELECT …), …)`.
 Plain PostgreSQL 15 answers such a query wrongly on a one-row table, and 18 answers it correctly, so I
 attribute them to PostgreSQL. The grammar no longer generates that form.
 
