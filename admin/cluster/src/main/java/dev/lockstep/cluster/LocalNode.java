@@ -13,10 +13,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** Controls the processes of one node on this machine: its JVM and its PostgreSQL servers. */
 public record LocalNode(Path clusterDirectory, NodeConfig config) {
+  private static final Duration EXEC_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
 
   /**
@@ -67,7 +69,14 @@ public record LocalNode(Path clusterDirectory, NodeConfig config) {
     }
     builder.command().addFirst("setsid");
     Process process = builder.start();
+    long startNanos = System.nanoTime();
     Files.writeString(getPidFile(), Long.toString(process.pid()));
+    // During each exec the command line is empty, and findProcess would miss the process.
+    while (process.isAlive()
+        && !(process.info().command().orElse("").endsWith("/java") && findProcess().isPresent())
+        && System.nanoTime() - startNanos < EXEC_TIMEOUT.toNanos()) {
+      LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
+    }
     return process.toHandle();
   }
 
