@@ -7,28 +7,43 @@ import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.util.Arrays;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The standard output and error of every command and node. It writes each control character other
- * than tab and line feed as a JSON escape, so that no text can control a terminal.
+ * than tab and line feed as a JSON escape, so that no text can control a terminal. In an argument
+ * of println or printf it also escapes line feeds, so that no text can start a line.
  */
 final class EscapingPrintStream extends PrintStream {
-  private final boolean isLog;
-
-  /**
-   * Wraps {@code output}.
-   *
-   * @param isLog whether each call of println is one line, whose line feeds are escaped too
-   */
-  EscapingPrintStream(PrintStream output, boolean isLog) {
+  EscapingPrintStream(PrintStream output) {
     super(new ControlFilter(output), true, output.charset());
-    this.isLog = isLog;
+  }
+
+  @Override
+  @SuppressWarnings("AnnotateFormatMethod") // Callers see PrintStream, whose formats are checked.
+  public PrintStream format(String format, @Nullable Object... arguments) {
+    return format(Locale.getDefault(Locale.Category.FORMAT), format, arguments);
+  }
+
+  @Override
+  public PrintStream format(Locale locale, String format, @Nullable Object... arguments) {
+    return super.format(
+        locale,
+        format,
+        Arrays.stream(arguments)
+            .map(value -> String.valueOf(value).contains("\n") ? escapeLineFeeds(value) : value)
+            .toArray());
+  }
+
+  private static String escapeLineFeeds(@Nullable Object value) {
+    return String.valueOf(value).replace("\n", "\\n");
   }
 
   @Override
   public void println(@Nullable String line) {
-    super.println(isLog ? String.valueOf(line).replace("\n", "\\n") : line);
+    super.println(escapeLineFeeds(line));
   }
 
   @Override

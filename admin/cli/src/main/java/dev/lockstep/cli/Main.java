@@ -64,8 +64,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.setOut(new EscapingPrintStream(System.out, false));
-    System.setErr(new EscapingPrintStream(System.err, true));
+    System.setOut(new EscapingPrintStream(System.out));
+    System.setErr(new EscapingPrintStream(System.err));
     System.exit(
         createCommandLine(arguments.length == 0 ? "" : arguments[0])
             .setCaseInsensitiveEnumValuesAllowed(true)

@@ -45,6 +45,14 @@ class AlterCommandTest {
   }
 
   @Test
+  void lineFeedInAnIdCannotPrintAnOutcome() throws Exception {
+    CommandOutput output =
+        fixture.runCli(2, "alter", "--id", "a\nCOMMITTED", "-c", "ALTER TABLE events ADD x int");
+
+    assertThat(output.stdout().lines()).containsExactly("a\\nCOMMITTED");
+  }
+
+  @Test
   void rowThatViolatesTheNewSchemaGivesExitCodeOne() throws Exception {
     JsonNode status =
         fixture
