@@ -161,7 +161,8 @@ final class DescriptionQuery {
     return """
     (SELECT string_agg(DISTINCT entry COLLATE "C", ', ' ORDER BY entry COLLATE "C") FROM aclexplode(%s),
        concat(privilege_type, ' TO ', coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'),
-         CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END) entry WHERE grantee <> %s)
+         CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END,
+         ' GRANTED BY ' || nullif(grantor, %2$s)::regrole) entry WHERE grantee <> %2$s)
     """
         .formatted(accessList, owner);
   }

@@ -2,6 +2,7 @@ package dev.lockstep.postgres.external;
 
 import dev.lockstep.postgres.ConnectionSource;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.WalUsage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -11,7 +12,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,10 +32,6 @@ public final class ExternalDisk {
 
   /** The size query calls stat for every file of the server. */
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
-
-  private static final String QUERY_DATABASE_BYTES =
-      "SELECT sum(pg_database_size(oid)), has_function_privilege('pg_ls_waldir()', 'EXECUTE') FROM"
-          + " pg_database";
 
   private final ConnectionSource source;
   private final CapacitySource capacitySource;
@@ -66,17 +62,14 @@ public final class ExternalDisk {
 
   /** A copy makes the WAL grow to max_wal_size; a replication slot can retain more. */
   private static long readUsedBytes(Connection connection) throws SQLException {
-    Map.Entry<Long, Boolean> databases =
-        Jdbc.queryOne(
-            connection, QUERY_DATABASE_BYTES, row -> Map.entry(row.getLong(1), row.getBoolean(2)));
-    String currentWalBytes = databases.getValue() ? "(SELECT sum(size) FROM pg_ls_waldir())" : "0";
-    return databases.getKey()
-        + Jdbc.queryOne(
-            connection,
-            "SELECT greatest(pg_size_bytes(current_setting('max_wal_size')), "
-                + currentWalBytes
-                + ")",
-            row -> row.getLong(1));
+    return Jdbc.queryOne(
+        connection,
+        """
+        SELECT sum(pg_database_size(oid)) + greatest(pg_size_bytes(current_setting('max_wal_size')), ?)
+        FROM pg_database
+        """,
+        row -> row.getLong(1),
+        WalUsage.readAllocatedBytes(connection));
   }
 
   /** A backend's working directory is the data directory, whose pg_control starts with its id. */

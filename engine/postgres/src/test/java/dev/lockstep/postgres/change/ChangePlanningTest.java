@@ -7,7 +7,9 @@ import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.TableSchema;
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.TimeZone;
@@ -22,6 +24,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangePlanningTest {
+  private static final String QUERY_MAX_WAL_BYTES =
+      "SELECT pg_size_bytes(current_setting('max_wal_size'))";
+
   @RegisterExtension static final TemporaryPostgres POSTGRES = new TemporaryPostgres();
 
   private TableFixture table;
@@ -220,6 +225,31 @@ class ChangePlanningTest {
       assertThat(estimate.transientBytes()).isGreaterThan(writtenBytes);
       assertThat(estimate.reserveBytes()).isEqualTo(Throttle.DISK_RESERVE_BYTES);
     }
+  }
+
+  @Test
+  void estimateOmitsWalSegmentsThatAreAlreadyAllocated() throws Exception {
+    ChangePlan plan = table.planChange("ALTER TABLE t ALTER n TYPE bigint", Map.of());
+    Connection admin = table.openSession(POSTGRES.getAdminLogin());
+    ShardEstimate withGrowingWal = table.getEngine().estimateChange(0, table.getLayout(), plan);
+    Jdbc.execute(admin, "SELECT pg_switch_wal(); CREATE TEMPORARY TABLE second_segment ()");
+    long limitBytes =
+        table.queryNumber("SELECT 2 * pg_size_bytes(current_setting('wal_segment_size'))");
+    long originalLimitBytes = table.queryNumber(QUERY_MAX_WAL_BYTES);
+    setMaxWalSize(admin, limitBytes);
+    try {
+      ShardEstimate withFullWal = table.getEngine().estimateChange(0, table.getLayout(), plan);
+      assertThat(withGrowingWal.transientBytes() - withFullWal.transientBytes())
+          .isGreaterThan(withFullWal.extraBytes());
+    } finally {
+      setMaxWalSize(admin, originalLimitBytes);
+    }
+  }
+
+  private void setMaxWalSize(Connection admin, long byteCount) throws SQLException {
+    Jdbc.execute(admin, "ALTER SYSTEM SET max_wal_size = '%dB'".formatted(byteCount));
+    Jdbc.execute(admin, "SELECT pg_reload_conf()");
+    TableFixture.waitUntil(() -> table.queryNumber(QUERY_MAX_WAL_BYTES) == byteCount);
   }
 
   @Test

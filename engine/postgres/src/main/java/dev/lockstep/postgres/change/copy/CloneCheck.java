@@ -4,6 +4,7 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.HierarchyDefinition;
+import dev.lockstep.postgres.change.plan.Privileges;
 import dev.lockstep.postgres.definition.CatalogObject;
 import dev.lockstep.postgres.definition.RelationDescription;
 import java.sql.Connection;
@@ -28,6 +29,7 @@ final class CloneCheck {
    */
   static void checkClone(Connection connection, HierarchyDefinition source) throws SQLException {
     TableLayout layout = source.layout();
+    Privileges.checkGrantors(connection, layout);
     Map<String, RelationDescription> live = readClonedParts(connection, layout.getLiveTable());
     // The fingerprints detect a partition that a direct client has created or dropped since.
     List<String> differences =

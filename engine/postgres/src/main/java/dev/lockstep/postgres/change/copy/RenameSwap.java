@@ -7,6 +7,7 @@ import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.plan.ColumnMapping;
 import dev.lockstep.postgres.change.plan.DependentObject;
 import dev.lockstep.postgres.change.plan.ForeignKey;
+import dev.lockstep.postgres.change.plan.Privileges;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -51,6 +52,7 @@ public final class RenameSwap implements SwapMethod {
       keys.forEach(key -> statements.addAll(key.addStatements()));
       statements.addAll(ForeignKeyValidation.buildCheckpoint(layout, keys));
     }
+    statements.addAll(Privileges.readSwapStatements(connection, layout));
     VerbatimSql.executeAll(connection, statements);
   }
 

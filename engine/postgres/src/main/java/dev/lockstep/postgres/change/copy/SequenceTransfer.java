@@ -7,6 +7,7 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.OwnedSequence;
+import dev.lockstep.postgres.change.plan.Privileges;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ final class SequenceTransfer {
       String shadow = layout.qualifyShadow(sequence.name());
       if (!counterpartOids.contains(sequence.oid())) {
         environment.restrictSequence(connection, shadow);
+        Privileges.grantSequenceDefaults(connection, layout, shadow);
       } else if (sequence.isIdentity()) {
         // Like PostgreSQL, refuse a new column type that the sequence has already exceeded.
         Jdbc.execute(

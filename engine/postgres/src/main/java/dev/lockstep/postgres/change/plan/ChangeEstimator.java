@@ -5,6 +5,7 @@ import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.WalUsage;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.Throttle;
@@ -70,6 +71,9 @@ public final class ChangeEstimator {
       throws SQLException {
     try (Connection connection = environment.openConnection()) {
       checkIndexNames(connection, layout, plan);
+      if (plan.strategy() == Strategy.COPY) {
+        Privileges.checkGrantors(connection, layout);
+      }
       List<PartitionSize> sizes = readPartitionSizes(connection, layout);
       long rowCount = sizes.stream().mapToLong(PartitionSize::rowCount).sum();
       long tableBytes = sizes.stream().mapToLong(PartitionSize::totalBytes).sum();
@@ -88,8 +92,11 @@ public final class ChangeEstimator {
       WalLimits limits =
           Jdbc.queryOne(
               connection, QUERY_WAL_LIMITS, row -> new WalLimits(row.getLong(1), row.getLong(2)));
-      long retainedWalBytes = Math.min(walBytes, limits.usualBytes());
-      long slotBytes = Math.max(0, Math.min(walBytes, limits.slotBytes()) - retainedWalBytes);
+      long allocatedBytes = WalUsage.readAllocatedBytes(connection);
+      long retainedWalBytes = Math.clamp(limits.usualBytes() - allocatedBytes, 0, walBytes);
+      long slotBytes =
+          Math.clamp(limits.slotBytes() - allocatedBytes, retainedWalBytes, walBytes)
+              - retainedWalBytes;
       return new ShardEstimate(
           shardId,
           rowCount,

@@ -26,7 +26,7 @@ public record OwnedSequence(
         format('INCREMENT %s MINVALUE %s MAXVALUE %s START %s CACHE %s %s CYCLE', seqincrement,
                seqmin, seqmax, seqstart, seqcache, CASE WHEN NOT seqcycle THEN 'NO' END) AS options,
         {grants} AS grants
-      FROM pg_depend d
+      FROM quote_ident(?::text) shadow_namespace, pg_depend d
         JOIN pg_sequence ON seqrelid = d.objid
         JOIN pg_class c ON c.oid = seqrelid
         JOIN pg_attribute a ON a.attrelid = d.refobjid AND a.attnum = d.refobjsubid
@@ -36,8 +36,13 @@ public record OwnedSequence(
       """
           .replace(
               "{grants}",
-              Privileges.buildGrantArray(
-                  "c.relacl", "c.relowner", "format('ON SEQUENCE %I.%I', ?::text, c.relname)"));
+              Privileges.buildDefaultRevokeArray(
+                      "c.relowner", "'S'", "format('%s.%I', shadow_namespace, c.relname)")
+                  + " || "
+                  + Privileges.buildGrantArray(
+                      "c.relacl",
+                      "c.relowner",
+                      "format('ON SEQUENCE %s.%I', shadow_namespace, c.relname)"));
 
   /** Reads the sequences of {@code table}, the live or the shadow parent of {@code layout}. */
   public static List<OwnedSequence> readSequences(

@@ -42,7 +42,7 @@ public record RelationDefinition(
                                             attnotnull, attidentity), ',' ORDER BY attnum)
                 FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0),
                ARRAY(SELECT oid FROM pg_attrdef WHERE adrelid = c.oid ORDER BY adnum)) AS signature,
-        array_remove(ARRAY[
+        {default revocations} || array_remove(ARRAY[
           CASE WHEN pg_get_userbyid(c.relowner) <> current_user
                THEN format('ALTER TABLE %s OWNER TO %s', copy, c.relowner::regrole) END,
           (SELECT format('COMMENT ON TABLE %s IS %L', copy, description) FROM pg_description
@@ -63,6 +63,10 @@ public record RelationDefinition(
       WHERE c.oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass)))
       ORDER BY c.relispartition, c.oid
       """
+          .replace(
+              "{default revocations}",
+              Privileges.buildDefaultRevokeArray(
+                  "quote_ident(current_user)::regrole", "'r'", "copy"))
           .replace(
               "{table grants}",
               Privileges.buildGrantArray("c.relacl", "c.relowner", "'ON ' || copy"))

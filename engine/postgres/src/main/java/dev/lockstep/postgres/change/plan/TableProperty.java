@@ -15,7 +15,10 @@ import java.util.stream.Stream;
  * @param resetStatement restores the default; empty if there is none
  */
 public record TableProperty(String tableName, String setStatement, String resetStatement) {
-  /** Options with the prefix pg_, such as pg_attver, are internal and differ in every table. */
+  /**
+   * Options with the prefix pg_, such as pg_attver, are internal and differ in every table. A
+   * delegated grant sorts after the grant option on which it depends.
+   */
   private static final String QUERY =
       """
       WITH member AS MATERIALIZED (
@@ -58,20 +61,20 @@ public record TableProperty(String tableName, String setStatement, String resetS
             UNION ALL SELECT 'INDEX ' || indexrelid::regclass, obj_description(indexrelid, 'pg_class') FROM index
             UNION ALL SELECT format('CONSTRAINT %I ON %s', conname, m.oid::regclass),
               obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conrelid = m.oid) object(target, comment))
-        SELECT prefix || ' ' || set_clause, coalesce(prefix || ' ' || reset_clause, '')
+        SELECT prefix || ' ' || set_clause, coalesce(prefix || ' ' || reset_clause, ''), 0
         FROM clause WHERE set_clause IS NOT NULL
-        UNION ALL SELECT format('GRANT %s %s TO %s%s', privilege_type, target, role,
-            CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END),
-          format('REVOKE %s %s FROM %s', privilege_type, target, role)
-        FROM (SELECT 'ON ' || m.oid::regclass, m.relacl
-          UNION ALL SELECT format('(%I) ON %s', attname, m.oid::regclass), attacl FROM attribute
-          UNION ALL SELECT 'ON SEQUENCE ' || oid::regclass, relacl FROM pg_depend JOIN pg_class ON oid = objid
+        UNION ALL SELECT {grant}, {revoke}, CASE WHEN grantor = m.relowner THEN 0 ELSE rank + ordinality END
+        FROM (SELECT 'ON ' || m.oid::regclass, m.relacl, 0
+          UNION ALL SELECT format('(%I) ON %s', attname, m.oid::regclass), attacl, 1 << 30 FROM attribute
+          UNION ALL SELECT 'ON SEQUENCE ' || oid::regclass, relacl, 0 FROM pg_depend JOIN pg_class ON oid = objid
             WHERE refclassid = 'pg_class'::regclass AND refobjid = m.oid AND classid = refclassid
-              AND deptype = 'i' AND relkind = 'S') list(target, privileges),
-          aclexplode(privileges), coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC') role
+              AND deptype = 'i' AND relkind = 'S') list(target, privileges, rank),
+          aclexplode(privileges) WITH ORDINALITY
         WHERE grantee <> m.relowner) property
-      ORDER BY 1, 2
-      """;
+      ORDER BY 1, 4, 2
+      """
+          .replace("{grant}", Privileges.buildGrant("m.relowner", "target"))
+          .replace("{revoke}", Privileges.buildRevoke("m.relowner", "target"));
 
   /** Reads the properties of the partitioned table {@code table} and of its partitions. */
   public static List<TableProperty> readProperties(Connection connection, String table)
@@ -88,7 +91,7 @@ public record TableProperty(String tableName, String setStatement, String resetS
     Set<TableProperty> common = new HashSet<>(actual);
     common.retainAll(new HashSet<>(expected));
     return Stream.concat(
-            actual.stream()
+            actual.reversed().stream()
                 .filter(property -> !common.contains(property))
                 .map(TableProperty::resetStatement),
             expected.stream()
