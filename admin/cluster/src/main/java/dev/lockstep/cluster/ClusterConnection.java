@@ -12,6 +12,7 @@ import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.postgres.external.ExternalServer;
 import dev.lockstep.postgres.external.Fleet;
+import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.postgres.server.PostgresRole;
 import dev.lockstep.rpc.Credentials;
 import dev.lockstep.rpc.NodeHealth;
@@ -179,7 +180,10 @@ public record ClusterConnection(
         node.getPostgresPort(shardId),
         PostgresRole.AGENT.getRoleName(),
         credentials.getPasswords().postgresAgent(),
-        getTlsParameters());
+        PostgresLogin.buildMutualTlsProperties(
+            credentials.getCaCertificateFile(),
+            credentials.getCertificateFile(),
+            credentials.getPrivateKeyFile()));
   }
 
   /** Returns {@code login} at each gateway. */

@@ -60,7 +60,7 @@ public final class ClusterInitializer {
     DurableFiles.syncPath(directory);
   }
 
-  private static Passwords generatePasswords() {
+  static Passwords generatePasswords() {
     return new Passwords(
         Passwords.FORMAT_VERSION,
         generatePassword(),
@@ -69,7 +69,7 @@ public final class ClusterInitializer {
         generatePassword(),
         generatePassword(),
         generatePassword(),
-        null);
+        generatePassword());
   }
 
   static String generatePassword() {

@@ -6,6 +6,7 @@ import dev.lockstep.common.Parallel;
 import dev.lockstep.core.ClientLogin;
 import dev.lockstep.rpc.Credentials;
 import dev.lockstep.rpc.PasswordUpdate;
+import dev.lockstep.rpc.Passwords;
 import dev.lockstep.rpc.RevocationList;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.rpc.RpcMethod;
@@ -14,8 +15,10 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 
 /**
  * Replaces certificates and passwords on a running cluster. Each method returns the reason for each
@@ -64,13 +67,70 @@ public record CredentialRotation(ClusterConnection connection) {
     return failures;
   }
 
-  /** Stores a new password for {@code login}, and sends it to the gateways. */
+  /**
+   * Stores a new password for {@code login}, and sends it to the gateways. See also {@link
+   * #alsoRotatesReader}.
+   */
   public Map<String, String> rotatePassword(ClientLogin login) throws IOException {
     connection.credentials().getPasswords().checkRole(NodeRole.GATEWAY);
-    connection
-        .credentials()
-        .updatePassword(new PasswordUpdate(login, ClusterInitializer.generatePassword()));
-    return sendPassword(login);
+    Map<String, String> failures = new TreeMap<>();
+    if (alsoRotatesReader(login)) {
+      failures.putAll(rotatePassword(ClientLogin.READER));
+    }
+    var update = new PasswordUpdate(login, ClusterInitializer.generatePassword());
+    connection.credentials().updatePasswords(stored -> stored.applyUpdate(update));
+    failures.putAll(sendPassword(login));
+    return failures;
+  }
+
+  /** Returns whether the current password of {@code login} reveals the reader's. */
+  public boolean alsoRotatesReader(ClientLogin login) {
+    return login == ClientLogin.OPERATOR
+        && connection.credentials().getPasswords().isReaderPasswordDerived();
+  }
+
+  /**
+   * Stores new passwords for all PostgreSQL roles, and sends them to the shard nodes. Those must be
+   * up, because a node cannot replicate with the previous passwords.
+   */
+  public Map<String, String> rotatePostgresPasswords() throws IOException, InterruptedException {
+    Set<String> downNodes = new ConcurrentSkipListSet<>();
+    Parallel.forEach(
+        getSupervisingNodes(),
+        node -> {
+          if (connection.probeNode(node.name()).isEmpty()) {
+            downNodes.add(node.name());
+          }
+        });
+    if (!downNodes.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the shard nodes "
+              + downNodes
+              + " are down; start or replace them before rotating the PostgreSQL passwords");
+    }
+    Passwords generated = ClusterInitializer.generatePasswords();
+    connection.credentials().updatePasswords(stored -> stored.withPostgresPasswords(generated));
+    return sendPostgresPasswords();
+  }
+
+  /** Sends the stored passwords of the PostgreSQL roles to the shard nodes. */
+  public Map<String, String> sendPostgresPasswords() throws IOException, InterruptedException {
+    Passwords update =
+        connection.credentials().getPasswords().restrictToRoles(Set.of(NodeRole.SHARD));
+    update.checkRole(NodeRole.SHARD);
+    Map<String, String> failures = new ConcurrentSkipListMap<>();
+    Parallel.forEach(
+        getSupervisingNodes(),
+        node -> notifyNode(node, Passwords.UPDATE_POSTGRES, update, failures));
+    return failures;
+  }
+
+  private List<NodeConfig> getSupervisingNodes() {
+    if (connection.config().externalShards()) {
+      throw new IllegalArgumentException(
+          "the shards are adopted servers; change their passwords there and run adopt again");
+    }
+    return connection.config().getNodes(NodeRole.SHARD);
   }
 
   /** Sends the stored password of {@code login} to the gateways. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.common.ClusterConfig;
+import dev.lockstep.core.ClientLogin;
 import dev.lockstep.rpc.Credentials;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.Passwords;
@@ -40,6 +41,7 @@ class HostCredentialsTest {
       Passwords passwords = connection.credentials().getPasswords();
       assertThat(directory.resolve("g1/credentials").toFile().list())
           .containsExactlyInAnyOrder("ca.crt", "gateway-0.crt", "gateway-0.key", "passwords.json");
+      assertThat(passwords.reader()).matches("[0-9a-f]{32}");
       assertThat(readPasswords("g1"))
           .contains(passwords.operator())
           .doesNotContain(passwords.postgresAgent());
@@ -64,6 +66,24 @@ class HostCredentialsTest {
         assertThat(callAs(Credentials.CLIENT_IDENTITY, method)).isEqualTo("step");
         assertThatThrownBy(() -> callAs("gateway-0", method))
             .hasMessageContaining("CN=gateway-0 may not call ApplyStep");
+      }
+    }
+  }
+
+  @Test
+  void rotatingTheOperatorReplacesADerivedReaderPassword() throws IOException {
+    ClusterLayout layout = ClusterLayout.ofLocalNodes(1, 1, 1, 1, 1);
+    try (PortReservation ports = new PortReservation(layout.getPortCount())) {
+      ClusterInitializer.initializeCluster(directory, layout.withBasePort(ports.getBasePort()));
+      try (ClusterConnection connection = ClusterConnection.open(directory)) {
+        Passwords released = new Passwords(1, "operator", "application", "", "", "", "", null);
+        connection.credentials().updatePasswords(_ -> released);
+
+        new CredentialRotation(connection).rotatePassword(ClientLogin.OPERATOR);
+
+        Passwords rotated = connection.credentials().getPasswords();
+        assertThat(rotated.reader()).isNotEqualTo(released.getLoginPassword(ClientLogin.READER));
+        assertThat(rotated.isReaderPasswordDerived()).isFalse();
       }
     }
   }

@@ -15,6 +15,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXBuilderParameters;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
@@ -86,14 +87,14 @@ public final class Credentials {
   }
 
   /** Durably applies {@code update}, and returns whether this process had another password. */
-  public synchronized boolean updatePassword(PasswordUpdate update) throws IOException {
-    byte[] content = Json.toBytes(readPasswords(directory).applyUpdate(update));
+  public synchronized boolean updatePasswords(UnaryOperator<Passwords> update) throws IOException {
+    byte[] content = Json.toBytes(update.apply(readPasswords(directory)));
     // Only its owner can read a temporary file.
     Path temporary = Files.write(Files.createTempFile(directory, ".passwords", ".tmp"), content);
     DurableFiles.syncPath(temporary);
     DurableFiles.moveAtomically(temporary, directory.resolve("passwords.json"));
     Passwords previous = passwords;
-    passwords = previous.applyUpdate(update);
+    passwords = update.apply(previous);
     return !passwords.equals(previous);
   }
 

@@ -47,7 +47,9 @@ public record NodeContext(
         RevocationList.REVOKE,
         request -> credentials.getRevocations().addSerialNumbers(request.serialNumbers()));
     if (node.role() == NodeRole.GATEWAY) {
-      rpcServer.register(PasswordUpdate.METHOD, credentials::updatePassword);
+      rpcServer.register(
+          PasswordUpdate.METHOD,
+          update -> credentials.updatePasswords(stored -> stored.applyUpdate(update)));
     }
   }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param operator of the gateway and dashboard login
  * @param application of the gateway login
- * @param reader of the gateway login, or null before the first rotation
+ * @param reader of the gateway login, or null if an earlier release wrote the file
  */
 public record Passwords(
     int formatVersion,
@@ -29,6 +29,10 @@ public record Passwords(
     String postgresApplication,
     @OptionalField @Nullable String reader) {
   public static final int FORMAT_VERSION = 1;
+
+  /** Tells a shard node the PostgreSQL passwords. Responds with whether any of them changed. */
+  public static final RpcMethod<Passwords, Boolean> UPDATE_POSTGRES =
+      new RpcMethod<>("UpdatePostgresPasswords", Passwords.class, Boolean.class, Set.of());
 
   /** Returns a copy in which the passwords that {@code roles} do not use are empty. */
   public Passwords restrictToRoles(Set<NodeRole> roles) {
@@ -45,7 +49,25 @@ public record Passwords(
         hasGateway ? reader : null);
   }
 
-  Passwords applyUpdate(PasswordUpdate update) {
+  /** Returns a copy with the PostgreSQL passwords of {@code source}. */
+  public Passwords withPostgresPasswords(Passwords source) {
+    return new Passwords(
+        formatVersion,
+        operator,
+        application,
+        source.postgresSuperuser,
+        source.postgresReplication,
+        source.postgresAgent,
+        source.postgresApplication,
+        reader);
+  }
+
+  /** Returns whether the operator's password reveals the reader's. */
+  public boolean isReaderPasswordDerived() {
+    return getLoginPassword(ClientLogin.READER).equals(deriveReaderPassword());
+  }
+
+  public Passwords applyUpdate(PasswordUpdate update) {
     ClientLogin login = update.login();
     return new Passwords(
         formatVersion,
@@ -55,7 +77,7 @@ public record Passwords(
         postgresReplication,
         postgresAgent,
         postgresApplication,
-        login == ClientLogin.READER ? update.password() : getLoginPassword(ClientLogin.READER));
+        login == ClientLogin.READER ? update.password() : reader);
   }
 
   /** Throws unless the passwords that {@code role} uses are present. */
@@ -77,7 +99,7 @@ public record Passwords(
     };
   }
 
-  /** The files of release 0.1.0 have no password for the reader, so it is a hash of another. */
+  /** The files of earlier releases have no password for the reader, so it is a hash of another. */
   private String deriveReaderPassword() {
     try {
       return HexFormat.of()

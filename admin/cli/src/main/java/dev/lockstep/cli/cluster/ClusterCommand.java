@@ -113,15 +113,25 @@ public final class ClusterCommand {
       name = "rotate-password",
       description = {
         "Gives LOGIN a new password, which cluster status --show-credentials prints.",
-        "Exits with 1 if a gateway was not informed; run it with --resend once that is up."
+        "Exits with 1 if a node was not informed; run it with --resend once that is up."
       })
   int rotatePassword(
       @Mixin ClusterOption cluster,
-      @Parameters(paramLabel = "LOGIN", description = "operator, application or reader")
+      @Parameters(
+              paramLabel = "LOGIN",
+              description =
+                  "operator, application, reader, or postgres for all roles of the shards' servers")
           String loginName,
       @Option(names = "--resend", description = "Sends the current password instead of a new one.")
           boolean resend)
-      throws IOException {
+      throws IOException, InterruptedException {
+    if (loginName.equals("postgres")) {
+      try (ClusterConnection connection = cluster.openConnection()) {
+        CredentialRotation rotation = new CredentialRotation(connection);
+        return reportFailures(
+            resend ? rotation.sendPostgresPasswords() : rotation.rotatePostgresPasswords());
+      }
+    }
     ClientLogin login =
         ClientLogin.findByName(loginName)
             .orElseThrow(
@@ -129,9 +139,13 @@ public final class ClusterCommand {
                     new IllegalArgumentException(
                         "unknown login "
                             + loginName
-                            + "; expected operator, application or reader"));
+                            + "; expected operator, application, reader or postgres"));
     try (ClusterConnection connection = cluster.openConnection()) {
       CredentialRotation rotation = new CredentialRotation(connection);
+      if (!resend && rotation.alsoRotatesReader(login)) {
+        System.out.println(
+            "reader also gets a new password, because its old one derives from that of operator");
+      }
       return reportFailures(resend ? rotation.sendPassword(login) : rotation.rotatePassword(login));
     }
   }

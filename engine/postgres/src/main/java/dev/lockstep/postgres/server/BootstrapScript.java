@@ -33,11 +33,15 @@ final class BootstrapScript {
   private BootstrapScript() {}
 
   static String buildScript(Function<PostgresRole, String> passwords) {
-    StringBuilder script = new StringBuilder(STATEMENTS);
+    return STATEMENTS + buildPasswordStatements(passwords);
+  }
+
+  static String buildPasswordStatements(Function<PostgresRole, String> passwords) {
+    StringBuilder script = new StringBuilder();
     for (PostgresRole role : PostgresRole.values()) {
       String verifier =
           Sql.quoteLiteral(ScramKeys.generateVerifier(passwords.apply(role), SCRAM_ITERATIONS));
-      script.append("ALTER ROLE " + role.getRoleName() + " PASSWORD " + verifier + "\n");
+      script.append("ALTER ROLE " + role.getRoleName() + " PASSWORD " + verifier + ";\n");
     }
     return script.toString();
   }

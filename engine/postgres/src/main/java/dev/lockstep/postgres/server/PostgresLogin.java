@@ -2,9 +2,11 @@ package dev.lockstep.postgres.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.lockstep.postgres.ConnectionSource;
 import dev.lockstep.postgres.Jdbc;
 import java.net.URLEncoder;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -17,7 +19,7 @@ import java.util.stream.Collectors;
 /**
  * One role's login to a shard's database.
  *
- * @param tlsProperties the driver's sslmode and sslrootcert
+ * @param tlsProperties the libpq parameters whose names start with "ssl"
  * @param connectScript SQL that must succeed on each new connection, or empty
  */
 public record PostgresLogin(
@@ -25,22 +27,58 @@ public record PostgresLogin(
     int port,
     String database,
     String user,
-    String password,
+    @JsonProperty("password") PasswordSource passwordSource,
     Map<String, String> tlsProperties,
     String connectScript)
     implements ConnectionSource {
+  public PostgresLogin(
+      String host,
+      int port,
+      String database,
+      String user,
+      String password,
+      Map<String, String> tlsProperties,
+      String connectScript) {
+    this(
+        host,
+        port,
+        database,
+        user,
+        PasswordSource.ofConstant(password),
+        tlsProperties,
+        connectScript);
+  }
+
   /** Creates the login to a local server, without TLS. */
   public PostgresLogin(String host, int port, String database, String user, String password) {
     this(host, port, database, user, password, Map.of("sslmode", "disable"), "");
   }
 
+  public String password() {
+    return passwordSource.getPassword();
+  }
+
+  /** Returns the TLS properties that verify the server and present a PEM certificate. */
+  public static Map<String, String> buildMutualTlsProperties(
+      Path authority, Path certificate, Path key) {
+    return Map.of(
+        "sslmode",
+        "verify-full",
+        "sslrootcert",
+        authority.toString(),
+        "sslcert",
+        certificate.toString(),
+        "sslkey",
+        key.toString());
+  }
+
   public PostgresLogin withUser(String roleName) {
     return new PostgresLogin(
-        host, port, database, roleName, password, tlsProperties, connectScript);
+        host, port, database, roleName, passwordSource, tlsProperties, connectScript);
   }
 
   public PostgresLogin withConnectScript(String script) {
-    return new PostgresLogin(host, port, database, user, password, tlsProperties, script);
+    return new PostgresLogin(host, port, database, user, passwordSource, tlsProperties, script);
   }
 
   public static boolean isLoopbackHost(String host) {
@@ -76,7 +114,8 @@ public record PostgresLogin(
   public Connection openConnection(Map<String, String> driverProperties) throws SQLException {
     Properties properties = new Properties();
     properties.setProperty("user", user);
-    properties.setProperty("password", password);
+    properties.setProperty("password", password());
+    properties.setProperty("pemKeyAlgorithm", "EC");
     properties.putAll(tlsProperties);
     properties.setProperty("gssEncMode", "disable");
     properties.setProperty("assumeMinServerVersion", "15");

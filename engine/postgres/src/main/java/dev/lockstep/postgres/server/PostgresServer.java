@@ -1,8 +1,11 @@
 package dev.lockstep.postgres.server;
 
+import dev.lockstep.core.SqlState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +32,8 @@ public final class PostgresServer implements AutoCloseable {
   private final ServerDirectory directory;
   private final Postmaster postmaster;
   private final int port;
-  private final Function<PostgresRole, String> passwords;
+  private final RolePasswords passwords;
+  private volatile Map<String, String> tlsProperties = Map.of();
 
   /** Creates {@code directory} if it is missing. Starts nothing. */
   public PostgresServer(
@@ -42,7 +46,7 @@ public final class PostgresServer implements AutoCloseable {
     this.postmaster = new Postmaster(this.directory);
     this.configuration = new ServerConfiguration(this.directory, port);
     this.port = port;
-    this.passwords = passwords;
+    this.passwords = new RolePasswords(passwords);
   }
 
   public Path getDataDirectory() {
@@ -55,9 +59,47 @@ public final class PostgresServer implements AutoCloseable {
     return (Files.exists(data) ? data : data.resolveSibling(".")).toFile().getUsableSpace();
   }
 
+  /** Returns a loopback login that follows later rotations of its password. */
   public PostgresLogin getLogin(PostgresRole role) {
     return new PostgresLogin(
-        ServerConfiguration.LOOPBACK, port, DATABASE, role.getRoleName(), passwords.apply(role));
+        ServerConfiguration.LOOPBACK,
+        port,
+        DATABASE,
+        role.getRoleName(),
+        () -> passwords.getEffectivePassword(role),
+        Map.of("sslmode", "disable"),
+        "");
+  }
+
+  /**
+   * Connects as the superuser. If the data is older or newer than this node's passwords, the node's
+   * certificate replaces the password.
+   */
+  public Connection openAdminConnection(Map<String, String> driverProperties) throws SQLException {
+    PostgresLogin login = getLogin(PostgresRole.ADMIN);
+    try {
+      return login.openConnection(driverProperties);
+    } catch (SQLException failure) {
+      if (tlsProperties.isEmpty() || !SqlState.INVALID_PASSWORD.equals(failure.getSQLState())) {
+        throw failure;
+      }
+      Map<String, String> properties = new HashMap<>(driverProperties);
+      properties.putAll(tlsProperties);
+      // The certificate names the node's host, not the loopback address.
+      properties.put("sslmode", "verify-ca");
+      properties.put("localSocketAddress", ServerConfiguration.CERTIFICATE_LOGIN_ADDRESS);
+      return login.openConnection(properties);
+    }
+  }
+
+  /** Gives the roles of a primary this node's current passwords. Thread-safe. */
+  public void assignPasswords(Connection admin) throws SQLException {
+    passwords.assignPasswords(admin);
+  }
+
+  /** Makes later replication connections use this node's current password. Thread-safe. */
+  public void storeReplicationPassword() throws IOException {
+    configuration.writePasswordFile(passwords.getConfiguredPassword(PostgresRole.REPLICATION));
   }
 
   /** Returns whether a data directory exists that is not in the middle of a rewind. */
@@ -84,10 +126,14 @@ public final class PostgresServer implements AutoCloseable {
     return ControlFile.readControlFile(directory).systemIdentifier();
   }
 
-  /** Enables TLS and replication from the next start. The arguments are PEM files. */
+  /**
+   * Enables TLS and replication from the next start. The arguments are PEM files, and {@code
+   * certificate} is named {@code COMMON_NAME.crt}.
+   */
   public void installCredentials(Path authority, Path certificate, Path key) throws IOException {
-    configuration.installCredentials(
-        authority, certificate, key, passwords.apply(PostgresRole.REPLICATION));
+    configuration.installCredentials(authority, certificate, key);
+    tlsProperties = PostgresLogin.buildMutualTlsProperties(authority, certificate, key);
+    storeReplicationPassword();
   }
 
   /** Returns the title of the recovery process, which names its current WAL segment, or "". */
@@ -115,7 +161,7 @@ public final class PostgresServer implements AutoCloseable {
             "--wal-segsize=" + walSegmentMegabytes),
         "");
     runSingleUser("template1", "ALTER DATABASE postgres RENAME TO " + DATABASE + "\n");
-    runSingleUser(DATABASE, BootstrapScript.buildScript(passwords));
+    runSingleUser(DATABASE, BootstrapScript.buildScript(passwords::getConfiguredPassword));
     directory.renamePath(STAGING, DATA);
   }
 
@@ -137,6 +183,7 @@ public final class PostgresServer implements AutoCloseable {
       Map<String, String> settings, @Nullable ReplicationSource source, long timeline)
       throws IOException {
     postmaster.stopImmediately();
+    passwords.clearAssignedPasswords();
     getWalDirectory().removeTimelinesAfter(timeline);
     // Slots from a term as primary would retain WAL forever.
     directory.deleteChildren(DATA + "/pg_replslot");

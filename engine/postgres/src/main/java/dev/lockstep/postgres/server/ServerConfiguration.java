@@ -13,6 +13,10 @@ final class ServerConfiguration {
   static final String SETTINGS_FILE = "postgresql.conf";
   static final String LOOPBACK = "127.0.0.1";
 
+  /** The client address from which the node's own certificate logs in as the superuser. */
+  static final String CERTIFICATE_LOGIN_ADDRESS = "127.0.0.254";
+
+  private static final String USER_MAP_FILE = "pg_ident.conf";
   private static final String ACCESS_RULES_FILE = "pg_hba.conf";
   private static final String AUTHORITY_FILE = "authority.pem";
   private static final String CERTIFICATE_FILE = "certificate.pem";
@@ -22,8 +26,10 @@ final class ServerConfiguration {
       """
       host lockstep lockstep_admin,lockstep_agent,lockstep_app,lockstep_procedure,operator,application,reader 127.0.0.1/32 scram-sha-256
       hostssl lockstep,replication lockstep_replication all scram-sha-256 clientcert=verify-ca
-      hostssl lockstep lockstep_agent all scram-sha-256
-      """;
+      hostssl lockstep lockstep_agent all scram-sha-256 clientcert=verify-ca
+      hostssl lockstep lockstep_admin %s/32 cert map=own_node
+      """
+          .formatted(CERTIFICATE_LOGIN_ADDRESS);
 
   private final ServerDirectory directory;
   private final int port;
@@ -35,14 +41,19 @@ final class ServerConfiguration {
   }
 
   /** Copies the files, because PostgreSQL may run as a user that cannot read the originals. */
-  void installCredentials(Path authority, Path certificate, Path key, String replicationPassword)
-      throws IOException {
+  void installCredentials(Path authority, Path certificate, Path key) throws IOException {
     directory.writeFile(AUTHORITY_FILE, Files.readString(authority));
     directory.writeFile(CERTIFICATE_FILE, Files.readString(certificate));
     directory.writeFile(KEY_FILE, Files.readString(key));
+    String nodeName = certificate.toFile().getName().replaceFirst("\\.crt$", "");
+    directory.writeFile(USER_MAP_FILE, "own_node \"" + nodeName + "\" lockstep_admin\n");
+    tlsEnabled = true;
+  }
+
+  /** Takes effect for the next replication connection. Thread-safe. */
+  synchronized void writePasswordFile(String replicationPassword) throws IOException {
     String escapedPassword = replicationPassword.replace("\\", "\\\\").replace(":", "\\:");
     directory.writeFile(PASSWORD_FILE, "*:*:*:*:" + escapedPassword + "\n");
-    tlsEnabled = true;
   }
 
   void writeSettings(Map<String, String> overrides, @Nullable ReplicationSource source)
@@ -58,6 +69,7 @@ final class ServerConfiguration {
     settings.put("max_prepared_transactions", "100");
     settings.put("max_locks_per_transaction", "512");
     if (tlsEnabled) {
+      settings.put("ident_file", directory.resolveProgramPath(USER_MAP_FILE));
       settings.put("ssl", "on");
       settings.put("ssl_min_protocol_version", "TLSv1.3");
       settings.put("ssl_ca_file", directory.resolveProgramPath(AUTHORITY_FILE));

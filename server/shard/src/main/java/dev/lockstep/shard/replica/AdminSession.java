@@ -2,7 +2,6 @@ package dev.lockstep.shard.replica;
 
 import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.postgres.server.PostgresRole;
 import dev.lockstep.postgres.server.PostgresServer;
 import java.sql.Connection;
@@ -22,14 +21,14 @@ final class AdminSession implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AdminSession.class);
   private static final int MAX_QUERY_ATTEMPTS = 100;
 
-  private final PostgresLogin login;
+  private final PostgresServer server;
   private final Duration timeout;
   private @Nullable Connection connection;
   private volatile @Nullable Long unansweredSinceNanos;
 
   /** Creates a session whose socket reads fail after {@code timeout}, or never if it is zero. */
   AdminSession(PostgresServer server, Duration timeout) {
-    this.login = server.getLogin(PostgresRole.ADMIN);
+    this.server = server;
     this.timeout = timeout;
   }
 
@@ -55,6 +54,14 @@ final class AdminSession implements AutoCloseable {
         });
   }
 
+  void assignPasswords() throws SQLException {
+    callWithConnection(
+        open -> {
+          server.assignPasswords(open);
+          return true;
+        });
+  }
+
   <T> T callWithConnection(Jdbc.TransactionBody<T> body) throws SQLException {
     if (unansweredSinceNanos == null) {
       unansweredSinceNanos = System.nanoTime();
@@ -63,7 +70,7 @@ final class AdminSession implements AutoCloseable {
       if (connection == null) {
         // Clients can create objects in schema public, so a superuser must not search it.
         connection =
-            login.openConnection(
+            server.openAdminConnection(
                 Map.of(
                     "socketTimeout",
                     Long.toString(timeout.toSeconds()),
@@ -100,7 +107,7 @@ final class AdminSession implements AutoCloseable {
         connection.close();
       }
     } catch (SQLException failure) {
-      LOG.debug("cannot close the connection of {}", login, failure);
+      LOG.debug("cannot close the connection of {}", server.getLogin(PostgresRole.ADMIN), failure);
     }
     connection = null;
   }

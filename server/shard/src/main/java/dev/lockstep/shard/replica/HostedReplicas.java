@@ -70,6 +70,20 @@ public final class HostedReplicas implements AutoCloseable {
         .register(
             ReplicaMethods.EXPORT_OFFLINE,
             request -> hosted.getReplica(request.shardId()).exportOffline());
+    context
+        .rpcServer()
+        .register(
+            Passwords.UPDATE_POSTGRES,
+            update -> {
+              boolean changed =
+                  context
+                      .credentials()
+                      .updatePasswords(stored -> stored.withPostgresPasswords(update));
+              for (ShardReplica replica : replicas.values()) {
+                replica.applyPasswords();
+              }
+              return changed;
+            });
     return hosted;
   }
 
@@ -102,7 +116,6 @@ public final class HostedReplicas implements AutoCloseable {
 
   private static PostgresServer createServer(NodeContext context, int shardId) throws IOException {
     Credentials credentials = context.credentials();
-    Passwords passwords = credentials.getPasswords();
     PostgresServer server =
         new PostgresServer(
             PostgresInstallation.findInstallation(),
@@ -110,10 +123,10 @@ public final class HostedReplicas implements AutoCloseable {
             context.node().getPostgresPort(shardId),
             role ->
                 switch (role) {
-                  case ADMIN -> passwords.postgresSuperuser();
-                  case AGENT -> passwords.postgresAgent();
-                  case APPLICATION -> passwords.postgresApplication();
-                  case REPLICATION -> passwords.postgresReplication();
+                  case ADMIN -> credentials.getPasswords().postgresSuperuser();
+                  case AGENT -> credentials.getPasswords().postgresAgent();
+                  case APPLICATION -> credentials.getPasswords().postgresApplication();
+                  case REPLICATION -> credentials.getPasswords().postgresReplication();
                 });
     server.installCredentials(
         credentials.getCaCertificateFile(),

@@ -79,6 +79,7 @@ final class PrimaryRole extends ReplicaRole {
         PrivilegeMigration migration = new PrivilegeMigration(server, placement.shardId())) {
       startServer();
       environment.fingerprint().storeFingerprint();
+      session.assignPasswords();
       standbys = new StandbyRegistry(environment, placement, session);
       ReplicationMonitor replication = new ReplicationMonitor(environment, placement);
       monitor = replication;

@@ -8,6 +8,7 @@ import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.rpc.RequestDeclinedException;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -26,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class ShardReplica implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
   private static final long REFRESH_MILLIS = 3_000;
+  private static final Duration PASSWORD_TIMEOUT = Duration.ofSeconds(10);
   private static final long RETRY_MILLIS = 200;
 
   private final ReplicaEnvironment environment;
@@ -75,6 +77,16 @@ public final class ShardReplica implements AutoCloseable {
         ? current.getStatus()
         : environment.createStatus(
             0, ReplicaState.STARTING, null, false, 0, 0, "waiting for the metadata");
+  }
+
+  /** Applies the node's current PostgreSQL passwords. A later primary assigns them by itself. */
+  void applyPasswords() throws IOException, SQLException {
+    environment.server().storeReplicationPassword();
+    if (role instanceof PrimaryRole) {
+      try (AdminSession session = new AdminSession(environment.server(), PASSWORD_TIMEOUT)) {
+        session.assignPasswords();
+      }
+    }
   }
 
   /** Answers a standby, if this replica is the running primary of the requested term. */

@@ -5,20 +5,25 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.client.MetadataMethods;
 import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.rpc.Credentials;
 import dev.lockstep.rpc.NodeHealth;
+import dev.lockstep.rpc.Passwords;
 import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcException;
+import dev.lockstep.shard.replica.PeerLogins;
 import dev.lockstep.testkit.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -91,7 +96,7 @@ class CredentialsTest {
 
   @Test
   void rotatesTheOperatorCertificateAndEachPassword() throws Exception {
-    try (TestCluster cluster = TestCluster.startMinimal(1);
+    try (TestCluster cluster = new TestCluster(ClusterLayout.ofLocalNodes(3, 3, 1, 1, 1));
         var session = cluster.connectToGateway()) {
       ClusterConnection original = cluster.getConnection();
       for (ClientLogin login : ClientLogin.values()) {
@@ -113,7 +118,40 @@ class CredentialsTest {
       assertThat(cluster.runCli("cluster", "rotate-password", "reader", "--resend").exitCode())
           .isZero();
       assertStoredPasswordsAreValid(original.directory());
+      assertPostgresPasswordsRotate(cluster);
     }
+  }
+
+  private static void assertPostgresPasswordsRotate(TestCluster cluster) throws Exception {
+    ClusterConnection original = cluster.getConnection();
+    assertThat(cluster.runCli("cluster", "rotate-password", "postgres").exitCode()).isZero();
+    assertStoredPasswordsAreValid(original.directory());
+    try (ClusterConnection rotated = ClusterConnection.open(original.directory());
+        var operator = rotated.getOperatorEndpoints().getFirst().openConnection()) {
+      GatewayFixture.assertSqlState(
+          "28P01",
+          () ->
+              rotated
+                  .getPrimaryEndpoint(0)
+                  .openConnection(
+                      Map.of("password", original.credentials().getPasswords().postgresAgent())));
+      // This opens the first connection of a pool.
+      Jdbc.execute(operator, "DO 'BEGIN COMMIT; END'");
+      Jdbc.execute(operator, GatewayFixture.getTableDdl("items"));
+    }
+
+    assertThat(cluster.runCli("cluster", "kill", "shard-0", "shard-1", "shard-2").exitCode())
+        .isZero();
+    assertThat(cluster.runCli("cluster", "rotate-password", "postgres").stderr())
+        .contains("[shard-0, shard-1, shard-2] are down");
+    // Every disk is now older than the passwords, as after a crash during a rotation.
+    Passwords newer = new Passwords(1, "", "", "admin", "replication", "agent", "client", null);
+    original.credentials().updatePasswords(stored -> stored.withPostgresPasswords(newer));
+    assertThat(cluster.runCli("cluster", "start", "shard-0", "shard-1", "shard-2").exitCode())
+        .isZero();
+    assertThat(cluster.runCli("cluster", "wait").exitCode()).isZero();
+    assertThat(cluster.runCli("verify").exitCode()).isZero();
+    assertStoredPasswordsAreValid(original.directory());
   }
 
   private static void assertStoredPasswordsAreValid(Path directory) throws Exception {
@@ -125,5 +163,22 @@ class CredentialsTest {
         }
       }
     }
+  }
+
+  @Test
+  void remoteAgentLoginRequiresACertificate() throws Exception {
+    SqlEndpoint agent = GATEWAY.getCluster().getConnection().getPrimaryEndpoint(0);
+    agent.openConnection(Map.of("localSocketAddress", "127.0.0.2")).close();
+    new PeerLogins(new Credentials(getClusterFile(), "shard-1"))
+        .getAgentLogin(agent.host(), agent.port())
+        .openConnection(Map.of("localSocketAddress", "127.0.0.2"))
+        .close();
+    GatewayFixture.assertSqlState(
+        "28000",
+        () ->
+            agent
+                .openConnection(
+                    Map.of("localSocketAddress", "127.0.0.2", "sslcert", "", "sslkey", ""))
+                .close());
   }
 }
