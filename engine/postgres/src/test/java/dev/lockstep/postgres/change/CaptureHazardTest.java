@@ -74,6 +74,69 @@ class CaptureHazardTest {
     table.swapAndCompare(change);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {DDL, "ALTER TABLE t ALTER id TYPE numeric"})
+  void mirrorKeepsTheWriteOfANestedStatement(String ddl) throws Exception {
+    ChangeExecution change = table.buildChange(ddl);
+    change.prepare(NO_HOOK);
+    int id = 0;
+    for (String outerWrite :
+        List.of(
+            "UPDATE t SET n = 1 WHERE id = %d",
+            "UPDATE t SET id = -id WHERE id = %d",
+            "UPDATE t SET day = (day + 1) %% 3 WHERE id = %d",
+            "INSERT INTO t VALUES (0, -%d)")) {
+      for (String nestedWrite :
+          List.of(
+              "UPDATE t SET n = 2 WHERE id = $1",
+              "UPDATE t SET id = id + 100000 WHERE id = $1",
+              "DELETE FROM t WHERE id = $1",
+              "SELECT FROM t WHERE id = $1 FOR UPDATE")) {
+        table.executeOnBoth(buildNestedWrite(outerWrite.formatted(++id), nestedWrite));
+      }
+    }
+    table.swapAndCompare(change);
+  }
+
+  @Test
+  void nestedStatementCannotOverwriteARowWithTheSameNewKey() throws Exception {
+    ChangeExecution change = table.buildChange("ALTER TABLE t ALTER id TYPE int USING abs(id)");
+    change.prepare(NO_HOOK);
+    String write =
+        buildNestedWrite("INSERT INTO t VALUES (0, -3)", "UPDATE t SET n = 2 WHERE id = $1");
+    assertThatThrownBy(() -> table.executeOnBoth(write))
+        .hasFieldOrPropertyWithValue("SQLState", "55006");
+    table.swapAndCompare(change);
+  }
+
+  /** Runs {@code nestedWrite} for each id that {@code outerWrite} writes, before its triggers. */
+  private static String buildNestedWrite(String outerWrite, String nestedWrite) {
+    return """
+    CREATE OR REPLACE FUNCTION pg_temp.run_write(id int) RETURNS void LANGUAGE plpgsql
+      AS 'BEGIN EXECUTE ''%s'' USING id; END';
+    WITH written AS (%s RETURNING id) SELECT pg_temp.run_write(id) FROM written
+    """
+        .formatted(nestedWrite, outerWrite);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE p0 DISABLE TRIGGER USER; DELETE FROM p0; ALTER TABLE p0 ENABLE TRIGGER USER",
+        "ALTER TABLE p0 DISABLE TRIGGER %1$s; DELETE FROM p0; ALTER TABLE p0 ENABLE ALWAYS TRIGGER"
+            + " %1$s",
+        "DROP TRIGGER %s ON p0; DELETE FROM p0"
+      })
+  void modifiedCaptureTriggerFailsTheChange(String script) throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    table.executeIn(
+        table.getLiveNamespace(), script.formatted(table.getLayout().getTemporaryName("rows")));
+    table.executeIn(table.getControlNamespace(), "DELETE FROM p0");
+    assertThatThrownBy(() -> change.prepare(NO_HOOK)).isInstanceOf(SQLException.class);
+    assertThat(change.getProgress().failure().message()).contains("outside Lockstep", "p0");
+    table.abortAndCompare(change);
+  }
+
   @Test
   void keyWithoutAHashFunctionIsReplayedInParallel() throws Exception {
     table.executeOnBoth("ALTER TABLE t ALTER id TYPE money");

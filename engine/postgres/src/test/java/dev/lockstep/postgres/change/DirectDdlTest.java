@@ -213,6 +213,8 @@ class DirectDdlTest {
       strings = {
         "ALTER TABLE t ADD note text; UPDATE t SET note = id",
         "ALTER TABLE t ALTER v TYPE text USING v || 'x'",
+        "ALTER TABLE p0 DISABLE TRIGGER USER; UPDATE t SET n = 1; ALTER TABLE p0 ENABLE TRIGGER"
+            + " USER",
         CREATE_PARTITION + "; ALTER TABLE t RENAME v TO w"
       })
   void preservesDirectDdlAfterTheVote(String directDdl) throws Exception {

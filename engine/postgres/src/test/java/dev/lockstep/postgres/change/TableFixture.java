@@ -16,6 +16,7 @@ import dev.lockstep.postgres.change.engine.ChangeEngine;
 import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.postgres.server.TemporaryPostgres;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -44,7 +45,7 @@ public final class TableFixture implements AutoCloseable {
   private final long tableId = NEXT_TABLE_ID.getAndIncrement();
   private final String tableName;
   private final @Nullable String adoptedNamespace;
-  private final Connection connection;
+  private Connection connection;
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
   private long version = 1;
   private Strategy strategy = Strategy.COPY;
@@ -151,6 +152,12 @@ public final class TableFixture implements AutoCloseable {
 
   public ChangeEngine getEngine() {
     return engine;
+  }
+
+  /** Crashes the server, which loses its unwritten WAL, and reconnects after the recovery. */
+  void crashServer() throws IOException, SQLException {
+    postgres.crashAndRestart();
+    connection = registerResource(environment.openConnection());
   }
 
   public int getServerVersion() throws SQLException {

@@ -24,7 +24,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UnloggedInsertTest {
   @RegisterExtension
   static final TemporaryPostgres POSTGRES =
-      new TemporaryPostgres(Map.of("max_prepared_transactions", "1", "autovacuum", "off"));
+      new TemporaryPostgres(
+          Map.of(
+              "max_prepared_transactions",
+              "1",
+              "autovacuum",
+              "off",
+              "wal_writer_delay",
+              "10s",
+              "wal_writer_flush_after",
+              "1GB"));
 
   private static final String DDL =
       "ALTER TABLE t ALTER id TYPE bigint, ALTER v TYPE int USING v::int; CREATE UNIQUE INDEX ON t"
@@ -86,6 +95,49 @@ class UnloggedInsertTest {
       Jdbc.execute(writer, ending);
     }
     table.commitAndCompare(change);
+  }
+
+  @Test
+  void batchThatACrashLosesIsCopiedAgain() throws Exception {
+    table.abortAndCompare(change);
+    table.executeIn(
+        "public",
+        """
+        CREATE FUNCTION wait_for_lock(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE
+        AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(n); RETURN n; END'
+        """);
+    change = table.buildChange("ALTER TABLE t ALTER n TYPE int USING wait_for_lock(n)");
+    stopWithOpenTail();
+    table.executeOnBoth("INSERT INTO t SELECT 0, -i, i, 1 FROM generate_series(1, 4000) i");
+    Connection batchBlocker = table.openTransaction("SELECT pg_advisory_xact_lock(1)");
+    change = table.reopenChange();
+    change.startBuild();
+    waitUntilBlocked("advisory");
+    // The crash interrupts the poll between two rounds, and loses only the batch.
+    Connection pollBlocker = table.openSession(POSTGRES.getAdminLogin());
+    Jdbc.execute(pollBlocker, "CHECKPOINT");
+    Jdbc.execute(
+        pollBlocker, "BEGIN; LOCK " + table.getLayout().qualifyWork("log_" + partitionOid));
+    batchBlocker.close();
+    waitUntilBlocked("relation");
+    table.crashServer();
+    waitUntil(() -> readWatermark() == null);
+    table.commitAndCompare(change);
+  }
+
+  @Test
+  void mirrorKeepsGeneratedValuesOfAPartitionCreatedAfterDropColumn() throws Exception {
+    table.abortAndCompare(change);
+    table.executeOnBoth(
+        """
+        ALTER TABLE t DROP n, ADD total int GENERATED ALWAYS AS (id * 2) STORED;
+        DROP TABLE p0; CREATE TABLE p0 PARTITION OF t FOR VALUES FROM (0) TO (1)
+        """);
+    change = table.buildChange("ALTER TABLE t ALTER total DROP EXPRESSION");
+    table.executeOnBoth(buildInsert(1_000));
+    table.prepareChange(change);
+    table.executeOnBoth(buildInsert(10));
+    table.swapAndCompare(change);
   }
 
   @Test
@@ -214,7 +266,7 @@ class UnloggedInsertTest {
   }
 
   @Test
-  void abortEndsTheMirrorOfStatements() throws Exception {
+  void abortEndsTheMirrorOfABusyPartition() throws Exception {
     prepareBusyPartition();
     change.abort(NO_HOOK);
     table.executeOnBoth("INSERT INTO t VALUES (0, -1, 'valid in the old schema')");
@@ -224,7 +276,7 @@ class UnloggedInsertTest {
   private void prepareBusyPartition() throws Exception {
     table.executeOnBoth(buildInsert(1_000));
     table.prepareChange(change);
-    assertThat(readWatermark()).isEqualTo("0");
+    assertThat(readWatermark()).isNull();
   }
 
   private void stopWithOpenTail() throws Exception {
@@ -238,6 +290,14 @@ class UnloggedInsertTest {
     change.close();
     // These rows fill the last block below the watermark.
     table.executeOnBoth(buildInsert(300));
+  }
+
+  private void waitUntilBlocked(String lockType) {
+    waitUntil(
+        () ->
+            table
+                .queryValues("SELECT locktype FROM pg_locks WHERE NOT granted")
+                .contains(lockType));
   }
 
   private String buildInsert(int rowCount) {

@@ -11,6 +11,7 @@ import dev.lockstep.postgres.change.VerbatimSql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Builds the triggers that follow client writes to a live partition.
@@ -59,6 +60,21 @@ record CaptureTriggers(ColumnLineage lineage) {
         AND pg_catalog.current_setting('track_counts') OPERATOR(pg_catalog.=) 'on')
       """;
 
+  /**
+   * Any DDL on a trigger replaces its catalog row, so an unmodified one has the xmin of the log's
+   * row type. A capture of format version 1 has neither a watermark nor a trigger for inserts.
+   */
+  private static final String QUERY_MODIFIED_CAPTURES =
+      """
+      SELECT (SELECT relname FROM pg_class WHERE oid = inhrelid) FROM pg_inherits, LATERAL (
+        SELECT xmin, typnamespace FROM pg_type
+        WHERE typname = ('log_' || inhrelid)::name AND typnamespace = ?::regnamespace OFFSET 0) log
+      WHERE inhparent = ?::regclass
+        AND (SELECT count(*) FROM pg_trigger WHERE tgrelid = inhrelid AND xmin = log.xmin AND tgname = ANY (?::name[]))
+          < (SELECT 2 + count(*) FROM pg_class
+             WHERE relname = ('watermark_' || inhrelid)::name AND relnamespace = typnamespace)
+      """;
+
   static final String EMPTY_BODY = "BEGIN RETURN NULL; END";
 
   static final String REFUSE_TRUNCATE =
@@ -87,7 +103,8 @@ record CaptureTriggers(ColumnLineage lineage) {
   }
 
   /**
-   * Returns the statements that start the capture. They fire under any session_replication_role.
+   * Returns the statements that start the capture, which must run in the same subtransaction as
+   * {@link #createLog}. The triggers fire under any session_replication_role.
    */
   static List<String> buildTriggerStatements(PartitionTables partition) {
     String rowTrigger = quoteIdentifier(partition.layout().getTemporaryName("rows"));
@@ -105,6 +122,23 @@ record CaptureTriggers(ColumnLineage lineage) {
             .formatted(truncateTrigger, table, function),
         "ALTER TABLE %s ENABLE ALWAYS TRIGGER %s, ENABLE ALWAYS TRIGGER %s, ENABLE ALWAYS TRIGGER %s"
             .formatted(table, insertTrigger, rowTrigger, truncateTrigger));
+  }
+
+  /**
+   * Returns the names of the live partitions whose triggers were dropped, disabled or otherwise
+   * altered at any time, so that writes can have bypassed the capture.
+   */
+  static List<String> findModifiedCaptures(Connection connection, TableLayout layout)
+      throws SQLException {
+    return Jdbc.queryList(
+        connection,
+        QUERY_MODIFIED_CAPTURES,
+        row -> row.getString(1),
+        quoteIdentifier(layout.workNamespace()),
+        layout.getLiveTable(),
+        Stream.of("rows", "inserts", "truncate")
+            .map(layout::getTemporaryName)
+            .toArray(String[]::new));
   }
 
   /** Makes the triggers of {@code partition} write to {@code logSegment}. */

@@ -32,7 +32,7 @@ final class EmptyPartitions {
         context
             .connections()
             .runInTransaction(
-                Durability.ASYNCHRONOUS, connection -> captureBatch(connection, context, batch));
+                Durability.LOCAL, connection -> captureBatch(connection, context, batch));
       } catch (SQLException failure) {
         // After a transient failure the partitions are still PENDING and are built one by one.
         if (!SqlFailures.isTransient(failure) || Thread.currentThread().isInterrupted()) {

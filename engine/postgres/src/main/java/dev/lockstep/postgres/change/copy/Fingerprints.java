@@ -48,6 +48,7 @@ final class Fingerprints {
         UNION ALL SELECT xmin::text FROM pg_attrdef WHERE adrelid = ANY (tables)
         UNION ALL SELECT xmin::text FROM pg_constraint WHERE conrelid = ANY (tables)
         UNION ALL SELECT xmin::text FROM pg_index WHERE indrelid = ANY (tables)
+        UNION ALL SELECT xmin::text FROM pg_trigger WHERE tgrelid = ANY (tables)
         UNION ALL SELECT xmin::text FROM pg_inherits WHERE inhrelid = ANY (objects)
         UNION ALL SELECT xmin::text FROM pg_description WHERE objoid = ANY (objects)
         UNION ALL SELECT xmin::text FROM pg_sequence WHERE seqrelid = ANY (objects)) catalog(version)

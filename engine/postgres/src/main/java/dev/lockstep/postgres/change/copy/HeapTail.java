@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
@@ -45,13 +46,18 @@ final class HeapTail {
   private static final Duration WRITER_POLL_INTERVAL = Duration.ofMillis(4);
   private static final int WRITER_POLL_COUNT = 5;
 
+  /** After a crash an id can be unassigned, which pg_xact_status rejects. */
+  private static final String QUERY_STATUSES =
+      """
+      SELECT id, CASE WHEN id::text::xid8 >= pg_snapshot_xmax(pg_current_snapshot()) THEN 'in progress'
+        ELSE coalesce(pg_xact_status(id::text::xid8), 'committed') END
+      FROM unnest(?::bigint[]) id
+      """;
+
   private final BuildContext context;
   private final TailCopier copier;
   private final Watermark watermark;
   private ReplayFence fence;
-
-  /** The blocks before it are copied. It can be ahead of the stored start. */
-  private long startBlock;
 
   /** Only {@code openWriters} can still add unlogged rows before this block. */
   private long endBlock;
@@ -72,12 +78,15 @@ final class HeapTail {
     this.copier = copier;
     this.watermark = new Watermark(fence.partition());
     this.fence = fence;
-    this.startBlock = Optional.ofNullable(fence.startBlock()).orElse(0L);
-    this.endBlock = startBlock;
+    this.endBlock = getStartBlock();
   }
 
   ReplayFence getFence() {
     return fence;
+  }
+
+  private long getStartBlock() {
+    return Objects.requireNonNullElse(fence.startBlock(), 0L);
   }
 
   /** Returns whether the partition can have unlogged rows. */
@@ -100,14 +109,13 @@ final class HeapTail {
     }
     if (isActive()) {
       closed = false;
-      runInTransaction(connection -> raiseWatermark(connection, startBlock));
+      runInTransaction(connection -> raiseWatermark(connection, getStartBlock()));
     }
   }
 
   /** Extends the tail to the whole heap. Returns false if the partition has no tail. */
   boolean rewindTail() throws SQLException, InterruptedException {
     if (isActive()) {
-      startBlock = 0;
       needsCopy = true;
       runInTransaction(connection -> fence = fence.storeStartBlock(connection, 0L));
     }
@@ -116,7 +124,7 @@ final class HeapTail {
 
   /** Returns the first block that can have a committed row which is neither copied nor logged. */
   long getFirstUncopiedBlock() {
-    return !isActive() || (closed && !needsCopy) ? MAX_BLOCK : startBlock;
+    return !isActive() || (closed && !needsCopy) ? MAX_BLOCK : getStartBlock();
   }
 
   /** Starts a round, and returns the weight of the uncopied rows. */
@@ -127,9 +135,6 @@ final class HeapTail {
     runInTransaction(
         connection -> {
           pollWriters(connection);
-          if (startBlock < endBlock) {
-            fence = fence.storeStartBlock(connection, startBlock);
-          }
           sample = copier.sampleBlocks(connection, getUncopiedRange());
           if (closed) {
             return;
@@ -139,14 +144,16 @@ final class HeapTail {
                   MAX_MARGIN_BLOCK_COUNT, ReplayStatements.BATCH_WEIGHT / sample.weightPerBlock());
           if (openWriters.isEmpty() && sample.endBlock() - margin > endBlock) {
             // The blocks below the current watermark are copied first.
-            if (startBlock == endBlock) {
+            if (getStartBlock() == endBlock) {
               raiseWatermark(connection, sample.endBlock() - margin);
             }
           } else if (System.nanoTime() - lastProgressNanos > PROGRESS_TIMEOUT.toNanos()) {
             closeTail(connection);
           }
         });
-    return closed && !needsCopy ? 0 : (sample.endBlock() - startBlock) * sample.weightPerBlock();
+    return closed && !needsCopy
+        ? 0
+        : (sample.endBlock() - getStartBlock()) * sample.weightPerBlock();
   }
 
   /**
@@ -158,30 +165,42 @@ final class HeapTail {
       return 0;
     }
     awaitWriters();
-    long weight = 0;
-    if (closed ? needsCopy : openWriters.isEmpty()) {
-      // A range with open writers starts from its first block each time, so it is not divided.
-      long deadlineNanos = System.nanoTime() + MAX_COPY_TIME.toNanos();
-      long copiedEnd =
-          copier.copyInBatches(
-              fence,
-              new BlockRange(startBlock, endBlock),
-              sample,
-              workerLimit,
-              pacer,
-              () ->
-                  shouldYield.getAsBoolean()
-                      || (openWriters.isEmpty() && System.nanoTime() - deadlineNanos > 0));
-      weight = (copiedEnd - startBlock) * sample.weightPerBlock();
-      needsCopy = copiedEnd < endBlock;
-      if (openWriters.isEmpty()) {
-        startBlock = copiedEnd;
-      }
-    }
+    long weight =
+        (closed ? needsCopy : openWriters.isEmpty() && getStartBlock() < endBlock)
+            ? context
+                .connections()
+                .callWithConnection(
+                    leader -> copyAndStoreStart(leader, workerLimit, pacer, shouldYield))
+            : 0;
     if (closed && !needsCopy && openWriters.isEmpty()) {
       runInTransaction(connection -> fence = fence.storeStartBlock(connection, null));
     }
     return weight;
+  }
+
+  /**
+   * The batches commit asynchronously. A crash that loses one either breaks {@code leader}, which
+   * connected before them, or also loses the version of the fence that it commits after them.
+   */
+  private long copyAndStoreStart(
+      Connection leader, int workerLimit, TailCopier.Pacer pacer, BooleanSupplier shouldYield)
+      throws SQLException, InterruptedException {
+    long startBlock = getStartBlock();
+    // A range with open writers starts from its first block each time, so it is not divided.
+    long deadlineNanos = System.nanoTime() + MAX_COPY_TIME.toNanos();
+    long copiedEnd =
+        copier.copyInBatches(
+            fence,
+            new BlockRange(startBlock, endBlock),
+            sample,
+            workerLimit,
+            pacer,
+            () ->
+                shouldYield.getAsBoolean()
+                    || (openWriters.isEmpty() && System.nanoTime() - deadlineNanos > 0));
+    needsCopy = copiedEnd < endBlock;
+    fence = fence.storeStartBlock(leader, openWriters.isEmpty() ? copiedEnd : startBlock);
+    return (copiedEnd - startBlock) * sample.weightPerBlock();
   }
 
   /**
@@ -211,7 +230,7 @@ final class HeapTail {
   }
 
   private BlockRange getUncopiedRange() {
-    return new BlockRange(startBlock, closed ? endBlock : MAX_BLOCK);
+    return new BlockRange(getStartBlock(), closed ? endBlock : MAX_BLOCK);
   }
 
   /** The insert trigger of a mirrored partition must fire for every row. */
@@ -219,13 +238,12 @@ final class HeapTail {
     Jdbc.execute(connection, "SET LOCAL lock_timeout = '1ms'");
     if (!context.checkpoints().lockMirroredFlag(connection, fence.partition())
         && watermark.hasSequence(connection)) {
-      startBlock = readBlockCount(connection);
-      fence = fence.storeStartBlock(connection, startBlock);
+      fence = fence.storeStartBlock(connection, readBlockCount(connection));
     }
   }
 
   private void raiseWatermark(Connection connection, long block) throws SQLException {
-    fence = fence.storeStartBlock(connection, startBlock);
+    fence = fence.storeStartBlock(connection, getStartBlock());
     watermark.setBlock(connection, block);
     openWriters = watermark.readOpenWriters(connection);
     endBlock = block;
@@ -237,10 +255,10 @@ final class HeapTail {
     if (!openWriters.isEmpty()) {
       reopenNanos = System.nanoTime() + REOPEN_DELAY.toNanos();
     }
-    fence = fence.storeStartBlock(connection, startBlock);
+    fence = fence.storeStartBlock(connection, getStartBlock());
     watermark.unsetBlock(connection);
     openWriters = watermark.readOpenWriters(connection);
-    endBlock = Math.max(startBlock, readBlockCount(connection));
+    endBlock = Math.max(getStartBlock(), readBlockCount(connection));
     closed = true;
     needsCopy = true;
   }
@@ -258,8 +276,7 @@ final class HeapTail {
       List<Map.Entry<Long, String>> statuses =
           Jdbc.queryList(
               connection,
-              "SELECT id, coalesce(pg_xact_status(id::text::xid8), 'committed') FROM"
-                  + " unnest(?::bigint[]) id",
+              QUERY_STATUSES,
               row -> Map.entry(row.getLong(1), row.getString(2)),
               (Object) openWriters.toArray(Long[]::new));
       needsCopy |= statuses.stream().anyMatch(status -> status.getValue().equals("committed"));

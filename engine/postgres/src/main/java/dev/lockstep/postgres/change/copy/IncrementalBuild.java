@@ -173,6 +173,8 @@ final class IncrementalBuild {
             connection, liveRows + limit, shadowRows + limit, context.mapping(), 1);
     verifiedRowCount += rowCount;
     if (rowCount < rangeRowCount) {
+      // The phase READY is cached, so no crash may lose it.
+      Jdbc.execute(connection, "SET LOCAL synchronous_commit = local");
       context
           .checkpoints()
           .advancePhase(connection, partition, PartitionPhase.CATCHING_UP, PartitionPhase.READY);

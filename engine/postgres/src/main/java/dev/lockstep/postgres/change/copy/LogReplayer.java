@@ -32,8 +32,6 @@ final class LogReplayer {
   /** A round with this many logged inserts opens the tail. */
   private static final long MIN_TAIL_INSERT_COUNT = 500;
 
-  private static final Duration INSERT_RATE_WINDOW = Duration.ofSeconds(10);
-
   /** The worker limit rises if consecutive slow rounds do not shrink the backlog in this time. */
   private static final Duration TREND_WINDOW = Duration.ofSeconds(6);
 
@@ -56,7 +54,6 @@ final class LogReplayer {
   private long windowStartWeight;
   private @Nullable HeapTail tail;
   private long replayedWeight;
-  private long manyInsertsExpiryNanos = System.nanoTime();
   private volatile Backlog backlog = Backlog.EMPTY;
   private volatile long tailWeight;
   private volatile Duration timePerWeight = INITIAL_TIME_PER_WEIGHT;
@@ -161,7 +158,6 @@ final class LogReplayer {
         replayedWeight += backlog.weight() + copiedWeight;
         segments.reclaimSpace(backlog.entryCount());
         if (backlog.insertCount() + copiedWeight >= MIN_TAIL_INSERT_COUNT) {
-          manyInsertsExpiryNanos = System.nanoTime() + INSERT_RATE_WINDOW.toNanos();
           current.openTail();
         }
       }
@@ -220,11 +216,6 @@ final class LogReplayer {
    */
   void removeTail(Connection connection) throws SQLException {
     requireNonNull(tail).removeTail(connection);
-  }
-
-  /** Returns whether a recent round replayed many inserts. */
-  boolean hasManyInserts() {
-    return System.nanoTime() - manyInsertsExpiryNanos < 0;
   }
 
   /** Returns a failure of {@link #replayAll} with the key of the row that caused it. */

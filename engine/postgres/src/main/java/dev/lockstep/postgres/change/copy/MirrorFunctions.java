@@ -16,37 +16,80 @@ import java.util.List;
  */
 @SuppressWarnings("InlineFormatString") // The SQL templates are too long to inline.
 record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
-  /** A writer whose snapshot predates Prepare may not see the shadow copy of a row that it sees. */
+  /**
+   * Triggers fire at the end of their statement. So if a nested statement overwrites a row version
+   * of the outer one, its trigger fires first, and the outer trigger must skip that version.
+   */
   private static final String MIRROR_BODY =
       """
       #variable_conflict use_column
       DECLARE
         lockstep_row_count bigint;
+        lockstep_is_current boolean := true;
       BEGIN
         %1$s
         IF TG_OP = 'TRUNCATE' THEN
-          %3$s
+          %2$s
         END IF;
-        %4$s
-        IF TG_OP = 'UPDATE' AND %5$s THEN
-          %6$s;
+        %3$s
+        IF TG_OP <> 'DELETE' THEN
+          IF NEW.xmax <> '0' THEN
+            EXECUTE format('SELECT count(*) > 0 FROM %%s WHERE ctid = $1', TG_RELID::regclass)
+              INTO lockstep_is_current USING NEW.ctid;
+          END IF;
+        END IF;
+        IF TG_OP = 'UPDATE' AND %4$s THEN
+          IF NOT lockstep_is_current THEN
+            RETURN NULL;
+          END IF;
+          %5$s;
           GET DIAGNOSTICS lockstep_row_count = ROW_COUNT;
           IF lockstep_row_count = 1 THEN
             RETURN NULL;
           END IF;
         END IF;
         IF TG_OP <> 'INSERT' THEN
-          %7$s;
+          %6$s;
           GET DIAGNOSTICS lockstep_row_count = ROW_COUNT;
           IF lockstep_row_count <> 1 THEN
-            %2$s
+            %7$s
           END IF;
         END IF;
-        IF TG_OP <> 'DELETE' THEN
-          %8$s;
+        IF NOT lockstep_is_current THEN
+          %8$s
+        ELSIF TG_OP <> 'DELETE' THEN
+          %9$s;
         END IF;
         RETURN NULL;
       END
+      """;
+
+  /**
+   * A writer whose snapshot predates the mirror may not see the shadow copy of a row that it sees.
+   * For any other writer, the row is missing because the trigger of its insert has not fired yet.
+   */
+  private static final String RECORD_MISSING_ROW =
+      """
+      IF lockstep_row_count > 1 OR NOT pg_visible_in_snapshot('%s', pg_current_snapshot()) THEN
+        %s
+      END IF;
+      PERFORM %s;
+      """;
+
+  /** If the nested trigger did not miss the row, it has modified another one with that locator. */
+  private static final String SKIP_INSERT =
+      """
+      IF %s < 0 THEN
+        RAISE EXCEPTION 'cannot modify a row of "%%" twice in one statement during a schema change', TG_TABLE_NAME
+          USING ERRCODE = '55006', DETAIL = 'Another row had the same key in the new schema.';
+      END IF;
+      """;
+
+  /** Adds to the transaction's number of missing rows minus skipped inserts, and returns it. */
+  private static final String ADD_TO_MISSING_COUNT =
+      """
+      set_config('lockstep.missing_row_count',
+        (concat(0, current_setting('lockstep.missing_row_count', true))::bigint + %d)::text, true)::bigint
       """;
 
   /**
@@ -84,7 +127,8 @@ record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
   }
 
   /** Direct DDL can give an adopted table a deferrable constraint at any time. */
-  boolean defersConstraints(Connection connection, PartitionTables partition) throws SQLException {
+  private boolean defersConstraints(Connection connection, PartitionTables partition)
+      throws SQLException {
     return layout.sharesNamespace()
         || Jdbc.queryOne(
             connection,
@@ -94,14 +138,14 @@ record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
   }
 
   /** Returns the clauses that make a function run as the agent, under the change's settings. */
-  String buildClauses() {
+  private String buildClauses() {
     return "SECURITY DEFINER SET enable_seqscan = off SET jit = off "
         + SessionSettings.buildFunctionClauses()
         + (layout.sharesNamespace() ? " SET search_path = " + NameBinder.SEARCH_PATH : "");
   }
 
   /** Returns a PL/pgSQL statement that raises 40001 after the swap. */
-  String buildRetirementCheck() {
+  private String buildRetirementCheck() {
     return "IF %s() THEN %s END IF;"
         .formatted(getRetiredFunction(layout), CaptureTriggers.RAISE_SERIALIZATION_FAILURE);
   }
@@ -112,12 +156,13 @@ record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
     String shadow = partition.getShadowTable();
     String locator = "(" + mapping.locator().applyTo("SELECT OLD.*") + ") locator";
     String keyMatch = mapping.buildLocatorMatch("shadow", "locator");
+    String transactionId =
+        Jdbc.queryOne(connection, "SELECT pg_current_xact_id()", row -> row.getString(1));
     return CaptureTriggers.buildFunction(
         partition.getTriggerFunction(),
         buildClauses(),
         MIRROR_BODY.formatted(
             buildRetirementCheck(),
-            CaptureTriggers.RAISE_SERIALIZATION_FAILURE,
             CaptureTriggers.REFUSE_TRUNCATE,
             defersConstraints(connection, partition)
                 ? DEFER_CONSTRAINTS.formatted(quoteLiteral(shadow))
@@ -129,6 +174,11 @@ record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
                 keyMatch,
                 CaptureTriggers.buildToastUnchangedCondition(connection, partition)),
             "DELETE FROM %s shadow USING %s WHERE %s".formatted(shadow, locator, keyMatch),
+            RECORD_MISSING_ROW.formatted(
+                transactionId,
+                CaptureTriggers.RAISE_SERIALIZATION_FAILURE,
+                ADD_TO_MISSING_COUNT.formatted(1)),
+            SKIP_INSERT.formatted(ADD_TO_MISSING_COUNT.formatted(-1)),
             mapping.buildInsert(shadow, "SELECT NEW.*")));
   }
 

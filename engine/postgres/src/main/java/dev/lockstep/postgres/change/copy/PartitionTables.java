@@ -47,7 +47,7 @@ record PartitionTables(TableLayout layout, long oid, String name) {
     return layout.qualifyWork("log_" + oid + "_alternate");
   }
 
-  /** Returns the function of the {@link StatementMirror}, which few partitions have. */
+  /** Returns a trigger function that only a change prepared by an earlier release can have. */
   String getStatementFunction() {
     return layout.qualifyWork(FUNCTION_PREFIX + oid + "_statement");
   }

@@ -45,9 +45,6 @@ final class PrepareStep {
   /** After this many consecutive lock timeouts, the vote takes over: it may end the blockers. */
   private static final int MAX_GROUP_FAILURE_COUNT = 8;
 
-  /** Each {@link StatementMirror} costs every insert into the table a trigger call. */
-  private static final int MAX_STATEMENT_MIRROR_COUNT = 2;
-
   /** The backlog cannot be replayed within the stall limit now. The build continues. */
   private static final class BacklogTooLargeException extends SQLException {
     private static final long serialVersionUID = 1;
@@ -91,10 +88,7 @@ final class PrepareStep {
                 recordVote(connection);
                 switchToMirroring(connection, remaining);
               },
-              connection -> {
-                replayRemainingEntries(connection, remaining);
-                mirrorStatements(connection, remaining);
-              });
+              connection -> replayRemainingEntries(connection, remaining));
       while (true) {
         try {
           context.locks().runTransaction(transaction, LockPolicy.terminateAfter(BLOCKER_GRACE));
@@ -262,19 +256,6 @@ final class PrepareStep {
           "its replay exceeded " + LOCKED_STATEMENT_TIMEOUT.toMillis() + " ms");
     }
     Jdbc.execute(connection, "SET LOCAL statement_timeout = 0");
-  }
-
-  private void mirrorStatements(Connection connection, List<LogReplayer> replayers)
-      throws SQLException {
-    MirrorFunctions functions =
-        new MirrorFunctions(context.layout(), context.getLineage(connection));
-    for (LogReplayer replayer :
-        replayers.reversed().stream()
-            .filter(LogReplayer::hasManyInserts)
-            .limit(MAX_STATEMENT_MIRROR_COUNT)
-            .toList()) {
-      new StatementMirror(functions, replayer.getTables()).startMirroring(connection);
-    }
   }
 
   private boolean isExpired() {

@@ -248,6 +248,8 @@ final class ShadowHierarchy {
   List<String> findModifiedTables(Connection connection) throws SQLException {
     SwapObstacles.checkNames(connection, layout);
     Map<String, String> expected = readStoredFingerprints(connection);
+    // A partition whose capture was interrupted matches no stored fingerprint.
+    CaptureTriggers.findModifiedCaptures(connection, layout).forEach(expected::remove);
     Map<String, String> actual = readLiveFingerprints(connection);
     List<String> modified =
         Stream.concat(expected.keySet().stream(), actual.keySet().stream())

@@ -116,7 +116,8 @@ record ShadowReconciler(
     DirectPartitionDdl.checkFollowed(connection, layout);
     HierarchyDefinition live = HierarchyDefinition.readHierarchy(connection, layout);
     Map<String, String> fingerprints = Fingerprints.readFingerprints(connection, live);
-    if (!Fingerprints.hasSameRows(hierarchy.readStoredFingerprints(connection), fingerprints)) {
+    if (!Fingerprints.hasSameRows(hierarchy.readStoredFingerprints(connection), fingerprints)
+        || !CaptureTriggers.findModifiedCaptures(connection, layout).isEmpty()) {
       return Optional.empty();
     }
     // Under the copy's own names, equal definitions deparse to equal text. No table is locked.

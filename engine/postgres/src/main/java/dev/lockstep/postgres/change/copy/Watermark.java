@@ -47,11 +47,6 @@ record Watermark(PartitionTables partition) {
         .formatted(buildValue());
   }
 
-  /** Returns a condition that the watermark is block 0, so that no insert fires the row trigger. */
-  String buildZeroCondition() {
-    return buildValue() + " = 0";
-  }
-
   /** Sets the watermark, even if the transaction rolls back. */
   void setBlock(Connection connection, long block) throws SQLException {
     Jdbc.queryOne(
@@ -64,12 +59,7 @@ record Watermark(PartitionTables partition) {
 
   /** Unsets the watermark, even if the transaction rolls back. */
   void unsetBlock(Connection connection) throws SQLException {
-    Jdbc.execute(connection, "SELECT " + buildUnsetCall());
-  }
-
-  /** Returns an expression with the effect of {@link #unsetBlock}. */
-  String buildUnsetCall() {
-    return "pg_catalog.setval(" + quoteLiteral(getSequence()) + ", 0, false)";
+    Jdbc.execute(connection, "SELECT setval(" + quoteLiteral(getSequence()) + ", 0, false)");
   }
 
   /**
