@@ -38,4 +38,9 @@ public final class Namespaces {
   public static String getWork(long tableId, long targetVersion) {
     return getLive(tableId) + "_w" + targetVersion;
   }
+
+  /** Returns the namespace in which a change builds the partitions that move to the shard. */
+  public static String getIncoming(long tableId, long targetVersion) {
+    return getLive(tableId) + "_i" + targetVersion;
+  }
 }

@@ -37,6 +37,12 @@ final class ChangePlanner {
     if (change.hasOutcome(Outcome.ABORT)) {
       return phase == ShardPhase.ABORTED ? null : new Step.Abort(epoch, change.changeId());
     }
+    if (active.isHandoffOpen(epoch)) {
+      return change.plan().isSource(report.shardId())
+              && !active.handedOffShardIds().contains(report.shardId())
+          ? new Step.HandOff(epoch, change.changeId())
+          : null;
+    }
     if (change.phase() == ChangePhase.VOTING) {
       return isYesVote(active, report) ? null : new Step.Prepare(epoch, change.changeId());
     }
@@ -56,7 +62,10 @@ final class ChangePlanner {
     return switch (change.phase()) {
       case SUBMITTED -> new Transition.RecordIntents();
       case COPYING -> planVote(active, observations);
-      default -> planDecision(active, observations);
+      default ->
+          active.isHandoffOpen(view.lease().epoch())
+              ? new Transition.Wait("the handoff of the moving partitions", List.of())
+              : planDecision(active, observations);
     };
   }
 

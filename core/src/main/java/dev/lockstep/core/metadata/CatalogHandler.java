@@ -178,6 +178,10 @@ final class CatalogHandler {
           "table \"%s\" has no partition with id %d".formatted(table.name(), partitionId));
     }
     state.putTable(table.withPartitions(remaining));
+    state
+        .findRunningChange(table.tableId())
+        .filter(change -> change.decision() == null)
+        .ifPresent(change -> new MoveHandler(state).cancelMove(change, partitionId));
     return state.acceptCommand();
   }
 

@@ -117,6 +117,11 @@ final class ChangeHandler {
     if (options.controls().maxRowsPerSecond() < 0) {
       return rejectRate(options.controls());
     }
+    MoveHandler moves = new MoveHandler(state);
+    Rejected rejection = moves.validateMoves(table, command.plan());
+    if (rejection != null) {
+      return rejection;
+    }
     TimelineEvent event =
         state.createEvent(command.timestampMillis(), TimelineEvent.Kind.SUBMITTED, "");
     Change change =
@@ -126,7 +131,7 @@ final class ChangeHandler {
             table.name(),
             table.schemaVersion(),
             ++state.lastSchemaVersion,
-            command.plan(),
+            moves.allocatePartitionIds(command.plan()),
             options,
             options.controls(),
             ChangePhase.SUBMITTED,

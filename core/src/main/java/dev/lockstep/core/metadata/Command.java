@@ -8,6 +8,7 @@ public sealed interface Command
     permits CatalogCommand,
         ChangeCommand,
         CoordinatorCommand,
+        HandoffCommand,
         LeaseCommand,
         PlacementCommand,
         TimerCommand {}

@@ -112,6 +112,9 @@ final class CommitProtocolHandler {
                   state.placements.size(),
                   command.voteAttempt()));
     }
+    if (change.decision() == null && !change.plan().moves().isEmpty()) {
+      return state.putActiveChange(active.withHandoff(command.epoch(), active.handedOffShardIds()));
+    }
     return DecisionSlot.writeOnce(state, change, Outcome.COMMIT, null, command.timestampMillis());
   }
 }

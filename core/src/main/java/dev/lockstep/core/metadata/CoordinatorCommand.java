@@ -24,7 +24,7 @@ public sealed interface CoordinatorCommand extends Command {
 
   /**
    * Writes COMMIT if the slot is empty, {@code voteAttempt} is open, and {@code yesVotes} contains
-   * every shard id.
+   * every shard id. For a change with moves it opens the handoff instead, until the epoch ends.
    */
   @TypeName("DecideCommit")
   record DecideCommit(

@@ -33,8 +33,11 @@ public record MetadataSnapshot(
     List<TimelineEvent> timeline) {
   public static final int INITIAL_FORMAT_VERSION = 1;
 
-  /** The version from the first tick on, which the previous release refuses. */
-  public static final int FORMAT_VERSION = 2;
+  /** The version from the first tick on, which release 0.1.0 refuses. */
+  public static final int TICK_FORMAT_VERSION = 2;
+
+  /** The version from the first move on, which a release without moves refuses. */
+  public static final int FORMAT_VERSION = 3;
 
   public static final MetadataSnapshot EMPTY =
       new MetadataSnapshot(

@@ -26,6 +26,7 @@ public final class MetadataStateMachine {
       case CatalogCommand catalog -> catalogHandler.apply(catalog);
       case ChangeCommand change -> changeHandler.apply(change);
       case CoordinatorCommand coordinator -> commitProtocolHandler.apply(coordinator);
+      case HandoffCommand handoff -> new MoveHandler(state).apply(handoff);
       case LeaseCommand lease -> leaseHandler.apply(lease);
       case TimerCommand timer -> timerHandler.apply(timer);
       case PlacementCommand placement -> placementHandler.apply(placement);

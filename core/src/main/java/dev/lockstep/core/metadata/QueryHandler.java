@@ -56,15 +56,7 @@ final class QueryHandler {
             .map(state.changes::get)
             .filter(Objects::nonNull)
             .sorted(Comparator.comparingLong(Change::targetVersion))
-            .map(
-                change ->
-                    new ShardChange(
-                        change.changeId(),
-                        findIntent(change, shardId),
-                        change.controls(),
-                        change.phase(),
-                        change.decision(),
-                        getVoteAttempt(change)))
+            .map(change -> buildShardChange(change, shardId))
             .toList();
     ShardPlacement placement =
         shardId >= 0 && shardId < state.placements.size() ? state.placements.get(shardId) : null;
@@ -74,9 +66,16 @@ final class QueryHandler {
         state.position, state.lease.epoch(), placement, state.catalog.version(), catalog, changes);
   }
 
-  private int getVoteAttempt(Change change) {
+  private ShardChange buildShardChange(Change change, int shardId) {
     ActiveChange active = state.activeChanges.get(change.changeId());
-    return active == null ? 0 : active.voteAttempt();
+    return new ShardChange(
+        change.changeId(),
+        findIntent(change, shardId),
+        change.controls(),
+        change.phase(),
+        change.decision(),
+        active == null ? 0 : active.voteAttempt(),
+        active != null && active.isHandoffOpen(state.lease.epoch()));
   }
 
   private Catalog buildShardCatalog(int shardId) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param phase Prepare is valid only in VOTING
  * @param voteAttempt the number of votes that were closed without a decision; a yes vote of a lower
  *     attempt is void
+ * @param handoffOpen whether HandOff is valid
  */
 public record ShardChange(
     String changeId,
@@ -21,7 +22,8 @@ public record ShardChange(
     ChangeControls controls,
     ChangePhase phase,
     @Nullable Decision decision,
-    @OptionalField int voteAttempt) {
+    @OptionalField int voteAttempt,
+    @OptionalField boolean handoffOpen) {
   /** Creates a change in its first vote attempt. */
   public ShardChange(
       String changeId,
@@ -29,6 +31,6 @@ public record ShardChange(
       ChangeControls controls,
       ChangePhase phase,
       @Nullable Decision decision) {
-    this(changeId, intent, controls, phase, decision, 0);
+    this(changeId, intent, controls, phase, decision, 0, false);
   }
 }

@@ -73,7 +73,7 @@ final class TimerHandler {
    * Advances by at least 1 ms, which rejects every tick that was planned from the earlier state.
    */
   private void advanceClock(long elapsedMillis) {
-    state.formatVersion = MetadataSnapshot.FORMAT_VERSION;
+    state.formatVersion = Math.max(state.formatVersion, MetadataSnapshot.TICK_FORMAT_VERSION);
     state.quorumClockMillis += Math.clamp(elapsedMillis, 1, ProtocolTimeouts.MAX_TICK_MILLIS);
   }
 
@@ -103,26 +103,15 @@ final class TimerHandler {
   private void endVote(ActiveChange active, TimerCommand.Tick tick) {
     String cause = " did not vote within " + ProtocolTimeouts.VOTE_TIMEOUT_MILLIS + " ms";
     List<Integer> unreachableShardIds = findUnreachableShards(MIN_OUTAGE_MILLIS);
-    int attemptCount = active.voteAttempt() + 1;
+
     if (!tick.coordinatorRunning()) {
       abortChange(active, "no coordinator was running, or the shards" + cause, tick);
     } else if (!unreachableShardIds.isEmpty()) {
       abortChange(active, AbortReasons.formatShardIds(unreachableShardIds) + cause, tick);
     } else if (hasLostQuorumDuringVote(active.change(), tick)) {
       abortChange(active, "a shard" + cause + ", and the quorum was lost meanwhile", tick);
-    } else if (attemptCount >= ProtocolTimeouts.MAX_VOTE_ATTEMPTS) {
-      abortChange(active, "a shard" + cause + " in " + attemptCount + " attempts", tick);
     } else {
-      // CONTROL is a kind that nodes of the previous release can read.
-      TimelineEvent event =
-          state.createEvent(
-              tick.timestampMillis(),
-              TimelineEvent.Kind.CONTROL,
-              "closed vote " + attemptCount + ": a shard" + cause);
-      state.putActiveChange(
-          active
-              .withChange(active.change().withPhase(ChangePhase.COPYING).withEvent(event))
-              .withVote(0, attemptCount));
+      VoteAttempts.closeAttempt(state, active, "a shard" + cause, tick.timestampMillis());
     }
   }
 

@@ -43,6 +43,22 @@ public record Change(
     return decision != null && decision.outcome() == outcome;
   }
 
+  public Change withPlan(ChangePlan newPlan) {
+    return new Change(
+        changeId,
+        tableId,
+        tableName,
+        sourceVersion,
+        targetVersion,
+        newPlan,
+        options,
+        controls,
+        phase,
+        decision,
+        epoch,
+        events);
+  }
+
   public Change withControls(ChangeControls newControls) {
     return new Change(
         changeId,

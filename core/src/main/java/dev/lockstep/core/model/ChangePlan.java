@@ -1,5 +1,6 @@
 package dev.lockstep.core.model;
 
+import dev.lockstep.core.OptionalField;
 import java.util.List;
 import java.util.Map;
 
@@ -10,6 +11,8 @@ import java.util.Map;
  *     and the triggers run
  * @param strategy COPY or IN_PLACE
  * @param constants values evaluated once at planning time; the engine defines the keys
+ * @param moves the partitions that are built on other shards. No shard is both a source and a
+ *     target.
  */
 public record ChangePlan(
     List<String> statements,
@@ -17,12 +20,47 @@ public record ChangePlan(
     Strategy strategy,
     String strategyReason,
     Map<String, String> constants,
-    TableSchema resultingSchema) {
+    TableSchema resultingSchema,
+    @OptionalField List<Move> moves) {
   /** The plan of a tombstone. */
   public static final ChangePlan EMPTY =
       new ChangePlan(List.of(), Map.of(), Strategy.COPY, "", Map.of(), TableSchema.EMPTY);
 
+  /** Creates a plan without moves. */
+  public ChangePlan(
+      List<String> statements,
+      Map<String, String> settings,
+      Strategy strategy,
+      String strategyReason,
+      Map<String, String> constants,
+      TableSchema resultingSchema) {
+    this(statements, settings, strategy, strategyReason, constants, resultingSchema, List.of());
+  }
+
   public ChangePlan withStrategy(Strategy newStrategy, String reason) {
-    return new ChangePlan(statements, settings, newStrategy, reason, constants, resultingSchema);
+    return new ChangePlan(
+        statements, settings, newStrategy, reason, constants, resultingSchema, moves);
+  }
+
+  public ChangePlan withMoves(List<Move> newMoves) {
+    return new ChangePlan(
+        statements, settings, strategy, strategyReason, constants, resultingSchema, newMoves);
+  }
+
+  /** Returns whether the shard must hand off before the COMMIT, even if its moves are cancelled. */
+  public boolean isSource(int shardId) {
+    return moves.stream().anyMatch(move -> move.getSourceShardId() == shardId);
+  }
+
+  public boolean isTarget(int shardId) {
+    return moves.stream().anyMatch(move -> move.targetShardId() == shardId);
+  }
+
+  /** Returns the moves from or to the shard that are not cancelled. */
+  public List<Move> listMoves(int shardId) {
+    return moves.stream()
+        .filter(move -> !move.cancelled())
+        .filter(move -> move.getSourceShardId() == shardId || move.targetShardId() == shardId)
+        .toList();
   }
 }

@@ -14,6 +14,12 @@ public final class ProtocolTimeouts {
   /** The number of votes of one change; the timeout of the last one aborts the change. */
   public static final int MAX_VOTE_ATTEMPTS = 100;
 
+  /** How long after closing its gate a source may still send its handoff vote. */
+  public static final long HANDOFF_DRAIN_MILLIS = 500;
+
+  /** How long after closing its gate a source waits for the decision, before it closes the vote. */
+  public static final long HANDOFF_DECISION_MILLIS = 700;
+
   /** The delay between two ticks of the quorum clock. */
   public static final int TICK_INTERVAL_MILLIS = 400;
 

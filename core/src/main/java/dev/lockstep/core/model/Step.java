@@ -21,6 +21,9 @@ public sealed interface Step {
   /** Requests the shard's vote. */
   record Prepare(long epoch, String changeId) implements ChangeStep {}
 
+  /** Makes the source of moves stop serving the table, drain into its targets and vote again. */
+  record HandOff(long epoch, String changeId) implements ChangeStep {}
+
   /** Applies a COMMIT decision. */
   record Commit(long epoch, String changeId) implements ChangeStep {}
 

@@ -3,7 +3,9 @@ package dev.lockstep.core.model;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.OptionalField;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -116,13 +118,29 @@ public record Table(
 
   /** Returns this table after {@code revision} has committed. */
   public Table withRevision(SchemaRevision revision) {
+    Map<Partition, Partition> moved =
+        revision.plan().moves().stream()
+            .filter(move -> !move.cancelled())
+            .collect(Collectors.toMap(Move::partition, Move::getMovedPartition));
     return new Table(
         tableId,
         definition,
         revision.schemaVersion(),
         revision.plan().resultingSchema(),
         Stream.concat(history.stream(), Stream.of(revision)).toList(),
-        partitions,
+        partitions.stream().map(partition -> moved.getOrDefault(partition, partition)).toList(),
         rejectedPartitions);
+  }
+
+  /**
+   * Returns whether a shard at {@code localVersion} may create and drop partitions to match this
+   * table. Only a swap moves one: across it, the shard would drop rows or create the partition
+   * empty.
+   */
+  public boolean permitsReconciliation(int shardId, long localVersion) {
+    return localVersion <= schemaVersion
+        && history.stream()
+            .filter(revision -> revision.schemaVersion() > localVersion)
+            .allMatch(revision -> revision.plan().listMoves(shardId).isEmpty());
   }
 }

@@ -12,6 +12,8 @@ import dev.lockstep.core.model.ShardPhase;
  * @param voteAttempt the stored attempt of a yes vote
  * @param coveredByView whether the view lists or requested the change; otherwise it says nothing
  *     about it
+ * @param handedOff whether this source or an earlier primary may have sent the handoff vote of
+ *     {@code voteAttempt}; it then does not serve the table
  */
 public record ObservedChange(
     String changeId,
@@ -20,7 +22,20 @@ public record ObservedChange(
     ShardPhase phase,
     boolean marked,
     int voteAttempt,
-    boolean coveredByView) {
+    boolean coveredByView,
+    boolean handedOff) {
+  /** Creates the observation of a shard that has not handed off. */
+  public ObservedChange(
+      String changeId,
+      long tableId,
+      long sourceVersion,
+      ShardPhase phase,
+      boolean marked,
+      int voteAttempt,
+      boolean coveredByView) {
+    this(changeId, tableId, sourceVersion, phase, marked, voteAttempt, coveredByView, false);
+  }
+
   boolean isRunning() {
     return marked && !ShardAction.CLEAN_UP.isLegalFrom(phase);
   }

@@ -81,6 +81,7 @@ public final class Participant {
     return switch (step) {
       case Step.Begin _, Step.Drain _ -> running;
       case Step.Prepare _ -> running && change.phase() == ChangePhase.VOTING;
+      case Step.HandOff _ -> running && change.handoffOpen();
       case Step.Commit _ -> hasOutcome(change, Outcome.COMMIT);
       case Step.Abort _ -> hasOutcome(change, Outcome.ABORT);
     };
@@ -91,6 +92,7 @@ public final class Participant {
       case Step.Begin _ -> ShardAction.BEGIN;
       case Step.Drain _ -> ShardAction.DRAIN;
       case Step.Prepare _ -> ShardAction.PREPARE;
+      case Step.HandOff _ -> ShardAction.HAND_OFF;
       case Step.Commit _ -> ShardAction.SWAP;
       case Step.Abort _ -> ShardAction.ROLL_BACK;
     };

@@ -11,6 +11,10 @@ public enum ShardAction {
   BEGIN(ShardPhase.COPYING),
   DRAIN(ShardPhase.COPYING),
   PREPARE(ShardPhase.PREPARED),
+  /** A source stops serving the table, drains into its targets, and sends its handoff vote. */
+  HAND_OFF(ShardPhase.PREPARED),
+  /** A source that may have handed off asks the metadata to close the attempt. */
+  CLOSE_VOTE(ShardPhase.PREPARED),
   /** Takes back the yes of a vote that was closed without a decision. */
   WITHDRAW(ShardPhase.COPYING),
   SWAP(ShardPhase.COMMITTED),
@@ -32,7 +36,7 @@ public enum ShardAction {
 
   /** Returns whether the action brings a change closer to its vote. */
   public boolean precedesVote() {
-    return this == BEGIN || this == DRAIN || this == PREPARE;
+    return this == BEGIN || this == DRAIN || this == PREPARE || this == HAND_OFF;
   }
 
   /** Returns whether the transition is legal from {@code phase}. READY is stored as COPYING. */
@@ -41,7 +45,7 @@ public enum ShardAction {
       case BEGIN -> phase == ShardPhase.IDLE;
       case DRAIN, PREPARE -> phase == ShardPhase.COPYING || phase == ShardPhase.READY;
       case CLEAN_UP -> phase == ShardPhase.COMMITTED || phase == ShardPhase.ABORTED;
-      case WITHDRAW, SWAP -> phase == ShardPhase.PREPARED;
+      case HAND_OFF, CLOSE_VOTE, WITHDRAW, SWAP -> phase == ShardPhase.PREPARED;
       case ROLL_BACK -> phase != ShardPhase.COMMITTED && phase != ShardPhase.ABORTED;
     };
   }

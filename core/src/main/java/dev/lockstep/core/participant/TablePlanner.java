@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * IDLE -BEGIN-&gt; COPYING -DRAIN-&gt; COPYING -PREPARE-&gt; PREPARED -SWAP-&gt; COMMITTED -CLEAN_UP
  *               COPYING &lt;-WITHDRAW- PREPARED
+ * PREPARED -HAND_OFF-&gt; PREPARED -CLOSE_VOTE-&gt; PREPARED, on the source of moves
  * IDLE, COPYING or PREPARED -ROLL_BACK-&gt; ABORTED -CLEAN_UP
  * </pre>
  */
@@ -68,6 +69,9 @@ final class TablePlanner {
     }
     if (change.phase() == ShardPhase.PREPARED && change.voteAttempt() < record.voteAttempt()) {
       return ShardAction.WITHDRAW;
+    }
+    if (change.handedOff()) {
+      return ShardAction.CLOSE_VOTE;
     }
     // Earlier changes must have ended, and the partitions must be those of the catalog.
     if (table.schemaVersion() != change.sourceVersion()

@@ -75,7 +75,7 @@ class OperationSchedulerTest {
   private static ShardView createView(Decision decision, int voteAttempt) {
     var change =
         new ShardChange(
-            "c", INTENT, ChangeControls.DEFAULT, ChangePhase.VOTING, decision, voteAttempt);
+            "c", INTENT, ChangeControls.DEFAULT, ChangePhase.VOTING, decision, voteAttempt, false);
     return new ShardView(1, 5, null, CATALOG_VERSION, null, List.of(change));
   }
 }

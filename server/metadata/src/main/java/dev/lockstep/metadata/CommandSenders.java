@@ -5,6 +5,7 @@ import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CoordinatorCommand;
+import dev.lockstep.core.metadata.HandoffCommand;
 import dev.lockstep.core.metadata.LeaseCommand;
 import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.metadata.TimerCommand;
@@ -42,7 +43,9 @@ final class CommandSenders {
       // Every reader of a status finishes a committed change that has no coordinator.
       case ChangeCommand.Finish _ -> Set.of(NodeRole.COORDINATOR, NodeRole.GATEWAY, NodeRole.SHARD);
       case PlacementCommand.RecordPositions _ -> Set.of(NodeRole.COORDINATOR, NodeRole.SHARD);
-      case PlacementCommand.RequireStandby _, CatalogCommand.SetRejectedPartitions _ ->
+      case HandoffCommand _,
+          PlacementCommand.RequireStandby _,
+          CatalogCommand.SetRejectedPartitions _ ->
           Set.of(NodeRole.SHARD);
       case TimerCommand _ -> Set.of(NodeRole.METADATA);
     };

@@ -118,7 +118,7 @@ final class TickDriver implements AutoCloseable {
                 context.node().name(),
                 CALL_TIMEOUT)
             .stream()
-            .allMatch(status -> status.formatVersion() >= MetadataSnapshot.FORMAT_VERSION);
+            .allMatch(status -> status.formatVersion() >= MetadataSnapshot.TICK_FORMAT_VERSION);
   }
 
   private void probeShards() throws IOException, InterruptedException {

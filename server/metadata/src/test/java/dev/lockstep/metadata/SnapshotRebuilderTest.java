@@ -111,7 +111,8 @@ class SnapshotRebuilderTest {
   void commitInASurvivingLogRequiresTheYesVotesThatItCounted() {
     ShardChange prepared = createRecord(null);
     ShardChange withdrawn =
-        new ShardChange("a", prepared.intent(), prepared.controls(), ChangePhase.COPYING, null, 1);
+        new ShardChange(
+            "a", prepared.intent(), prepared.controls(), ChangePhase.COPYING, null, 1, false);
 
     assertThat(recoverFromLog(prepared)).containsExactly("tombstone ABORTED", "a COMMITTED");
     assertThat(recoverFromLog(withdrawn)).containsExactly("tombstone ABORTED", "a ABORTED");

@@ -142,7 +142,7 @@ final class PromiseChecker {
               "P8: a shard was marked without a durable intent",
               shardId,
               changeId);
-      case DRAIN, PREPARE, CLEAN_UP -> {}
+      case DRAIN, PREPARE, HAND_OFF, CLOSE_VOTE, CLEAN_UP -> {}
       case WITHDRAW ->
           checkInvariant(
               !change.hasOutcome(Outcome.COMMIT),

@@ -4,6 +4,8 @@ import dev.lockstep.core.SqlState;
 import java.io.ByteArrayOutputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Objects;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyOperation;
@@ -23,12 +25,17 @@ final class BinaryCopy implements AutoCloseable {
 
   /** Starts the COPY into {@code target}, a table with a column list. */
   BinaryCopy(Connection connection, String target) throws SQLException {
+    this(connection, target, true);
+  }
+
+  /** {@code freeze} requires that the transaction has created or truncated the table. */
+  BinaryCopy(Connection connection, String target, boolean freeze) throws SQLException {
     this.connection = connection;
     this.input =
         connection
             .unwrap(PGConnection.class)
             .getCopyAPI()
-            .copyIn("COPY " + target + " FROM STDIN (FORMAT binary, FREEZE)");
+            .copyIn("COPY " + target + " FROM STDIN (FORMAT binary, FREEZE " + freeze + ")");
   }
 
   /**
@@ -37,11 +44,7 @@ final class BinaryCopy implements AutoCloseable {
    * @throws SQLException with state 54000 if the file exceeds {@link #MAX_EXPORT_BYTES}
    */
   static byte[] exportRows(Connection connection, String query) throws SQLException {
-    CopyOut output =
-        connection
-            .unwrap(PGConnection.class)
-            .getCopyAPI()
-            .copyOut("COPY (" + query + ") TO STDOUT (FORMAT binary)");
+    CopyOut output = startExport(connection, query);
     try {
       ByteArrayOutputStream file = new ByteArrayOutputStream();
       for (byte[] row = output.readFromCopy(); row != null; row = output.readFromCopy()) {
@@ -56,6 +59,52 @@ final class BinaryCopy implements AutoCloseable {
     } finally {
       abortIfActive(connection, output);
     }
+  }
+
+  /** Receives a binary COPY file with {@code rowCount} rows. */
+  @FunctionalInterface
+  interface BatchConsumer {
+    void acceptBatch(byte[] file, int rowCount) throws SQLException, InterruptedException;
+  }
+
+  /**
+   * Passes the rows of {@code query} on in nonempty files of about {@code batchBytes}, and returns
+   * their number.
+   */
+  static long exportBatches(
+      Connection connection, String query, int batchBytes, BatchConsumer consumer)
+      throws SQLException, InterruptedException {
+    CopyOut output = startExport(connection, query);
+    try {
+      // Each message is one row. The first also has the header, and the last is the trailer.
+      byte[] row = Objects.requireNonNull(output.readFromCopy());
+      byte[] header = Arrays.copyOf(row, HEADER_BYTES);
+      ByteArrayOutputStream file = new ByteArrayOutputStream(batchBytes);
+      int rowCount = 0;
+      for (byte[] next = output.readFromCopy(); next != null; ) {
+        file.writeBytes(row);
+        rowCount++;
+        row = next;
+        next = output.readFromCopy();
+        if (next == null || file.size() + row.length + TRAILER.length > batchBytes) {
+          file.writeBytes(TRAILER);
+          consumer.acceptBatch(file.toByteArray(), rowCount);
+          file.reset();
+          file.writeBytes(header);
+          rowCount = 0;
+        }
+      }
+      return output.getHandledRowCount();
+    } finally {
+      abortIfActive(connection, output);
+    }
+  }
+
+  private static CopyOut startExport(Connection connection, String query) throws SQLException {
+    return connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyOut("COPY (" + query + ") TO STDOUT (FORMAT binary)");
   }
 
   /** Appends the rows of {@code file}, a result of {@link #exportRows}. */

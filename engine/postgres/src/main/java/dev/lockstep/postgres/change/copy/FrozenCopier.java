@@ -9,9 +9,11 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.copy.Checkpoints.BlockRange;
 import dev.lockstep.postgres.change.copy.Checkpoints.PartitionCheckpoint;
+import dev.lockstep.postgres.change.plan.RowMapping;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -120,18 +122,24 @@ final class FrozenCopier {
 
   /** INSERT keeps out-of-line values compressed, and out of the agent's memory. */
   private boolean supportsBinaryCopy(Connection connection) throws SQLException {
+    return !partition.hasToast(connection)
+        && hasBinaryTypes(connection, context.layout(), context.mapping());
+  }
+
+  /** Returns whether binary COPY can carry the converted rows. */
+  static boolean hasBinaryTypes(Connection connection, TableLayout layout, RowMapping mapping)
+      throws SQLException {
     String query =
         QUERY_HAS_BINARY_TYPES.formatted(
-            buildConversion(new BlockRange(0, 0)),
-            partition.getShadowTable(),
-            context.mapping().row().columns().stream()
+            mapping.row().applyTo("SELECT * FROM ONLY " + layout.getLiveTable()),
+            "(SELECT (NULL::" + layout.getShadowTable() + ").*)",
+            mapping.row().columns().stream()
                 .map(
                     name ->
                         "(pg_typeof(converted.%1$s), pg_typeof(shadow.%1$s))"
                             .formatted(quoteIdentifier(name)))
                 .collect(joining(", ")));
-    return !partition.hasToast(connection)
-        && VerbatimSql.queryOne(connection, query, row -> row.getBoolean(1));
+    return VerbatimSql.queryOne(connection, query, row -> row.getBoolean(1));
   }
 
   private String buildConversion(BlockRange range) {

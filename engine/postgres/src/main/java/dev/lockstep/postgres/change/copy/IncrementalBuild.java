@@ -8,6 +8,7 @@ import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ParallelTasks;
+import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.copy.Checkpoints.PartitionCheckpoint;
 import java.sql.Connection;
@@ -61,16 +62,20 @@ final class IncrementalBuild {
 
   /** Returns whether both primary keys have the same values in the same order. */
   static boolean supportsChange(Connection connection, BuildContext context) throws SQLException {
-    ColumnLineage lineage = context.getLineage(connection);
+    return preservesKeyOrder(connection, context.layout(), context.getLineage(connection));
+  }
+
+  static boolean preservesKeyOrder(Connection connection, TableLayout layout, ColumnLineage lineage)
+      throws SQLException {
     return lineage.preservesKey()
         && lineage.mapping().sourceKey().stream()
             .noneMatch(lineage.mapping().sourceOperators().operators()::containsKey)
-        && readKeyColumns(connection, context.layout().getShadowTable()).stream()
+        && readKeyColumns(connection, layout.getShadowTable()).stream()
             .flatMap(
                 name -> lineage.columns().stream().filter(column -> column.name().equals(name)))
             .map(ColumnLineage.Column::source)
             .toList()
-            .equals(readKeyColumns(connection, context.layout().getLiveTable()));
+            .equals(readKeyColumns(connection, layout.getLiveTable()));
   }
 
   /** Returns whether the tail still includes blocks that predate the capture. */
@@ -203,8 +208,7 @@ final class IncrementalBuild {
         .formatted(table, lastKey == null ? "true" : "(" + key + ") > (" + lastKey + ")", key);
   }
 
-  private static List<String> readKeyColumns(Connection connection, String table)
-      throws SQLException {
+  static List<String> readKeyColumns(Connection connection, String table) throws SQLException {
     return Jdbc.queryList(connection, QUERY_KEY_COLUMNS, row -> row.getString(1), table);
   }
 }

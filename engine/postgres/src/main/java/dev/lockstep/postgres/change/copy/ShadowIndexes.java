@@ -14,13 +14,9 @@ import dev.lockstep.postgres.change.plan.IndexDefinition;
 import dev.lockstep.postgres.change.plan.RowMapping;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Removes the indexes of a shadow partition for the bulk copy, and rebuilds them afterwards. The
@@ -28,16 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShadowIndexes {
   private static final int SORT_MEMORY_MIB_PER_WORKER = 64;
-
-  private static final String QUERY_PROPERTIES =
-      """
-      SELECT pg_get_partition_constraintdef(oid), pg_get_expr(relpartbound, oid),
-        (SELECT option FROM unnest(reloptions) option WHERE option LIKE 'autovacuum_enabled=%')
-      FROM pg_class WHERE oid = ?::regclass
-      """;
-
-  private record Properties(
-      String boundCondition, String bound, @Nullable String autovacuumOption) {}
 
   private final BuildContext context;
   private final PartitionTables partition;
@@ -61,28 +47,8 @@ final class ShadowIndexes {
         : Optional.empty();
   }
 
-  /**
-   * Returns scripts that can run in parallel. Indexes on the same columns must keep their order.
-   */
-  private static List<String> buildIndexScripts(List<IndexDefinition> indexes, String namespace) {
-    Map<String, String> scripts = new LinkedHashMap<>();
-    for (IndexDefinition index : indexes) {
-      index
-          .buildCreateStatement(namespace)
-          .ifPresent(
-              statement ->
-                  scripts.merge(
-                      index.keyColumns(), statement, (first, second) -> first + ";\n" + second));
-    }
-    return new ArrayList<>(scripts.values());
-  }
-
   /** Detaches the empty shadow partition, drops its indexes and records how to restore both. */
   void detachPartition(PartitionPhase phase) throws SQLException, InterruptedException {
-    String namespace = context.layout().shadowNamespace();
-    String alterParent = "ALTER TABLE " + context.layout().getShadowTable();
-    String table = partition.getShadowTable();
-    String boundConstraint = quoteIdentifier(context.layout().getTemporaryName("bound"));
     context
         .connections()
         .runInTransaction(
@@ -94,46 +60,15 @@ final class ShadowIndexes {
                   WriterLocks.SET_LONG_LOCK_TIMEOUT
                       + "; LOCK TABLE ONLY "
                       + context.layout().getShadowTable());
-              Properties properties =
-                  Jdbc.queryOne(
-                      connection,
-                      QUERY_PROPERTIES,
-                      row ->
-                          new Properties(
-                              Objects.requireNonNullElse(row.getString(1), "true"),
-                              row.getString(2),
-                              row.getString(3)),
-                      table);
-              List<String> detach =
-                  new ArrayList<>(
-                      List.of(
-                          alterParent + " DETACH PARTITION " + table,
-                          // The constraint lets ATTACH PARTITION skip its validation scan.
-                          "ALTER TABLE %s ADD CONSTRAINT %s CHECK (%s), SET (autovacuum_enabled = false)"
-                              .formatted(table, boundConstraint, properties.boundCondition())));
-              List<IndexDefinition> indexes =
-                  IndexDefinition.readIndexes(connection, table).stream()
-                      .sorted(IndexDefinition.CREATION_ORDER)
-                      .toList();
-              List<String> build = buildIndexScripts(indexes, namespace);
-              List<String> attach =
-                  new ArrayList<>(List.of(IndexDefinition.CLEAR_DEFAULT_TABLESPACE));
-              for (IndexDefinition index : indexes) {
-                detach.add(index.buildDropStatement(namespace));
-                attach.addAll(index.buildFinishStatements(namespace));
-              }
+              DetachedPartition detached =
+                  DetachedPartition.detachPartition(connection, context.layout(), partition.name());
+              List<String> build = new ArrayList<>(detached.indexScripts());
               buildLocatorIndex(partition, context.mapping()).ifPresent(build::add);
-              attach.add(alterParent + " ATTACH PARTITION " + table + " " + properties.bound());
-              attach.add(
-                  "ALTER TABLE %s DROP CONSTRAINT %s, %s"
-                      .formatted(
-                          table,
-                          boundConstraint,
-                          properties.autovacuumOption() == null
-                              ? "RESET (autovacuum_enabled)"
-                              : "SET (" + properties.autovacuumOption() + ")"));
+              List<String> attach = new ArrayList<>(detached.finishStatements());
+              attach.addAll(
+                  detached.buildAttachStatements(
+                      context.layout().getShadowTable(), partition.getShadowTable()));
               context.checkpoints().recordDetachment(connection, partition, build, attach);
-              VerbatimSql.executeAll(connection, detach);
             });
   }
 

@@ -1,0 +1,47 @@
+package dev.lockstep.core.model;
+
+import java.util.Map;
+
+/**
+ * A partition whose new version is built on another shard. The COMMIT switches its schema and its
+ * owner.
+ *
+ * @param partition the partition on its source shard
+ * @param indexNames the names of its indexes, by the name of the parent's index
+ * @param newPartitionId its id on the target, which the submission allocates
+ * @param cancelled whether the partition was dropped during the change
+ */
+public record Move(
+    Partition partition,
+    KeyType keyType,
+    Map<String, String> indexNames,
+    int targetShardId,
+    long newPartitionId,
+    boolean cancelled) {
+  /** Creates a move for a submission. */
+  public Move(
+      Partition partition, KeyType keyType, Map<String, String> indexNames, int targetShardId) {
+    this(partition, keyType, indexNames, targetShardId, 0, false);
+  }
+
+  public int getSourceShardId() {
+    return partition.shardId();
+  }
+
+  public Partition getMovedPartition() {
+    return new Partition(
+        newPartitionId,
+        partition.name(),
+        partition.lowerBound(),
+        partition.upperBound(),
+        targetShardId);
+  }
+
+  public Move withNewPartitionId(long partitionId) {
+    return new Move(partition, keyType, indexNames, targetShardId, partitionId, cancelled);
+  }
+
+  public Move withCancellation() {
+    return new Move(partition, keyType, indexNames, targetShardId, newPartitionId, true);
+  }
+}
