@@ -1,6 +1,7 @@
 package dev.lockstep.core.model;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Everything that one shard requires to run or roll back a change. Object names derive from {@code
@@ -17,4 +18,12 @@ public record Intent(
     long sourceVersion,
     long targetVersion,
     ChangePlan plan,
-    List<Partition> partitions) {}
+    List<Partition> partitions) {
+  /** Returns the partitions whose new version this shard builds. */
+  public List<Partition> listBuiltPartitions() {
+    List<Partition> moving = plan.listMoves(shardId).stream().map(Move::partition).toList();
+    return plan.isSource(shardId)
+        ? partitions.stream().filter(partition -> !moving.contains(partition)).toList()
+        : Stream.concat(partitions.stream(), moving.stream()).toList();
+  }
+}

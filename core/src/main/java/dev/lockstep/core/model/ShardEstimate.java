@@ -31,4 +31,16 @@ public record ShardEstimate(
         freeBytes,
         blockers);
   }
+
+  public ShardEstimate withExtraBytes(long bytes) {
+    return new ShardEstimate(
+        shardId,
+        rowCount,
+        tableBytes,
+        bytes,
+        transientBytes,
+        reserveBytes,
+        freeDiskBytes,
+        blockers);
+  }
 }

@@ -31,4 +31,21 @@ public interface TransactionHook {
       }
     };
   }
+
+  /** Returns a hook that also runs {@code last} after the step's own work. */
+  default TransactionHook andBeforeCommit(TransactionHook last) {
+    TransactionHook first = this;
+    return new TransactionHook() {
+      @Override
+      public void run(Connection connection) throws SQLException {
+        first.run(connection);
+      }
+
+      @Override
+      public void beforeCommit(Connection connection) throws SQLException {
+        last.run(connection);
+        first.beforeCommit(connection);
+      }
+    };
+  }
 }

@@ -50,7 +50,7 @@ public final class ChangeClient {
     this.metadata = metadata;
     this.rpc = rpc;
     this.cache = cache;
-    this.preflight = new ChangePreflight(cache, new ShardClient(rpc, cache));
+    this.preflight = new ChangePreflight(cache, new ShardClient(rpc, cache), rpc);
   }
 
   /** Validates a change and runs its preflight checks, without submitting it. */

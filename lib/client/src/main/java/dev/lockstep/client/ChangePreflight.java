@@ -4,10 +4,12 @@ import dev.lockstep.client.ChangePreview.NodeDisk;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.Relocation;
 import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.Topology;
+import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.SqlException;
 import java.io.IOException;
@@ -22,7 +24,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Has one shard plan a change and all shards check it. Nothing is modified. Thread-safe. */
-record ChangePreflight(CatalogCache cache, ShardClient shards) {
+record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
   private static final Duration PLAN_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration ESTIMATE_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_PLANNING_SHARD_COUNT = 4;
@@ -31,7 +33,7 @@ record ChangePreflight(CatalogCache cache, ShardClient shards) {
     Topology topology = cache.refreshTopology();
     ChangePlan plan = planChange(table, request, topology.shards().size());
     try {
-      return estimateChange(table, plan, topology);
+      return estimateChange(table, plan, topology, request.relocation());
     } catch (SqlException refusal) {
       // The partitions of any shard can require a copy, and all shards run the same strategy.
       if (request.options().strategy() != Strategy.AUTO
@@ -40,11 +42,15 @@ record ChangePreflight(CatalogCache cache, ShardClient shards) {
         throw refusal;
       }
       return estimateChange(
-          table, plan.withStrategy(Strategy.COPY, String.valueOf(refusal.getMessage())), topology);
+          table,
+          plan.withStrategy(Strategy.COPY, String.valueOf(refusal.getMessage())),
+          topology,
+          request.relocation());
     }
   }
 
-  private ChangePreview estimateChange(Table table, ChangePlan plan, Topology topology)
+  private ChangePreview estimateChange(
+      Table table, ChangePlan plan, Topology topology, Relocation relocation)
       throws InterruptedException {
     List<Integer> shardIds = IntStream.range(0, topology.shards().size()).boxed().toList();
     List<Optional<ShardMethods.EstimateResult>> results;
@@ -55,6 +61,7 @@ record ChangePreflight(CatalogCache cache, ShardClient shards) {
     }
     List<ShardEstimate> estimates = new ArrayList<>();
     List<Map<Long, Double>> writeRates = new ArrayList<>();
+    Map<Integer, Double> totalRates = new HashMap<>();
     List<Integer> unreachableShardIds = new ArrayList<>();
     Map<String, Long> freeBytes = new HashMap<>();
     for (int shardId : shardIds) {
@@ -64,6 +71,7 @@ record ChangePreflight(CatalogCache cache, ShardClient shards) {
                 Map<String, Long> standbyFreeBytes,
                 Map<Long, Double> rates) -> {
           writeRates.add(rates);
+          totalRates.put(shardId, rates.values().stream().mapToDouble(Double::doubleValue).sum());
           estimates.add(estimate);
           Optional.ofNullable(topology.getShard(shardId).primary())
               .ifPresent(primary -> freeBytes.merge(primary, estimate.freeDiskBytes(), Math::min));
@@ -73,12 +81,15 @@ record ChangePreflight(CatalogCache cache, ShardClient shards) {
         case null -> unreachableShardIds.add(shardId);
       }
     }
+    MovePreflight.Result moved =
+        new MovePreflight(rpc, shards)
+            .planMoves(table, new MovePreflight.Result(plan, estimates), totalRates, relocation);
     return new ChangePreview(
         table,
-        plan,
-        estimates,
+        moved.plan(),
+        moved.estimates(),
         unreachableShardIds,
-        sumDiskByNode(topology, estimates, freeBytes),
+        sumDiskByNode(topology, moved.estimates(), freeBytes),
         writeRates);
   }
 

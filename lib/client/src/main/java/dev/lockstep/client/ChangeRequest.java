@@ -3,6 +3,7 @@ package dev.lockstep.client;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.Relocation;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.Analyzer;
 import dev.lockstep.sql.QualifiedName;
@@ -20,7 +21,11 @@ import java.util.UUID;
  * @param settings the session settings under which the statements are evaluated
  */
 public record ChangeRequest(
-    String changeId, List<String> statements, Map<String, String> settings, ChangeOptions options) {
+    String changeId,
+    List<String> statements,
+    Map<String, String> settings,
+    ChangeOptions options,
+    Relocation relocation) {
   /** The statements are replicated in the plan and in the intent of every shard. */
   public static final int MAX_CHARACTER_COUNT = 64 << 10;
 
@@ -35,6 +40,14 @@ public record ChangeRequest(
               .formatted(characterCount, MAX_CHARACTER_COUNT),
           null);
     }
+  }
+
+  public ChangeRequest(
+      String changeId,
+      List<String> statements,
+      Map<String, String> settings,
+      ChangeOptions options) {
+    this(changeId, statements, settings, options, Relocation.AUTO);
   }
 
   public static String generateId() {

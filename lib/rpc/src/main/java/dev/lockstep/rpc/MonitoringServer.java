@@ -28,7 +28,8 @@ public final class MonitoringServer implements AutoCloseable {
                 node instanceof LeaderCandidate candidate ? candidate.findProblem() : null,
                 node instanceof BlockedOperationSource source
                     ? source.listBlockedOperations()
-                    : List.of());
+                    : List.of(),
+                Runtime.getRuntime().availableProcessors());
     server = HttpServer.create(context.node().getBindAddress(context.node().getHttpPort()), 0);
     server.setExecutor(Thread::startVirtualThread);
     server.createContext(

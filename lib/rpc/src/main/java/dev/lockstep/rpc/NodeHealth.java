@@ -13,10 +13,16 @@ public record NodeHealth(
     boolean leader,
     String dataDirectory,
     @OptionalField @Nullable String problem,
-    @OptionalField List<BlockedOperation> blocked) {
+    @OptionalField List<BlockedOperation> blocked,
+    @OptionalField int processorCount) {
   /** The request is the name of the node. */
   public static final RpcMethod<String, NodeHealth> METHOD =
       new RpcMethod<>("GetHealth", String.class, NodeHealth.class, Set.of(NodeRole.values()));
+
+  /** A release without moves reports no processors. It would ignore the moves of a plan. */
+  public boolean supportsMoves() {
+    return processorCount > 0;
+  }
 
   NodeHealth redactFailures() {
     return new NodeHealth(
@@ -24,6 +30,7 @@ public record NodeHealth(
         leader,
         dataDirectory,
         problem,
-        blocked.stream().map(BlockedOperation::redactFailure).toList());
+        blocked.stream().map(BlockedOperation::redactFailure).toList(),
+        processorCount);
   }
 }

@@ -16,6 +16,7 @@ import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.LatencyBudget;
 import dev.lockstep.core.model.RecoveryPolicy;
+import dev.lockstep.core.model.Relocation;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.sql.Analyzer;
 import dev.lockstep.sql.Statement;
@@ -97,6 +98,13 @@ public final class AlterCommand extends ChangeClientCommand {
       converter = StrategyConverter.class,
       description = "How shards build the new schema.")
   Strategy strategy = Strategy.AUTO;
+
+  @Option(
+      names = "--relocate",
+      paramLabel = "auto|always|never",
+      defaultValue = "auto",
+      description = "Builds the partitions of busy shards on other shards, which then own them.")
+  Relocation relocation = Relocation.AUTO;
 
   @Option(
       names = "--max-rows-per-second",
@@ -201,7 +209,8 @@ public final class AlterCommand extends ChangeClientCommand {
         changeId,
         statements,
         Map.of(),
-        new ChangeOptions(strategy, recovery, shardTimeout.toMillis(), controls));
+        new ChangeOptions(strategy, recovery, shardTimeout.toMillis(), controls),
+        relocation);
   }
 
   /** Reads UTF-8, or UTF-16 with a byte order mark, and converts CRLF to LF. */

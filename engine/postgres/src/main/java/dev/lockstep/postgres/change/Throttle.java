@@ -70,6 +70,10 @@ public final class Throttle {
     this.controls = controls;
   }
 
+  public boolean isPaused() {
+    return controls.paused();
+  }
+
   public int getMaxWorkerCount() {
     return maxWorkerCount;
   }

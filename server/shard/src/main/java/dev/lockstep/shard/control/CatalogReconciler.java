@@ -143,6 +143,16 @@ record CatalogReconciler(
    */
   private void applyPartitions(Table table, Catalog catalog)
       throws SQLException, InterruptedException {
+    StoredTable stored = state.getStored().tables().get(table.tableId());
+    if (stored != null
+        && !table.permitsReconciliation(environment.primary().shardId(), stored.schemaVersion())) {
+      throw new SQLException(
+          "a swap separates table "
+              + table.tableId()
+              + " from catalog version "
+              + catalog.version(),
+          SqlState.LOCK_NOT_AVAILABLE);
+    }
     Map<Long, String> obsolete = readPartitions(table.tableId());
     List<Modification> creations = new ArrayList<>();
     if (!state.getStored().tables().containsKey(table.tableId())) {

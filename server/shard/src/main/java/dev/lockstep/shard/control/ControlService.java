@@ -1,6 +1,7 @@
 package dev.lockstep.shard.control;
 
 import dev.lockstep.client.MetadataClient;
+import dev.lockstep.client.MoveMethods;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.core.participant.BlockedOperation;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
@@ -50,6 +51,20 @@ public final class ControlService implements PrimaryLifecycle {
         ShardMethods.ESTIMATE_CHANGE,
         request -> getPrimary(request.shardId()).getPreflight().estimateChange(request));
     server.register(
+        MoveMethods.MEASURE_PARTITIONS,
+        shardId -> getPrimary(shardId).getPreflight().measurePartitions());
+    server.register(
+        MoveMethods.CHECK_MOVES,
+        request -> getPrimary(request.shardId()).getPreflight().checkMoves(request));
+    server.register(
+        MoveMethods.DRAIN_SOURCE, request -> getPrimary(request.shardId()).drainSource(request));
+    server.register(
+        MoveMethods.REFRESH_VIEW,
+        shardId -> {
+          getPrimary(shardId).renewLease();
+          return true;
+        });
+    server.register(
         ShardMethods.VALIDATE_TABLE,
         request -> getPrimary(request.shardId()).getPreflight().validateTable(request));
     server.register(
@@ -74,7 +89,13 @@ public final class ControlService implements PrimaryLifecycle {
             createDiskSampler(primaryContext));
     StateStore store = new StateStore(environment);
     try {
-      ShardPrimary primary = new ShardPrimary(environment, store, metadata, dataServer);
+      ShardPrimary primary =
+          new ShardPrimary(
+              environment,
+              store,
+              metadata,
+              new MovePeers(context, primaryContext, metadata),
+              dataServer);
       primaries.put(shardId, primary);
       hostWrites.addMonitor(shardId, environment.latencyMonitor());
       return () -> {

@@ -2,7 +2,9 @@ package dev.lockstep.shard.control;
 
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.AbortReasons;
+import dev.lockstep.core.model.Decision;
 import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.core.model.PartitionProgress;
@@ -12,6 +14,9 @@ import dev.lockstep.core.participant.ObservedChange;
 import dev.lockstep.core.participant.Participant;
 import dev.lockstep.postgres.change.BuildProgress;
 import dev.lockstep.postgres.change.ChangeExecution;
+import dev.lockstep.postgres.change.PeerServers;
+import dev.lockstep.postgres.change.copy.MoveSourceChange;
+import dev.lockstep.postgres.change.copy.MoveTargetChange;
 import dev.lockstep.postgres.change.engine.ChangeEngine;
 import dev.lockstep.postgres.state.StoredState;
 import java.sql.SQLException;
@@ -29,12 +34,19 @@ final class LocalChange {
   private volatile @Nullable LeasedView sourceVersionLease;
   private volatile BuildProgress.@Nullable Failure externalFailure;
 
-  LocalChange(ShardChange record, ChangeEngine engine, StoredState state) throws SQLException {
+  /** Initially true, because an earlier primary of a prepared source may have handed off. */
+  private volatile boolean handedOff = true;
+
+  LocalChange(ShardChange record, ChangeEngine engine, PeerServers peers, StoredState state)
+      throws SQLException {
     this.record = record;
     this.stored = new StoredState.StoredChange(ShardPhase.IDLE, record);
     Intent intent = Objects.requireNonNull(record.intent());
     StoredState.StoredTable table = state.tables().get(intent.tableId());
-    this.execution = engine.openChange(intent, table == null ? null : table.adoptedNamespace());
+    this.execution =
+        intent.plan().isTarget(intent.shardId())
+            ? engine.openTargetChange(intent, peers)
+            : engine.openChange(intent, table == null ? null : table.adoptedNamespace());
   }
 
   ChangeExecution getExecution() {
@@ -68,7 +80,8 @@ final class LocalChange {
         getPhase(current),
         current.phase() != ShardPhase.IDLE,
         current.record().voteAttempt(),
-        coveredByView);
+        coveredByView,
+        isHandedOff());
   }
 
   ShardPhase getPhase() {
@@ -87,6 +100,25 @@ final class LocalChange {
     return stored.phase() == ShardPhase.PREPARED;
   }
 
+  boolean hasVoted(int voteAttempt) {
+    StoredState.StoredChange current = stored;
+    return current.phase() == ShardPhase.PREPARED && current.record().voteAttempt() == voteAttempt;
+  }
+
+  void setHandedOff(boolean handedOff) {
+    this.handedOff = handedOff;
+  }
+
+  /** See {@link ObservedChange#handedOff}. */
+  boolean isHandedOff() {
+    return execution instanceof MoveSourceChange && isPrepared() && handedOff;
+  }
+
+  boolean isCommitted() {
+    Decision decision = record.decision();
+    return decision != null && decision.outcome() == Outcome.COMMIT;
+  }
+
   boolean isRunning() {
     ShardPhase phase = stored.phase();
     return phase == ShardPhase.COPYING || phase == ShardPhase.PREPARED;
@@ -98,6 +130,9 @@ final class LocalChange {
     if (latest != null && latest.intent() != null) {
       record = latest;
       execution.setControls(latest.controls());
+      if (execution instanceof MoveTargetChange target) {
+        target.updateMoves(getIntent().plan());
+      }
     }
     if (Participant.renewsSourceVersionLease(record.changeId(), leased.view())) {
       sourceVersionLease = leased;
@@ -106,7 +141,7 @@ final class LocalChange {
 
   boolean holdsSourceVersionLease() {
     LeasedView lease = sourceVersionLease;
-    return lease != null && lease.isValid();
+    return lease != null && lease.isValid() && !isHandedOff();
   }
 
   /** Ends the lease after a swap attempt, whose outcome may be unknown. */
@@ -131,7 +166,7 @@ final class LocalChange {
             ? AbortReasons.formatReason(failure.message(), failure.sqlState())
             : null,
         operationDelay != null ? operationDelay : progress.waitingFor(),
-        intent.partitions().stream()
+        intent.listBuiltPartitions().stream()
             .map(partition -> describePartition(partition, progress))
             .toList(),
         execution.requiresDrain(),

@@ -3,6 +3,7 @@ package dev.lockstep.shard.control;
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.participant.ObservedTable;
+import dev.lockstep.postgres.change.PeerServers;
 import dev.lockstep.postgres.change.engine.ChangeEngine;
 import dev.lockstep.postgres.state.StateStore;
 import dev.lockstep.postgres.state.StepLog;
@@ -24,6 +25,7 @@ import java.util.function.BooleanSupplier;
 final class LocalState {
   private final StateStore store;
   private final ChangeEngine engine;
+  private final PeerServers peers;
 
   private final Object progressMonitor = new Object();
   private final Map<String, LocalChange> changes = new ConcurrentHashMap<>();
@@ -31,7 +33,8 @@ final class LocalState {
   private volatile StoredState stored;
   private volatile List<String> liveNamespaces = List.of();
 
-  LocalState(StateStore store, ChangeEngine engine) throws SQLException {
+  LocalState(StateStore store, ChangeEngine engine, PeerServers peers) throws SQLException {
+    this.peers = peers;
     this.store = store;
     this.engine = engine;
     // A transaction of the previous agent process may still be committing.
@@ -71,7 +74,7 @@ final class LocalState {
   synchronized LocalChange openChange(ShardChange record) throws SQLException {
     LocalChange change = changes.get(record.changeId());
     if (change == null) {
-      change = new LocalChange(record, engine, stored);
+      change = new LocalChange(record, engine, peers, stored);
       changes.put(record.changeId(), change);
     }
     return change;

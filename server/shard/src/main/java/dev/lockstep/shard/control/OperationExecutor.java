@@ -38,7 +38,8 @@ record OperationExecutor(
     LocalState state,
     StateStore store,
     OperationScheduler scheduler,
-    LongFunction<SwapGate> swapGates) {
+    LongFunction<SwapGate> swapGates,
+    SourceHandoff handoff) {
   private static final Logger LOG = LoggerFactory.getLogger(OperationExecutor.class);
   private static final Duration RELOAD_RETRY_DELAY = Duration.ofMillis(100);
 
@@ -100,6 +101,14 @@ record OperationExecutor(
       return;
     }
     LocalChange change = state.openChange(record);
+    if (change.isCommitted()
+        && operation.action().precedesVote()
+        && change.getIntent().plan().isTarget(shardId)) {
+      throw new SQLException(
+          "the shard has lost the partitions that this change moved to it: restore the table from a"
+              + " backup",
+          SqlState.DATA_CORRUPTED);
+    }
     if ((operation.action() == ShardAction.DRAIN || operation.action() == ShardAction.PREPARE)
         && hasLostSubmitter(operation.changeId())) {
       String message = "the transaction that submitted the change was rolled back";
@@ -110,7 +119,14 @@ record OperationExecutor(
     switch (operation.action()) {
       case BEGIN -> execution.begin(hook);
       case DRAIN -> execution.drainSnapshots(hook);
-      case PREPARE -> execution.prepare(hook);
+      case PREPARE -> {
+        change.setHandedOff(false);
+        execution.prepare(hook);
+      }
+      case HAND_OFF ->
+          handoff.handOffPartitions(
+              change, record.voteAttempt(), hook, swapGates.apply(operation.tableId()));
+      case CLOSE_VOTE -> handoff.closeVote(operation.changeId(), record.voteAttempt());
       case WITHDRAW -> execution.withdrawVote(hook);
       case SWAP -> execution.swap(hook, createSwapGate(change));
       case ROLL_BACK -> execution.abort(hook);

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.control;
 
+import dev.lockstep.client.MoveMethods;
 import dev.lockstep.client.ShardMethods.EstimateRequest;
 import dev.lockstep.client.ShardMethods.EstimateResult;
 import dev.lockstep.client.ShardMethods.Estimated;
@@ -61,6 +62,23 @@ record PreflightHandler(
           environment.latencyMonitor().getBaselineRates());
     } catch (SQLException failure) {
       return convertToRefusal(failure);
+    }
+  }
+
+  MoveMethods.PartitionLoads measurePartitions() throws SQLException, InterruptedException {
+    return new MoveMethods.PartitionLoads(PartitionMeter.measurePartitions(environment));
+  }
+
+  MoveMethods.MoveCheck checkMoves(EstimateRequest request)
+      throws SQLException, InterruptedException {
+    try {
+      engine.checkMoves(
+          getLayout(resolveTable(request.tableId(), 0)),
+          request.plan(),
+          request.plan().listMoves(request.shardId()));
+      return new MoveMethods.MoveCheck(null);
+    } catch (SQLException failure) {
+      return new MoveMethods.MoveCheck(convertToRefusal(failure));
     }
   }
 

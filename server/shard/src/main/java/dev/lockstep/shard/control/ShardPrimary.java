@@ -1,12 +1,14 @@
 package dev.lockstep.shard.control;
 
 import dev.lockstep.client.MetadataClient;
+import dev.lockstep.client.MoveMethods;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.participant.BlockedOperation;
 import dev.lockstep.core.participant.OperationScheduler;
 import dev.lockstep.postgres.change.AutovacuumCanceller;
+import dev.lockstep.postgres.change.copy.MoveTargetChange;
 import dev.lockstep.postgres.change.engine.ChangeEngine;
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.postgres.state.CatalogRecords;
@@ -47,13 +49,14 @@ final class ShardPrimary implements AutoCloseable {
       PrimaryEnvironment environment,
       StateStore store,
       MetadataClient metadata,
+      MovePeers peers,
       DataServer dataServer)
       throws SQLException, IOException {
     PrimaryContext primary = environment.primary();
     String name = "shard=" + primary.shardId();
     ChangeEngine engine = new ChangeEngine(environment);
     this.store = store;
-    state = new LocalState(store, engine);
+    state = new LocalState(store, engine, peers);
     views = new ViewReader(metadata, primary, state);
     leaseRenewal = new PeriodicTask(name + " lease renewal", RENEWAL_INTERVAL, this::renewLease);
     partitionFollower = primary.isExternal() ? new PartitionFollower(primary, metadata) : null;
@@ -66,7 +69,12 @@ final class ShardPrimary implements AutoCloseable {
     dispatcher =
         new OperationDispatcher(
             new OperationExecutor(
-                primary.shardId(), state, store, scheduler, dataService::getSwapGate),
+                primary.shardId(),
+                state,
+                store,
+                scheduler,
+                dataService::getSwapGate,
+                new SourceHandoff(primary.shardId(), peers, views)),
             views,
             new CatalogReconciler(state, catalogStore, environment, dataService, scheduler));
     steps = new StepHandler(primary, state, store, views, scheduler, dispatcher);
@@ -139,7 +147,23 @@ final class ShardPrimary implements AutoCloseable {
     return StateExporter.exportState(store);
   }
 
-  private void renewLease() {
+  /**
+   * See {@link MoveMethods#DRAIN_SOURCE}. The yes vote keeps the target from emptying a partition,
+   * and a round replicates its rows before it removes their log entries.
+   */
+  boolean drainSource(MoveMethods.DrainRequest request) throws SQLException, InterruptedException {
+    LocalChange change = state.findChange(request.changeId()).orElse(null);
+    if (change == null
+        || !change.hasVoted(request.voteAttempt())
+        || !(change.getExecution() instanceof MoveTargetChange target)) {
+      throw new RequestDeclinedException(
+          "shard %d has not voted as a target".formatted(request.shardId()));
+    }
+    target.drainSource(request.sourceShardId(), request.serverRun(), request.last());
+    return true;
+  }
+
+  void renewLease() {
     views.refreshView();
     dispatcher.triggerRound();
   }

@@ -47,6 +47,12 @@ record VersionAuthority(
     boolean leaseValid = false;
     for (LocalChange change : state.getChanges()) {
       if (change.isPrepared() && change.getIntent().tableId() == requested.tableId()) {
+        // The gateway can turn to the targets without waiting for this shard's swap.
+        if (change.isHandedOff()
+            && change.isCommitted()
+            && requested.schemaVersion() < change.getIntent().targetVersion()) {
+          return Verdict.STALE;
+        }
         prepared = true;
         leaseValid = change.holdsSourceVersionLease();
       }

@@ -2,9 +2,9 @@ package dev.lockstep.postgres.change.copy;
 
 import dev.lockstep.core.SqlState;
 import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Arrays;
 import java.util.Objects;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -14,14 +14,14 @@ import org.postgresql.copy.CopyOut;
 /** One binary {@code COPY ... FREEZE} whose input is the output of several queries. */
 final class BinaryCopy implements AutoCloseable {
   /** The signature, the flags and the length of the empty header extension. */
-  private static final int HEADER_BYTES = 19;
+  private static final byte[] HEADER =
+      "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.ISO_8859_1);
 
   private static final byte[] TRAILER = {-1, -1};
   private static final int MAX_EXPORT_BYTES = 4 << 20;
 
   private final Connection connection;
   private final CopyIn input;
-  private boolean headerWritten;
 
   /** Starts the COPY into {@code target}, a table with a column list. */
   BinaryCopy(Connection connection, String target) throws SQLException {
@@ -36,6 +36,7 @@ final class BinaryCopy implements AutoCloseable {
             .unwrap(PGConnection.class)
             .getCopyAPI()
             .copyIn("COPY " + target + " FROM STDIN (FORMAT binary, FREEZE " + freeze + ")");
+    input.writeToCopy(HEADER, 0, HEADER.length);
   }
 
   /**
@@ -78,7 +79,7 @@ final class BinaryCopy implements AutoCloseable {
     try {
       // Each message is one row. The first also has the header, and the last is the trailer.
       byte[] row = Objects.requireNonNull(output.readFromCopy());
-      byte[] header = Arrays.copyOf(row, HEADER_BYTES);
+
       ByteArrayOutputStream file = new ByteArrayOutputStream(batchBytes);
       int rowCount = 0;
       for (byte[] next = output.readFromCopy(); next != null; ) {
@@ -90,7 +91,7 @@ final class BinaryCopy implements AutoCloseable {
           file.writeBytes(TRAILER);
           consumer.acceptBatch(file.toByteArray(), rowCount);
           file.reset();
-          file.writeBytes(header);
+          file.writeBytes(HEADER);
           rowCount = 0;
         }
       }
@@ -109,9 +110,7 @@ final class BinaryCopy implements AutoCloseable {
 
   /** Appends the rows of {@code file}, a result of {@link #exportRows}. */
   void importRows(byte[] file) throws SQLException {
-    int offset = headerWritten ? HEADER_BYTES : 0;
-    input.writeToCopy(file, offset, file.length - offset - TRAILER.length);
-    headerWritten = true;
+    input.writeToCopy(file, HEADER.length, file.length - HEADER.length - TRAILER.length);
   }
 
   /** Ends the COPY. The driver reports a rejected row only here. */

@@ -200,7 +200,7 @@ final class ChangeCleanup {
         });
   }
 
-  private void dropNamespace(String namespace, TransactionHook afterDrop)
+  void dropNamespace(String namespace, TransactionHook afterDrop)
       throws SQLException, InterruptedException {
     connections.runInTransaction(
         Durability.LOCAL,

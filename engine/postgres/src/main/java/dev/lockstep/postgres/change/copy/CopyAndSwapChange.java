@@ -79,7 +79,8 @@ public final class CopyAndSwapChange implements ChangeExecution {
     this.hosting = hosting;
     this.connections = connections;
     this.checkpoints = new Checkpoints(layout);
-    this.hierarchy = new ShadowHierarchy(layout, checkpoints);
+    this.hierarchy =
+        new ShadowHierarchy(layout, checkpoints, new OutgoingPartitions(intent, layout)::readNames);
     this.blockers = hosting.createBlockerMonitor(Strategy.COPY);
     this.blockerSampling =
         new PeriodicTask(
@@ -426,6 +427,10 @@ public final class CopyAndSwapChange implements ChangeExecution {
       // Loads the partitions for getProgress.
       current.runExclusively(() -> {});
     }
+  }
+
+  BuildContext getContext() throws SQLException, InterruptedException {
+    return getScheduler().getContext();
   }
 
   private BuildScheduler getScheduler() throws SQLException, InterruptedException {

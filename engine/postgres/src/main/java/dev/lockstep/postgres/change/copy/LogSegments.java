@@ -15,15 +15,30 @@ import java.util.Set;
  * on which is active. Not thread-safe.
  */
 final class LogSegments {
-  private static final long ENTRIES_PER_SEGMENT = 20_000;
+  static final long ENTRIES_PER_SEGMENT = 20_000;
 
   private final BuildContext context;
   private final PartitionTables partition;
+  private final Jdbc.TransactionBody<Boolean> loggingCheck;
   private long entriesSinceRotation;
   private boolean alternateSegmentActive;
   private boolean truncationPending;
 
   LogSegments(BuildContext context, PartitionTables partition) {
+    this(
+        context,
+        partition,
+        connection -> {
+          // The function must not return to logging after Prepare has made it mirror.
+          context.checkpoints().lockStage(connection, Set.of(Checkpoints.Stage.BUILDING));
+          return !context.checkpoints().lockMirroredFlag(connection, partition);
+        });
+  }
+
+  /** {@code loggingCheck} returns whether the partition logs until its transaction ends. */
+  LogSegments(
+      BuildContext context, PartitionTables partition, Jdbc.TransactionBody<Boolean> loggingCheck) {
+    this.loggingCheck = loggingCheck;
     this.context = context;
     this.partition = partition;
   }
@@ -57,9 +72,7 @@ final class LogSegments {
 
   private void activateIdleSegment(Connection connection) throws SQLException {
     Jdbc.execute(connection, "SET LOCAL lock_timeout = '1ms'");
-    // The function must not return to logging after Prepare has made it mirror.
-    context.checkpoints().lockStage(connection, Set.of(Checkpoints.Stage.BUILDING));
-    if (!context.checkpoints().lockMirroredFlag(connection, partition)) {
+    if (loggingCheck.call(connection)) {
       Jdbc.execute(
           connection,
           "CREATE TABLE IF NOT EXISTS %s () INHERITS (%s) WITH (autovacuum_enabled = false)"

@@ -46,8 +46,12 @@ final class ShadowHierarchy {
 
   private final TableLayout layout;
   private final Checkpoints checkpoints;
+  private final Jdbc.TransactionBody<List<String>> omittedNames;
 
-  ShadowHierarchy(TableLayout layout, Checkpoints checkpoints) {
+  ShadowHierarchy(TableLayout layout, Checkpoints checkpoints) { this(layout, checkpoints, _ -> List.of()); }
+
+/** {@code omittedNames} reads the live partitions that have no shadow. */
+ShadowHierarchy(TableLayout layout, Checkpoints checkpoints, Jdbc.TransactionBody<List<String>> omittedNames) { this.omittedNames = omittedNames;
     this.layout = layout;
     this.checkpoints = checkpoints;
   }
@@ -56,7 +60,9 @@ final class ShadowHierarchy {
   void createShadow(Connection connection, ChangePlan plan, ShardEnvironment environment)
       throws SQLException {
     SwapObstacles.checkRunningCopy(connection, layout);
-    HierarchyDefinition live = HierarchyDefinition.readHierarchy(connection, layout);
+    HierarchyDefinition live =
+        HierarchyDefinition.readHierarchy(connection, layout)
+            .withoutPartitions(omittedNames.call(connection));
     Map<String, String> fingerprints = Fingerprints.readFingerprints(connection, live);
     checkpoints.createTables(
         connection, buildEmptyShadow(connection, live, fingerprints, plan, environment));
@@ -251,6 +257,7 @@ final class ShadowHierarchy {
     // A partition whose capture was interrupted matches no stored fingerprint.
     CaptureTriggers.findModifiedCaptures(connection, layout).forEach(expected::remove);
     Map<String, String> actual = readLiveFingerprints(connection);
+    omittedNames.call(connection).forEach(actual::remove);
     List<String> modified =
         Stream.concat(expected.keySet().stream(), actual.keySet().stream())
             .distinct()

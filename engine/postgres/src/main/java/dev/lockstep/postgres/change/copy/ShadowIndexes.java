@@ -5,8 +5,10 @@ import static dev.lockstep.core.Sql.quoteIdentifier;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ParallelTasks;
+import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.copy.Checkpoints.PartitionCheckpoint;
@@ -81,12 +83,11 @@ final class ShadowIndexes {
   void buildAndAttach(PartitionCheckpoint checkpoint, boolean frozen)
       throws SQLException, InterruptedException {
     List<String> statements = checkpoint.indexStatements();
-    int usableWorkerCount = context.throttle().getMaxWorkerCount() / Math.max(1, statements.size());
+
     ShadowMaintenance maintenance = new ShadowMaintenance(context);
     String horizon = maintenance.readHorizon();
     try {
-      ParallelTasks.runTasks(
-          statements.size(), index -> buildIndex(statements.get(index), usableWorkerCount));
+      buildIndexes(context.throttle(), context.connections(), statements);
       if (!frozen) {
         maintenance.awaitHorizon(horizon);
       }
@@ -126,29 +127,34 @@ final class ShadowIndexes {
     }
   }
 
-  private void buildIndex(String statement, int usableWorkerCount)
+  /** Runs {@link DetachedPartition#indexScripts} in parallel. */
+  static void buildIndexes(Throttle throttle, ChangeConnections connections, List<String> scripts)
       throws SQLException, InterruptedException {
-    context
-        .throttle()
-        .runTask(
-            usableWorkerCount,
-            workerCount ->
-                context
-                    .connections()
-                    .callInTransaction(
-                        Durability.REPLICATED,
-                        connection -> {
-                          VerbatimSql.executeAll(
-                              connection,
-                              List.of(
-                                  "SET LOCAL max_parallel_maintenance_workers = "
-                                      + (workerCount - 1),
-                                  "SET LOCAL maintenance_work_mem = '"
-                                      + (workerCount * SORT_MEMORY_MIB_PER_WORKER)
-                                      + "MB'",
-                                  IndexDefinition.CLEAR_DEFAULT_TABLESPACE,
-                                  statement));
-                          return true;
-                        }));
+    int usableWorkerCount = throttle.getMaxWorkerCount() / Math.max(1, scripts.size());
+    ParallelTasks.runTasks(
+        scripts.size(),
+        index -> buildIndex(throttle, connections, scripts.get(index), usableWorkerCount));
+  }
+
+  private static void buildIndex(
+      Throttle throttle, ChangeConnections connections, String statement, int usableWorkerCount)
+      throws SQLException, InterruptedException {
+    throttle.runTask(
+        usableWorkerCount,
+        workerCount ->
+            connections.callInTransaction(
+                Durability.REPLICATED,
+                connection -> {
+                  VerbatimSql.executeAll(
+                      connection,
+                      List.of(
+                          "SET LOCAL max_parallel_maintenance_workers = " + (workerCount - 1),
+                          "SET LOCAL maintenance_work_mem = '"
+                              + (workerCount * SORT_MEMORY_MIB_PER_WORKER)
+                              + "MB'",
+                          IndexDefinition.CLEAR_DEFAULT_TABLESPACE,
+                          statement));
+                  return true;
+                }));
   }
 }

@@ -57,6 +57,14 @@ record Watermark(PartitionTables partition) {
         block << Integer.SIZE);
   }
 
+  /** Like {@link #setBlock}, but never lowers the watermark, whoever else raises it. */
+  void raiseBlock(Connection connection, long block) throws SQLException {
+    Jdbc.execute(
+        connection,
+        "SELECT pg_advisory_xact_lock(hashtextextended(%1$s, 0)), pg_current_xact_id(); SELECT setval(%1$s, greatest(%2$s, %3$d))"
+            .formatted(quoteLiteral(getSequence()), buildValue(), block << Integer.SIZE));
+  }
+
   /** Unsets the watermark, even if the transaction rolls back. */
   void unsetBlock(Connection connection) throws SQLException {
     Jdbc.execute(connection, "SELECT setval(" + quoteLiteral(getSequence()) + ", 0, false)");

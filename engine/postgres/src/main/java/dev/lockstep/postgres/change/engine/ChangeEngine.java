@@ -3,15 +3,20 @@ package dev.lockstep.postgres.change.engine;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeExecution;
+import dev.lockstep.postgres.change.PeerServers;
 import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.copy.AdoptedHosting;
 import dev.lockstep.postgres.change.copy.CopyAndSwapChange;
+import dev.lockstep.postgres.change.copy.MoveSourceChange;
+import dev.lockstep.postgres.change.copy.MoveTargetChange;
+import dev.lockstep.postgres.change.copy.MoveTemplate;
 import dev.lockstep.postgres.change.copy.OwnedHosting;
 import dev.lockstep.postgres.change.copy.TableHosting;
 import dev.lockstep.postgres.change.inplace.InPlaceChange;
@@ -69,9 +74,7 @@ public final class ChangeEngine {
    */
   public ChangeExecution openChange(Intent intent, @Nullable String adoptedNamespace)
       throws SQLException {
-    TableLayout layout =
-        TableLayout.ofManagedTable(intent.tableId(), intent.tableName(), intent.targetVersion())
-            .withLiveNamespace(Namespaces.getLive(intent.tableId(), adoptedNamespace));
+    TableLayout layout = getLayout(intent, adoptedNamespace);
     SessionSettings settings = new SessionSettings(intent.plan().settings());
     ChangeConnections connections = new ChangeConnections(environment, layout, settings);
     TableHosting hosting =
@@ -80,6 +83,9 @@ public final class ChangeEngine {
             : new AdoptedHosting(environment, intent.plan(), layout, connections);
     CopyAndSwapChange copy =
         new CopyAndSwapChange(environment, intent, layout, connections, hosting);
+    if (intent.plan().isSource(intent.shardId())) {
+      return new MoveSourceChange(copy, intent, layout);
+    }
     if (intent.plan().strategy() == Strategy.COPY) {
       return copy;
     }
@@ -94,5 +100,27 @@ public final class ChangeEngine {
     try (Connection connection = environment.openConnection()) {
       return new ReplaceableChange(inPlace, copy, copy.hasBegun(connection));
     }
+  }
+
+  /** Like {@link #openChange}, on a shard that is the target of moves. */
+  public MoveTargetChange openTargetChange(Intent intent, PeerServers peers) throws SQLException {
+    return new MoveTargetChange(
+        openChange(intent, null), environment, peers, intent, getLayout(intent, null));
+  }
+
+  /** Throws 0A000 unless other shards can build the local partitions of {@code moves}. */
+  public void checkMoves(TableLayout layout, ChangePlan plan, List<Move> moves)
+      throws SQLException, InterruptedException {
+    try (ChangeConnections connections =
+        new ChangeConnections(environment, layout, new SessionSettings(plan.settings()))) {
+      connections.runInTransaction(
+          ChangeConnections.Durability.ASYNCHRONOUS,
+          connection -> MoveTemplate.checkMovable(connection, layout, plan, moves));
+    }
+  }
+
+  private static TableLayout getLayout(Intent intent, @Nullable String adoptedNamespace) {
+    return TableLayout.ofManagedTable(intent.tableId(), intent.tableName(), intent.targetVersion())
+        .withLiveNamespace(Namespaces.getLive(intent.tableId(), adoptedNamespace));
   }
 }

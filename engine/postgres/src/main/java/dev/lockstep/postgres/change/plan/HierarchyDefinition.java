@@ -73,6 +73,15 @@ public record HierarchyDefinition(
         layout, relations.subList(0, 1), indexes, constraints, sequences);
   }
 
+  public HierarchyDefinition withoutPartitions(List<String> names) {
+    return new HierarchyDefinition(
+        layout,
+        relations.stream().filter(relation -> !names.contains(relation.name())).toList(),
+        indexes,
+        constraints,
+        sequences);
+  }
+
   /** Returns a digest of each relation's definition, by name. */
   public Map<String, String> computeFingerprints() {
     Map<String, String> fingerprints = new HashMap<>();

@@ -1,0 +1,175 @@
+package dev.lockstep.core.move;
+
+import dev.lockstep.core.model.Move;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Relocation;
+import dev.lockstep.core.model.Strategy;
+import dev.lockstep.core.model.Table;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Selects the partitions that a change builds on other shards, and their targets. An instance plans
+ * once.
+ */
+public final class MovePlanner {
+  /** Above this rate, clients leave a host too little capacity for bulk work. */
+  public static final double BUSY_WRITES_PER_PROCESSOR = 2_000;
+
+  /** Each moving partition has its own connections, and the handoff drains all at once. */
+  public static final int MAX_MOVES_PER_SOURCE = 48;
+
+  /** The hosts of a target have at most this share of a busy shard's writes. */
+  private static final double MAX_TARGET_WRITE_SHARE = 0.25;
+
+  /**
+   * A partition with a larger share of the moving writes is placed by its writes, not by its size.
+   */
+  private static final double MIN_BUSY_PARTITION_SHARE = 0.02;
+
+  /** An index build costs about this share of a copy. */
+  private static final double IN_PLACE_WORK_RATIO = 0.2;
+
+  /** Following and verifying a busy partition costs about this multiple of a plain copy. */
+  private static final double BUSY_PARTITION_WORK_RATIO = 4;
+
+  private final List<ShardLoad> sources;
+  private final List<ShardLoad> targets;
+  private final Map<String, Double> hostWrites = new HashMap<>();
+  private final Map<String, Double> hostBytes = new HashMap<>();
+  private final Map<Integer, Integer> moveCounts = new HashMap<>();
+
+  /** {@code shards} are those that can take part in a move. */
+  public MovePlanner(List<ShardLoad> shards, Relocation relocation, Strategy strategy) {
+    for (ShardLoad shard : shards) {
+      addLoad(
+          shard,
+          shard.writesPerSecond(),
+          shard.bytes() * (strategy == Strategy.COPY ? 1 : IN_PLACE_WORK_RATIO));
+    }
+    List<ShardLoad> busy =
+        switch (relocation) {
+          case NEVER -> List.of();
+          case AUTO ->
+              shards.stream().filter(shard -> isBusy(shard.writesPerSecond(), shard)).toList();
+          case ALWAYS ->
+              shards.stream()
+                  .max(
+                      Comparator.comparing((ShardLoad shard) -> shard.bytes() > 0)
+                          .thenComparingDouble(ShardLoad::writesPerSecond)
+                          .thenComparingLong(ShardLoad::bytes))
+                  .stream()
+                  .toList();
+        };
+    List<ShardLoad> neighbours =
+        shards.stream().filter(shard -> busy.stream().anyMatch(shard::sharesHost)).toList();
+    List<ShardLoad> remote =
+        shards.stream()
+            .filter(shard -> !neighbours.contains(shard))
+            .filter(
+                shard ->
+                    relocation == Relocation.ALWAYS
+                        || busy.stream()
+                            .allMatch(
+                                source ->
+                                    getMaximum(hostWrites, shard)
+                                        <= MAX_TARGET_WRITE_SHARE * source.writesPerSecond()))
+            .toList();
+    if (relocation == Relocation.ALWAYS && remote.isEmpty()) {
+      targets = shards.stream().filter(shard -> !busy.contains(shard)).toList();
+      sources = targets.isEmpty() ? List.of() : busy;
+    } else {
+      targets = remote;
+      // A copy writes much WAL, which the neighbours would send to the busy hosts.
+      List<ShardLoad> candidates = strategy == Strategy.COPY ? neighbours : busy;
+      sources =
+          relocation == Relocation.ALWAYS || busy.stream().allMatch(this::hasCapableTarget)
+              ? candidates
+              : List.of();
+    }
+  }
+
+  /** Returns the shards all of whose partitions move. */
+  public List<Integer> listSourceShardIds() {
+    return sources.stream().map(ShardLoad::shardId).toList();
+  }
+
+  /** Assigns a target to each partition of the sources. */
+  public List<Move> planMoves(Table table, List<PartitionLoad> loads) {
+    Map<Long, Partition> partitions =
+        table.partitions().stream()
+            .collect(Collectors.toMap(Partition::partitionId, Function.identity()));
+    double totalWrites = loads.stream().mapToDouble(PartitionLoad::writesPerSecond).sum();
+    List<Move> moves = new ArrayList<>();
+    for (PartitionLoad load :
+        loads.stream()
+            .sorted(
+                Comparator.comparingDouble(PartitionLoad::writesPerSecond)
+                    .thenComparingLong(PartitionLoad::bytes)
+                    .reversed())
+            .toList()) {
+      Partition partition = partitions.get(load.partitionId());
+      if (partition != null) {
+        boolean isBusy = load.writesPerSecond() > MIN_BUSY_PARTITION_SHARE * totalWrites;
+        ShardLoad target =
+            isBusy
+                ? selectTarget(hostWrites, load.writesPerSecond())
+                : selectTarget(hostBytes, (double) load.bytes());
+        addLoad(
+            target,
+            load.writesPerSecond(),
+            load.bytes() * (isBusy ? BUSY_PARTITION_WORK_RATIO : 1));
+        moveCounts.merge(target.shardId(), isBusy ? MAX_MOVES_PER_SOURCE : 1, Integer::sum);
+        moves.add(new Move(partition, table.keyType(), load.indexNames(), target.shardId()));
+      }
+    }
+    return moves;
+  }
+
+  /**
+   * Among the shards of equal hosts, a busy partition's target receives the fewest others: they
+   * lengthen its swap.
+   */
+  private ShardLoad selectTarget(Map<String, Double> hostLoads, double addedLoad) {
+    return Collections.min(
+        targets,
+        Comparator.comparingDouble(
+                (ShardLoad shard) ->
+                    (getMaximum(hostLoads, shard) + addedLoad) / shard.processorCount())
+            .thenComparingInt(shard -> moveCounts.getOrDefault(shard.shardId(), 0))
+            .thenComparingDouble(ShardLoad::writesPerSecond));
+  }
+
+  /** The target inherits the clients of {@code source}. */
+  private boolean hasCapableTarget(ShardLoad source) {
+    return targets.stream()
+        .anyMatch(
+            target ->
+                target.processorCount() >= source.processorCount()
+                    || !isBusy(source.writesPerSecond(), target));
+  }
+
+  private static boolean isBusy(double writesPerSecond, ShardLoad shard) {
+    return writesPerSecond >= BUSY_WRITES_PER_PROCESSOR * shard.processorCount();
+  }
+
+  private void addLoad(ShardLoad shard, double writesPerSecond, double bytes) {
+    for (String host : shard.hosts()) {
+      hostWrites.merge(host, writesPerSecond, Double::sum);
+      hostBytes.merge(host, bytes, Double::sum);
+    }
+  }
+
+  private static double getMaximum(Map<String, Double> hostLoads, ShardLoad shard) {
+    return shard.hosts().stream()
+        .mapToDouble(host -> hostLoads.getOrDefault(host, 0.0))
+        .max()
+        .orElse(0);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.lockstep.postgres.change.copy;
+
+import static dev.lockstep.core.Sql.joinIdentifiers;
+import static dev.lockstep.core.Sql.quoteIdentifier;
+import static java.util.stream.Collectors.joining;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.ParallelTasks;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Applies the rows of {@link SourcePartition#buildChangeQuery} to an incoming partition. Doing so
+ * twice is harmless.
+ */
+record ChangeApplier(ChangeConnections connections, String table, MoveTemplate template) {
+  private static final int BATCH_BYTES = 128 << 10;
+  private static final int WORKER_COUNT = 4;
+  private static final byte[] END_OF_STREAM = {};
+  private static final String STAGING_TABLE = "pg_temp.lockstep_staged_rows";
+
+  /** Applies the rows in small parallel transactions, and returns their number. */
+  long applyInBatches(Connection source, String query) throws SQLException, InterruptedException {
+    BlockingQueue<byte[]> batches = new ArrayBlockingQueue<>(WORKER_COUNT);
+    AtomicLong rowCount = new AtomicLong();
+    ParallelTasks.runTasks(
+        1 + WORKER_COUNT,
+        index -> {
+          if (index == 0) {
+            rowCount.set(
+                BinaryCopy.exportBatches(
+                    source, query, BATCH_BYTES, (file, _) -> batches.put(file)));
+          } else {
+            for (byte[] file = batches.take(); file.length > 0; file = batches.take()) {
+              applyBatch(file);
+            }
+          }
+          batches.put(END_OF_STREAM);
+        });
+    return rowCount.get();
+  }
+
+  /**
+   * Applies the rows in one transaction, and returns their number. Without {@code inserts}, it only
+   * deletes the logged keys.
+   */
+  long applyAtomically(Connection source, String query, boolean inserts)
+      throws SQLException, InterruptedException {
+    return connections.callInTransaction(
+        Durability.LOCAL,
+        connection -> {
+          long rowCount;
+          try (BinaryCopy copy = startStaging(connection)) {
+            rowCount =
+                BinaryCopy.exportBatches(
+                    source, query, BATCH_BYTES, (file, _) -> copy.importRows(file));
+            copy.finishImport();
+          }
+          Jdbc.execute(
+              connection,
+              buildDelete() + (inserts ? ReplayStatements.USE_INDEX_LOOKUPS + buildInsert() : ""));
+          return rowCount;
+        });
+  }
+
+  private void applyBatch(byte[] file) throws SQLException, InterruptedException {
+    connections.runInTransaction(
+        Durability.LOCAL,
+        connection -> {
+          try (BinaryCopy copy = startStaging(connection)) {
+            copy.importRows(file);
+            copy.finishImport();
+          }
+          Jdbc.execute(
+              connection, ReplayStatements.USE_INDEX_LOOKUPS + buildDelete() + buildInsert());
+        });
+  }
+
+  private BinaryCopy startStaging(Connection connection) throws SQLException {
+    Jdbc.execute(
+        connection,
+        """
+        CREATE TEMP TABLE IF NOT EXISTS %s ON COMMIT DELETE ROWS
+        AS SELECT true AS lockstep_logged, true AS lockstep_exists, %s FROM %s WITH NO DATA
+        """
+            .formatted(STAGING_TABLE, joinIdentifiers(template.row().columns()), table));
+    return new BinaryCopy(connection, STAGING_TABLE, false);
+  }
+
+  private String buildDelete() {
+    return "DELETE FROM %s stored USING %s staged WHERE staged.lockstep_logged AND %s;"
+        .formatted(table, STAGING_TABLE, buildKeyMatch());
+  }
+
+  private String buildInsert() {
+    return """
+    INSERT INTO %1$s (%2$s) SELECT %2$s FROM %3$s staged
+    WHERE lockstep_exists AND NOT EXISTS (SELECT FROM %1$s stored WHERE %4$s OFFSET 0)
+    """
+        .formatted(
+            table, joinIdentifiers(template.row().columns()), STAGING_TABLE, buildKeyMatch());
+  }
+
+  private String buildKeyMatch() {
+    return template.targetKey().stream()
+        .map(name -> "stored.%1$s = staged.%1$s".formatted(quoteIdentifier(name)))
+        .collect(joining(" AND "));
+  }
+}

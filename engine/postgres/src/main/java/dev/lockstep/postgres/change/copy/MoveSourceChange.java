@@ -1,0 +1,246 @@
+package dev.lockstep.postgres.change.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.SqlState;
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.Intent;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.TransactionHook;
+import dev.lockstep.postgres.change.BuildProgress;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.ChangeExecution;
+import dev.lockstep.postgres.change.LockPolicy;
+import dev.lockstep.postgres.change.ParallelTasks;
+import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.SwapGate;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.WriterLocks;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * A copy that omits the partitions which move to other shards. It captures their writes for the
+ * targets, and its swap retires them.
+ */
+public final class MoveSourceChange implements ChangeExecution {
+  private static final Duration LOG_POLL_INTERVAL = Duration.ofMillis(200);
+  private static final long MAX_LOG_BYTES = 1 << 20;
+
+  private final CopyAndSwapChange local;
+  private final Intent intent;
+  private final TableLayout layout;
+  private final OutgoingPartitions outgoing;
+  private final BuildFailures failures;
+  private final AtomicBoolean started = new AtomicBoolean();
+  private final Thread captureThread;
+
+  public MoveSourceChange(CopyAndSwapChange local, Intent intent, TableLayout layout) {
+    this.local = local;
+    this.intent = intent;
+    this.layout = layout;
+    this.outgoing = new OutgoingPartitions(intent, layout);
+    this.failures = new BuildFailures(intent);
+    this.captureThread =
+        Thread.ofVirtual()
+            .name("capture-" + layout.workNamespace())
+            .unstarted(() -> failures.runWithRetries(this::capturePartitions));
+  }
+
+  /** Closes {@code gate}, and commits {@code hook} once every write transaction has ended. */
+  public void stopWriters(TransactionHook hook, SwapGate gate)
+      throws SQLException, InterruptedException {
+    local
+        .getContext()
+        .locks()
+        .runTransaction(
+            new WriterLocks.LockedTransaction(
+                layout.getLiveTable(),
+                "SHARE",
+                Durability.ASYNCHRONOUS,
+                hook,
+                this::checkCapture,
+                _ -> {}),
+            LockPolicy.terminateAfter(Duration.ZERO),
+            gate);
+  }
+
+  /** Identifies this run of the server, from which the targets must drain. */
+  public String readServerRun() throws SQLException, InterruptedException {
+    return local
+        .getContext()
+        .connections()
+        .callWithConnection(
+            connection ->
+                Jdbc.queryOne(
+                    connection, "SELECT " + SourcePartition.SERVER_RUN, row -> row.getString(1)));
+  }
+
+  private void checkCapture(Connection connection) throws SQLException {
+    List<String> modified = CaptureTriggers.findModifiedCaptures(connection, layout);
+    if (!modified.isEmpty()) {
+      throw failures.recordIfPermanent(
+          SqlFailures.createRefusal(
+              "a session outside Lockstep modified the triggers of: "
+                  + String.join(", ", modified)));
+    }
+  }
+
+  private void checkMovable(Connection connection) throws SQLException {
+    try {
+      MoveTemplate.checkMovable(connection, layout, intent.plan(), outgoing.readMoves(connection));
+    } catch (SQLException failure) {
+      throw failures.recordIfPermanent(failure);
+    }
+  }
+
+  @Override
+  public void begin(TransactionHook hook) throws SQLException, InterruptedException {
+    local.begin(hook.andThen(this::checkMovable));
+  }
+
+  @Override
+  public void startBuild() {
+    local.startBuild();
+    if (!started.getAndSet(true)) {
+      captureThread.start();
+    }
+  }
+
+  /** Starts each capture, and then keeps the logs small. */
+  private void capturePartitions() throws SQLException, InterruptedException {
+    BuildContext context = local.getContext();
+    Map<String, LogSegments> logs = new HashMap<>();
+    try {
+      for (PartitionTables partition :
+          context.connections().callWithConnection(outgoing::readTables)) {
+        startCapture(context, partition);
+        LogSegments segments = new LogSegments(context, partition, _ -> true);
+        logs.put(partition.getLogTable(), segments);
+        logs.put(partition.getAlternateLogTable(), segments);
+      }
+      while (true) {
+        Thread.sleep(LOG_POLL_INTERVAL);
+        for (String log :
+            context
+                .connections()
+                .callWithConnection(
+                    connection ->
+                        Jdbc.queryList(
+                            connection,
+                            "SELECT name FROM unnest(?::text[]) name WHERE"
+                                + " pg_relation_size(to_regclass(name)) > ?",
+                            row -> row.getString(1),
+                            logs.keySet().toArray(String[]::new),
+                            MAX_LOG_BYTES))) {
+          requireNonNull(logs.get(log)).reclaimSpace(LogSegments.ENTRIES_PER_SEGMENT);
+        }
+      }
+    } catch (SQLException failure) {
+      throw SqlState.UNDEFINED_TABLE.equals(failure.getSQLState())
+          ? new SQLException(
+              "a moving partition was dropped", SqlState.SERIALIZATION_FAILURE, failure)
+          : failure;
+    }
+  }
+
+  /** No insert is logged until the target raises the watermark. */
+  private static void startCapture(BuildContext context, PartitionTables partition)
+      throws SQLException, InterruptedException {
+    Watermark watermark = new Watermark(partition);
+    if (!context.connections().callWithConnection(watermark::hasSequence)) {
+      context
+          .locks()
+          .runTransaction(
+              new WriterLocks.LockedTransaction(
+                  partition.getLiveTable(),
+                  "SHARE ROW EXCLUSIVE",
+                  Durability.ASYNCHRONOUS,
+                  connection ->
+                      context
+                          .checkpoints()
+                          .lockStage(
+                              connection,
+                              Set.of(Checkpoints.Stage.BUILDING, Checkpoints.Stage.PREPARED)),
+                  connection -> {
+                    context.getTriggers(connection).createLog(connection, partition);
+                    watermark.setBlock(connection, 0);
+                  },
+                  connection ->
+                      VerbatimSql.executeAll(
+                          connection, CaptureTriggers.buildTriggerStatements(partition))),
+              LockPolicy.WAIT);
+    }
+  }
+
+  @Override
+  public BuildProgress getProgress() {
+    BuildProgress.Failure failure = failures.getPermanentFailure();
+    return failure == null
+        ? local.getProgress()
+        : new BuildProgress(false, failure, null, Map.of());
+  }
+
+  @Override
+  public void setControls(ChangeControls controls) {
+    local.setControls(controls);
+  }
+
+  @Override
+  public void prepare(TransactionHook hook) throws SQLException, InterruptedException {
+    local.prepare(hook.andThen(this::checkMovable).andThen(this::checkCapture));
+  }
+
+  @Override
+  public void withdrawVote(TransactionHook hook) throws SQLException, InterruptedException {
+    local.withdrawVote(hook);
+  }
+
+  @Override
+  public void swap(TransactionHook hook, SwapGate gate) throws SQLException, InterruptedException {
+    stopCapture();
+    local.swap(hook.andBeforeCommit(outgoing::deleteRecords), gate);
+  }
+
+  /** The capture stops first, because a rotation would make a disabled trigger log again. */
+  @Override
+  public void abort(TransactionHook hook) throws SQLException, InterruptedException {
+    local.abort(hook.andThen(_ -> stopCapture()));
+  }
+
+  @Override
+  public void addPartition(String partitionName, TransactionHook hook)
+      throws SQLException, InterruptedException {
+    local.addPartition(partitionName, hook);
+  }
+
+  @Override
+  public void dropPartition(String partitionName, TransactionHook hook)
+      throws SQLException, InterruptedException {
+    local.dropPartition(partitionName, hook);
+  }
+
+  @Override
+  public void cleanUp() throws SQLException, InterruptedException {
+    local.cleanUp();
+  }
+
+  @Override
+  public void close() {
+    stopCapture();
+    local.close();
+  }
+
+  private void stopCapture() {
+    if (started.getAndSet(true)) {
+      ParallelTasks.stopThreads(List.of(captureThread));
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package dev.lockstep.postgres.change.copy;
+
+import static dev.lockstep.core.Sql.joinIdentifiers;
+
+import dev.lockstep.core.model.PartitionPhase;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.Throttle;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.copy.Checkpoints.BlockRange;
+import dev.lockstep.postgres.change.copy.IncomingState.Checkpoint;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Copies the blocks of a source partition into the index-less incoming one, and then builds its
+ * indexes.
+ */
+record RemoteCopier(IncomingContext context, RemoteReplay replay, AtomicLong copiedBlockCount) {
+  private static final long CHUNK_BLOCK_COUNT = 256;
+  private static final long RATE_LIMITED_BLOCK_COUNT = 4;
+  private static final long BLOCK_BYTES = 8_192;
+  private static final int BATCH_BYTES = 256 << 10;
+
+  /** The replay copies a remainder of this size, with the indexes in place. */
+  private static final long MAX_REMAINING_BLOCK_COUNT = 1_024;
+
+  /** Limits the work that a crash discards, and how long vacuum is held back. */
+  private static final Duration MAX_STREAM_TIME = Duration.ofSeconds(20);
+
+  /**
+   * Copies some blocks, or ends the phase COPYING. Returns false if it must wait for the source.
+   */
+  boolean tryCopyBlocks() throws SQLException, InterruptedException {
+    context.throttle().checkFreeDisk(0);
+    context.throttle().awaitRowBudget(0);
+    Checkpoint before = replay.getCheckpoint();
+    return context.source().tryBulkRead(this::copyStream) && !replay.getCheckpoint().equals(before);
+  }
+
+  private void copyStream() throws SQLException, InterruptedException {
+    Checkpoint checkpoint = replay.getCheckpoint();
+    long endBlock = replay.advanceWatermark();
+    if (endBlock >= checkpoint.startBlock()) {
+      replay.commitCheckpoint(
+          Durability.REPLICATED,
+          connection -> {
+            long nextBlock =
+                copyBlocks(connection, new BlockRange(checkpoint.startBlock(), endBlock));
+            boolean finished =
+                nextBlock == endBlock
+                    && endBlock - checkpoint.startBlock()
+                        <= Math.max(MAX_REMAINING_BLOCK_COUNT, endBlock / 4);
+            return checkpoint
+                .withStartBlock(nextBlock)
+                .withPhase(finished ? PartitionPhase.INDEXING : PartitionPhase.COPYING);
+          });
+    }
+  }
+
+  /** Reads each chunk in its own snapshot, and returns the first block that it did not copy. */
+  private long copyBlocks(Connection target, BlockRange range)
+      throws SQLException, InterruptedException {
+    Throttle throttle = context.throttle();
+    boolean freezes = range.start() == 0;
+    if (freezes) {
+      Jdbc.execute(target, "TRUNCATE " + context.getTable());
+    }
+    long deadlineNanos = System.nanoTime() + MAX_STREAM_TIME.toNanos();
+    long nextBlock = range.start();
+    String columns = joinIdentifiers(context.source().template().row().columns());
+    try (BinaryCopy copy =
+        new BinaryCopy(target, context.getTable() + " (" + columns + ")", freezes)) {
+      for (boolean streams = true; streams && nextBlock < range.end(); ) {
+        streams = Double.isInfinite(throttle.getRowBudget(MAX_STREAM_TIME));
+        BlockRange chunk =
+            new BlockRange(
+                nextBlock,
+                Math.min(
+                    range.end(),
+                    nextBlock + (streams ? CHUNK_BLOCK_COUNT : RATE_LIMITED_BLOCK_COUNT)));
+        throttle.awaitChunk((chunk.end() - chunk.start()) * BLOCK_BYTES);
+        String query = context.source().buildRowQuery(chunk.buildCondition());
+        throttle.correctRowBudget(
+            context
+                .source()
+                .connections()
+                .callWithConnection(
+                    source ->
+                        BinaryCopy.exportBatches(
+                            source, query, BATCH_BYTES, (file, _) -> copy.importRows(file))));
+        nextBlock = chunk.end();
+        copiedBlockCount.set(nextBlock);
+        streams &= System.nanoTime() - deadlineNanos < 0 && !throttle.isPaused();
+      }
+      copy.finishImport();
+    }
+    return nextBlock;
+  }
+
+  /** Ends the phase INDEXING. */
+  void buildIndexes() throws SQLException, InterruptedException {
+    // The chunks can hold two versions of a logged key. The log keeps its entries for the replay.
+    String loggedKeys =
+        context
+            .source()
+            .buildChangeQuery(
+                "SELECT %s FROM %s"
+                    .formatted(
+                        joinIdentifiers(context.source().template().sourceKey()),
+                        replay.getCapture().tables().getLogTable()),
+                new BlockRange(0, 0));
+    context
+        .source()
+        .connections()
+        .callWithConnection(
+            source -> context.getApplier().applyAtomically(source, loggedKeys, false));
+    DetachedPartition partition = context.source().template().getPartition(context.getMove());
+    ShadowIndexes.buildIndexes(context.throttle(), context.connections(), partition.indexScripts());
+    context
+        .throttle()
+        .runTask(
+            1,
+            _ ->
+                context
+                    .connections()
+                    .callWithConnection(
+                        connection -> {
+                          Jdbc.execute(
+                              connection,
+                              "VACUUM (FREEZE, ANALYZE, TRUNCATE false, PARALLEL 0) "
+                                  + context.getTable());
+                          return true;
+                        }));
+    replay.commitCheckpoint(
+        Durability.LOCAL,
+        connection -> {
+          VerbatimSql.executeAll(connection, partition.finishStatements());
+          Jdbc.execute(connection, context.state().buildAutovacuumSetting(context.getMove(), true));
+          return replay.getCheckpoint().withPhase(PartitionPhase.CATCHING_UP);
+        });
+  }
+}

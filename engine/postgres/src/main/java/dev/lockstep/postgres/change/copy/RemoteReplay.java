@@ -1,0 +1,232 @@
+package dev.lockstep.postgres.change.copy;
+
+import static dev.lockstep.core.Sql.joinIdentifiers;
+
+import dev.lockstep.common.Polling;
+import dev.lockstep.core.SqlState;
+import dev.lockstep.core.model.PartitionPhase;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.copy.Checkpoints.BlockRange;
+import dev.lockstep.postgres.change.copy.IncomingState.Checkpoint;
+import dev.lockstep.postgres.change.copy.SourcePartition.Capture;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Keeps an incoming partition equal to one incarnation of its source. A round reads the log and the
+ * blocks from the checkpoint's start in one snapshot, and removes the log entries only after their
+ * rows have replicated here. One thread at a time uses an instance, and discards it after any
+ * exception.
+ */
+@SuppressWarnings("InlineFormatString") // The SQL template is too long to inline.
+final class RemoteReplay {
+  private static final long MAX_ROUND_BLOCK_COUNT = 2_048;
+  private static final long MAX_ROUND_ENTRY_COUNT = 50_000;
+
+  /** The largest block number of a tid. */
+  private static final long MAX_BLOCK = 0xFFFF_FFFFL;
+
+  private static final Duration WRITER_TIMEOUT = Duration.ofMillis(40);
+  private static final Duration WRITER_POLL_INTERVAL = Duration.ofMillis(3);
+
+  /** Finds the end of the used blocks; PostgreSQL can extend a heap by 512 empty ones. */
+  private static final String QUERY_END_BLOCK =
+      """
+      SET LOCAL enable_seqscan = off;
+      SELECT greatest(%2$d, (max(ctid)::text::point)[0]::bigint + 1) FROM %1$s WHERE ctid >= '(%2$d,0)'
+      """;
+
+  private static final long MAX_EMPTY_BLOCK_COUNT = 1_024;
+
+  /** After a complete round, the partition equals the source in the round's snapshot */
+  record Round(boolean complete, long rowCount) {}
+
+  private final IncomingContext context;
+  private final SourcePartition source;
+  private final Capture capture;
+  private final Watermark watermark;
+  private Checkpoint checkpoint;
+
+  /** Only {@code openWriters} can still add unlogged rows before this block. */
+  private long watermarkBlock = -1;
+
+  private List<Long> openWriters = List.of();
+
+  /** No transaction can add an unlogged row before this block. */
+  private long stableBlock = -1;
+
+  RemoteReplay(IncomingContext context, Capture capture, Checkpoint checkpoint) {
+    this.context = context;
+    this.source = context.source();
+    this.capture = capture;
+    this.watermark = new Watermark(capture.tables());
+    this.checkpoint = checkpoint;
+  }
+
+  Checkpoint getCheckpoint() {
+    return checkpoint;
+  }
+
+  Capture getCapture() {
+    return capture;
+  }
+
+  boolean isVerified() {
+    return checkpoint.phase() == PartitionPhase.READY
+        && checkpoint.incarnation().equals(capture.getIncarnation());
+  }
+
+  /** Commits {@code work} together with the checkpoint that it returns. */
+  void commitCheckpoint(Durability durability, ChangeConnections.Query<Checkpoint> work)
+      throws SQLException, InterruptedException {
+    checkpoint =
+        context
+            .connections()
+            .callInTransaction(
+                durability,
+                connection ->
+                    context
+                        .state()
+                        .writeCheckpoint(connection, context.getMove(), work.call(connection)));
+  }
+
+  /**
+   * Returns the end of the blocks that may be copied for good. A failover can have lowered the
+   * watermark, so it can precede the checkpoint's start.
+   */
+  long advanceWatermark() throws SQLException, InterruptedException {
+    if (openWriters.isEmpty()) {
+      source.connections().runInTransaction(Durability.ASYNCHRONOUS, this::raiseWatermark);
+    }
+    if (openWriters.isEmpty()
+        || source
+            .connections()
+            .callWithConnection(
+                connection ->
+                    Polling.waitUntil(
+                        WRITER_TIMEOUT,
+                        WRITER_POLL_INTERVAL,
+                        () -> haveWritersEnded(connection)))) {
+      openWriters = List.of();
+      stableBlock = watermarkBlock;
+    }
+    return stableBlock;
+  }
+
+  private void raiseWatermark(Connection connection) throws SQLException {
+    long firstBlock =
+        Math.max(
+            Math.max(checkpoint.startBlock(), watermarkBlock),
+            readBlockCount(connection) - MAX_EMPTY_BLOCK_COUNT);
+    long endBlock =
+        VerbatimSql.queryOne(
+            connection,
+            QUERY_END_BLOCK.formatted(source.getTable(), firstBlock),
+            row -> row.getLong(1));
+    if (endBlock > watermarkBlock) {
+      watermark.raiseBlock(connection, endBlock);
+      openWriters = watermark.readOpenWriters(connection);
+      watermarkBlock = endBlock;
+    }
+  }
+
+  private boolean haveWritersEnded(Connection connection) throws SQLException {
+    return Jdbc.queryOne(
+        connection,
+        "SELECT bool_and(pg_visible_in_snapshot(id::text::xid8, pg_current_snapshot())) AND "
+            + SourcePartition.SERVER_RUN
+            + " = ? FROM unnest(?::bigint[]) id",
+        row -> row.getBoolean(1),
+        capture.serverRun(),
+        openWriters.toArray(Long[]::new));
+  }
+
+  /** Throws 40001 if {@code connection} reaches another incarnation. */
+  private long readBlockCount(Connection connection) throws SQLException {
+    Capture current = source.readCapture(connection);
+    if (!current.getIncarnation().equals(capture.getIncarnation())) {
+      throw new SQLException(
+          "the source of " + context.getTable() + " has restarted or was rewritten",
+          SqlState.SERIALIZATION_FAILURE);
+    }
+    return current.blockCount();
+  }
+
+  /**
+   * Runs one round. If it is complete, {@code afterRound} then runs in its snapshot on the source.
+   */
+  Round runRound(ChangeConnections.Action afterRound) throws SQLException, InterruptedException {
+    try {
+      return runRound(true, afterRound);
+    } catch (SQLException failure) {
+      if (!SqlFailures.getState(failure).startsWith("23")) {
+        throw failure;
+      }
+      // A row that another batch replaces can still hold a unique value of this one.
+      return runRound(false, afterRound);
+    }
+  }
+
+  private Round runRound(boolean bounded, ChangeConnections.Action afterRound)
+      throws SQLException, InterruptedException {
+    String log = capture.tables().getLogTable();
+    String oldestEntries = "SELECT ctid FROM " + log + " LIMIT " + MAX_ROUND_ENTRY_COUNT;
+    return source
+        .connections()
+        .callInSnapshot(
+            Durability.ASYNCHRONOUS,
+            connection -> {
+              // The lock precedes the snapshot, so that no rewrite of the table lies between them.
+              long entryCount =
+                  VerbatimSql.queryOne(
+                      connection,
+                      "LOCK TABLE %s IN ACCESS SHARE MODE; SET LOCAL enable_seqscan = off; SET LOCAL enable_nestloop = off; SELECT count(*) FROM (%s) entry"
+                          .formatted(source.getTable(), oldestEntries),
+                      row -> row.getLong(1));
+              long startBlock = checkpoint.startBlock();
+              long blockCount = readBlockCount(connection);
+              boolean readsAllEntries = !bounded || entryCount < MAX_ROUND_ENTRY_COUNT;
+              boolean readsAllBlocks = !bounded || blockCount - startBlock <= MAX_ROUND_BLOCK_COUNT;
+              long nextBlock =
+                  Math.clamp(
+                      stableBlock,
+                      startBlock,
+                      readsAllBlocks ? MAX_BLOCK : startBlock + MAX_ROUND_BLOCK_COUNT);
+              long rowCount = 0;
+              if (entryCount > 0 || blockCount > startBlock) {
+                String query =
+                    source.buildChangeQuery(
+                        "DELETE FROM %s WHERE %s RETURNING %s"
+                            .formatted(
+                                log,
+                                readsAllEntries
+                                    ? "true"
+                                    : "ctid = ANY (ARRAY(" + oldestEntries + "))",
+                                joinIdentifiers(source.template().sourceKey())),
+                        new BlockRange(startBlock, readsAllBlocks ? MAX_BLOCK : nextBlock));
+                rowCount =
+                    bounded
+                        ? context.getApplier().applyInBatches(connection, query)
+                        : context.getApplier().applyAtomically(connection, query, true);
+              }
+              if (rowCount > 0) {
+                context.confirmReplication();
+              }
+              if (nextBlock > startBlock) {
+                commitCheckpoint(
+                    Durability.ASYNCHRONOUS, _ -> checkpoint.withStartBlock(nextBlock));
+              }
+              Round round = new Round(readsAllEntries && readsAllBlocks, rowCount);
+              if (round.complete()) {
+                afterRound.run(connection);
+              }
+              return round;
+            });
+  }
+}

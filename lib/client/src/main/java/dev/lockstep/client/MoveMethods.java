@@ -1,0 +1,52 @@
+package dev.lockstep.client;
+
+import dev.lockstep.common.NodeRole;
+import dev.lockstep.core.move.PartitionLoad;
+import dev.lockstep.rpc.RpcMethod;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The methods of a shard's primary that plan and complete moves. */
+public final class MoveMethods {
+  /** Measures the partitions of all tables, which takes a second. */
+  public static final RpcMethod<Integer, PartitionLoads> MEASURE_PARTITIONS =
+      new RpcMethod<>(
+          "MeasurePartitions", Integer.class, PartitionLoads.class, Set.of(NodeRole.GATEWAY));
+
+  /** Checks, without effect, that other shards can build the partitions of a source. */
+  public static final RpcMethod<ShardMethods.EstimateRequest, MoveCheck> CHECK_MOVES =
+      new RpcMethod<>(
+          "CheckMoves",
+          ShardMethods.EstimateRequest.class,
+          MoveCheck.class,
+          Set.of(NodeRole.GATEWAY));
+
+  /** Returns once a target has replicated every write that the source committed before the call. */
+  public static final RpcMethod<DrainRequest, Boolean> DRAIN_SOURCE =
+      new RpcMethod<>("DrainSource", DrainRequest.class, Boolean.class, Set.of(NodeRole.SHARD));
+
+  /** Makes a shard read the metadata now, instead of at its next poll. */
+  public static final RpcMethod<Integer, Boolean> REFRESH_VIEW =
+      new RpcMethod<>("RefreshView", Integer.class, Boolean.class, Set.of(NodeRole.SHARD));
+
+  private MoveMethods() {}
+
+  public record PartitionLoads(List<PartitionLoad> partitions) {}
+
+  public record MoveCheck(ShardMethods.@Nullable Refusal refusal) {}
+
+  /**
+   * A request to the target {@code shardId}.
+   *
+   * @param serverRun identifies the PostgreSQL process of the source's primary
+   * @param last whether the source has stopped its writers
+   */
+  public record DrainRequest(
+      int shardId,
+      String changeId,
+      int voteAttempt,
+      int sourceShardId,
+      String serverRun,
+      boolean last) {}
+}

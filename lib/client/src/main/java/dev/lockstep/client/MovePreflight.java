@@ -1,0 +1,163 @@
+package dev.lockstep.client;
+
+import dev.lockstep.common.NodeConfig;
+import dev.lockstep.common.Parallel;
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.Relocation;
+import dev.lockstep.core.model.ShardEstimate;
+import dev.lockstep.core.model.Strategy;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.core.move.MovePlanner;
+import dev.lockstep.core.move.PartitionLoad;
+import dev.lockstep.core.move.ShardLoad;
+import dev.lockstep.rpc.NodeHealth;
+import dev.lockstep.rpc.RpcClient;
+import dev.lockstep.sql.SqlException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Adds moves to the plan of a change, and has their sources check them. Nothing is modified. */
+record MovePreflight(RpcClient rpc, ShardClient shards) {
+  private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A plan with its moves, and the estimates in which the targets need the space for them. */
+  record Result(ChangePlan plan, List<ShardEstimate> estimates) {}
+
+  /**
+   * Under AUTO, partitions that cannot move are built where they are, and the plan states why.
+   *
+   * @param writeRates the writes per second, by shard id
+   */
+  Result planMoves(
+      Table table, Result local, Map<Integer, Double> writeRates, Relocation relocation)
+      throws InterruptedException {
+    if (relocation == Relocation.NEVER
+        || (relocation == Relocation.AUTO
+            && (table.isAdopted()
+                || writeRates.values().stream()
+                    .allMatch(rate -> rate < MovePlanner.BUSY_WRITES_PER_PROCESSOR)))) {
+      return local;
+    }
+    try {
+      return addMoves(table, local, writeRates, relocation);
+    } catch (IOException obstacle) {
+      String reason = "no partition can move, because " + obstacle.getMessage();
+      if (relocation == Relocation.ALWAYS) {
+        throw SqlException.createUnsupported(reason, "Use --relocate auto or never.");
+      }
+      ChangePlan plan = local.plan();
+      return new Result(
+          plan.withStrategy(plan.strategy(), plan.strategyReason() + "; " + reason),
+          local.estimates());
+    }
+  }
+
+  private Result addMoves(
+      Table table, Result local, Map<Integer, Double> writeRates, Relocation relocation)
+      throws IOException, InterruptedException {
+    if (table.isAdopted()) {
+      throw new IOException("adopted servers keep their partitions");
+    }
+    MovePlanner planner =
+        new MovePlanner(
+            readShardLoads(local.estimates(), writeRates, relocation),
+            relocation,
+            local.plan().strategy());
+    List<Integer> sourceIds = planner.listSourceShardIds();
+    if (sourceIds.isEmpty() && relocation == Relocation.ALWAYS) {
+      throw new IOException("no other shard answers");
+    }
+    for (int shardId : sourceIds) {
+      if (table.getPartitionsOnShard(shardId).size() > MovePlanner.MAX_MOVES_PER_SOURCE) {
+        throw new IOException(
+            "shard %d has more than %d partitions"
+                .formatted(shardId, MovePlanner.MAX_MOVES_PER_SOURCE));
+      }
+    }
+    List<PartitionLoad> loads =
+        Parallel.map(
+                sourceIds,
+                shardId ->
+                    shards
+                        .call(shardId, MoveMethods.MEASURE_PARTITIONS, shardId, CALL_TIMEOUT)
+                        .partitions())
+            .stream()
+            .flatMap(List::stream)
+            .toList();
+    ChangePlan plan = local.plan().withMoves(planner.planMoves(table, loads));
+    Parallel.forEach(
+        sourceIds,
+        shardId -> {
+          ShardMethods.Refusal refusal =
+              shards
+                  .call(
+                      shardId,
+                      MoveMethods.CHECK_MOVES,
+                      new ShardMethods.EstimateRequest(shardId, table.tableId(), plan),
+                      CALL_TIMEOUT)
+                  .refusal();
+          if (refusal != null) {
+            throw new IOException(refusal.message());
+          }
+        });
+    return new Result(
+        plan,
+        local.estimates().stream().map(estimate -> adjustEstimate(estimate, plan, loads)).toList());
+  }
+
+  private List<ShardLoad> readShardLoads(
+      List<ShardEstimate> estimates, Map<Integer, Double> writeRates, Relocation relocation)
+      throws IOException {
+    Map<String, NodeHealth> health =
+        rpc.collectRepliesByNode(rpc.getCluster().nodes(), NodeHealth.METHOD, "", HEALTH_TIMEOUT);
+    if (!health.values().stream().allMatch(NodeHealth::supportsMoves)) {
+      throw new IOException("a node runs an earlier release");
+    }
+    List<ShardLoad> loads = new ArrayList<>();
+    for (ShardEstimate estimate : estimates) {
+      List<NodeConfig> replicas = rpc.getCluster().getReplicas(estimate.shardId());
+      loads.add(
+          new ShardLoad(
+              estimate.shardId(),
+              // ALWAYS also applies to nodes that share one machine.
+              replicas.stream()
+                  .map(relocation == Relocation.ALWAYS ? NodeConfig::name : NodeConfig::host)
+                  .collect(Collectors.toSet()),
+              replicas.stream()
+                  .flatMap(node -> Stream.ofNullable(health.get(node.name())))
+                  .mapToInt(NodeHealth::processorCount)
+                  .min()
+                  .orElse(1),
+              writeRates.getOrDefault(estimate.shardId(), 0.0),
+              estimate.tableBytes()));
+    }
+    return loads;
+  }
+
+  /** An incoming partition needs its present size, and grows like the target's own partitions. */
+  private static ShardEstimate adjustEstimate(
+      ShardEstimate estimate, ChangePlan plan, List<PartitionLoad> loads) {
+    Set<Long> movedIds =
+        plan.listMoves(estimate.shardId()).stream()
+            .map(move -> move.partition().partitionId())
+            .collect(Collectors.toSet());
+    long movedBytes =
+        loads.stream()
+            .filter(load -> movedIds.contains(load.partitionId()))
+            .mapToLong(PartitionLoad::bytes)
+            .sum();
+    double extraRatio = (double) estimate.extraBytes() / Math.max(1, estimate.tableBytes());
+    double sizeRatio = plan.strategy() == Strategy.COPY ? Math.max(1, extraRatio) : 1 + extraRatio;
+    return estimate.withExtraBytes(
+        plan.isSource(estimate.shardId())
+            ? 0
+            : estimate.extraBytes() + Math.round(movedBytes * sizeRatio));
+  }
+}

@@ -1,0 +1,216 @@
+package dev.lockstep.shard.control;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.client.MoveMethods;
+import dev.lockstep.common.Polling;
+import dev.lockstep.core.SqlState;
+import dev.lockstep.core.metadata.CommandResult;
+import dev.lockstep.core.metadata.HandoffCommand;
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangePhase;
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.Move;
+import dev.lockstep.core.model.ProtocolTimeouts;
+import dev.lockstep.postgres.TransactionHook;
+import dev.lockstep.postgres.change.SwapGate;
+import dev.lockstep.postgres.change.copy.MoveSourceChange;
+import dev.lockstep.rpc.RpcException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The operations with which the source of moves passes its partitions to their targets. No
+ * coordinator takes part while writers wait.
+ */
+record SourceHandoff(int shardId, MovePeers peers, ViewReader views) {
+  private static final Logger LOG = LoggerFactory.getLogger(SourceHandoff.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration DECISION_POLL_INTERVAL = Duration.ofMillis(2);
+
+  /**
+   * The first drain ends the targets' own rounds, and the second leaves only its own duration's
+   * writes.
+   */
+  private static final int PRELIMINARY_DRAIN_COUNT = 2;
+
+  /** Keeps a gate closed beyond the transaction that closed it. */
+  private static final class RetainedGate implements SwapGate, AutoCloseable {
+    private final SwapGate gate;
+    private volatile @Nullable Long closedAtNanos;
+
+    RetainedGate(SwapGate gate) {
+      this.gate = gate;
+    }
+
+    @Override
+    public void closeGate() throws SQLException, InterruptedException {
+      long startNanos = System.nanoTime();
+      gate.closeGate();
+      closedAtNanos = startNanos;
+    }
+
+    @Override
+    public void reopenGate() {}
+
+    long getClosedMillis() {
+      return (System.nanoTime() - requireNonNull(closedAtNanos)) / 1_000_000;
+    }
+
+    Duration getRemainingTime(long limitMillis) {
+      return Duration.ofMillis(limitMillis - getClosedMillis());
+    }
+
+    @Override
+    public void close() {
+      if (closedAtNanos != null) {
+        gate.reopenGate();
+      }
+    }
+  }
+
+  /**
+   * After a failure before the vote, the shard serves again at once; after the vote, only the
+   * metadata can release it.
+   */
+  void handOffPartitions(
+      LocalChange change, int voteAttempt, TransactionHook hook, SwapGate tableGate)
+      throws SQLException, InterruptedException {
+    MoveSourceChange source = (MoveSourceChange) change.getExecution();
+    String changeId = change.getRecord().changeId();
+    try (RetainedGate gate = new RetainedGate(tableGate)) {
+      String serverRun = source.readServerRun();
+      for (int count = 0; count < PRELIMINARY_DRAIN_COUNT; count++) {
+        drainIntoTargets(change, voteAttempt, serverRun, false, CALL_TIMEOUT);
+      }
+      source.stopWriters(hook, gate);
+      long stoppedMillis = gate.getClosedMillis();
+      drainIntoTargets(
+          change,
+          voteAttempt,
+          serverRun,
+          true,
+          gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DRAIN_MILLIS));
+      long drainedMillis = gate.getClosedMillis();
+      change.setHandedOff(true);
+      CommandResult result =
+          peers
+              .getMetadata()
+              .execute(
+                  new HandoffCommand.CastHandoffVote(
+                      changeId, shardId, voteAttempt, System.currentTimeMillis()),
+                  gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DECISION_MILLIS));
+      long votedMillis = gate.getClosedMillis();
+      if (result instanceof CommandResult.ChangeResult(Change voted) && voted.decision() != null) {
+        notifyTargets(voted.plan());
+      }
+      var _ =
+          Polling.waitUntil(
+              gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DECISION_MILLIS),
+              DECISION_POLL_INTERVAL,
+              () -> {
+                views.refreshView();
+                return change.getRecord().phase() != ChangePhase.VOTING;
+              });
+      LOG.info(
+          "change={} shard={} handoff: writers ended after {} ms, drained after {} ms, voted after"
+              + " {} ms, phase {} after {} ms",
+          changeId,
+          shardId,
+          stoppedMillis,
+          drainedMillis,
+          votedMillis,
+          change.getRecord().phase(),
+          gate.getClosedMillis());
+    } catch (SQLException | MetadataUnavailableException failure) {
+      // Other sources may be waiting, and an immediate repetition would stop the writers again.
+      closeVote(changeId, voteAttempt);
+      throw new SQLException(
+          "the handoff failed: " + failure.getMessage(),
+          SqlState.NOT_IN_PREREQUISITE_STATE,
+          failure);
+    }
+  }
+
+  void closeVote(String changeId, int voteAttempt) throws SQLException {
+    try {
+      peers
+          .getMetadata()
+          .execute(
+              new HandoffCommand.CloseVote(
+                  changeId, shardId, voteAttempt, System.currentTimeMillis()),
+              CALL_TIMEOUT);
+      views.refreshView();
+    } catch (MetadataUnavailableException failure) {
+      throw new SQLException(
+          "a metadata quorum, without which the source cannot serve the table",
+          SqlState.NOT_IN_PREREQUISITE_STATE,
+          failure);
+    }
+  }
+
+  /**
+   * The source's own replication proves that the targets have read no commit that a failover can
+   * lose.
+   */
+  private void drainIntoTargets(
+      LocalChange change, int voteAttempt, String serverRun, boolean last, Duration timeout)
+      throws SQLException, InterruptedException {
+    List<Callable<Boolean>> calls = new ArrayList<>(List.of(peers::confirmReplication));
+    for (int targetId :
+        change.getIntent().plan().listMoves(shardId).stream()
+            .map(Move::targetShardId)
+            .distinct()
+            .toList()) {
+      var request =
+          new MoveMethods.DrainRequest(
+              targetId, change.getRecord().changeId(), voteAttempt, shardId, serverRun, last);
+      calls.add(() -> peers.getShards().call(targetId, MoveMethods.DRAIN_SOURCE, request, timeout));
+    }
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    List<FutureTask<Boolean>> tasks = calls.stream().map(FutureTask::new).toList();
+    tasks.forEach(Thread::startVirtualThread);
+    try {
+      for (FutureTask<Boolean> task : tasks) {
+        if (!task.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+          throw new SQLException("no standby has confirmed the drain", SqlState.CONNECTION_FAILURE);
+        }
+      }
+    } catch (ExecutionException | TimeoutException failure) {
+      throw new SQLException(
+          "the drain did not complete within %d ms: %s".formatted(timeout.toMillis(), failure),
+          SqlState.CONNECTION_FAILURE,
+          failure);
+    }
+  }
+
+  private void notifyTargets(ChangePlan plan) {
+    plan.moves().stream()
+        .map(Move::targetShardId)
+        .distinct()
+        .forEach(
+            targetId ->
+                Thread.startVirtualThread(
+                    () -> {
+                      try {
+                        peers
+                            .getShards()
+                            .call(targetId, MoveMethods.REFRESH_VIEW, targetId, CALL_TIMEOUT);
+                      } catch (RpcException failure) {
+                        LOG.debug(
+                            "shard={} reads the decision at its next poll", targetId, failure);
+                      }
+                    }));
+  }
+}
