@@ -48,10 +48,16 @@ final class ShadowHierarchy {
   private final Checkpoints checkpoints;
   private final Jdbc.TransactionBody<List<String>> omittedNames;
 
-  ShadowHierarchy(TableLayout layout, Checkpoints checkpoints) { this(layout, checkpoints, _ -> List.of()); }
+  ShadowHierarchy(TableLayout layout, Checkpoints checkpoints) {
+    this(layout, checkpoints, _ -> List.of());
+  }
 
-/** {@code omittedNames} reads the live partitions that have no shadow. */
-ShadowHierarchy(TableLayout layout, Checkpoints checkpoints, Jdbc.TransactionBody<List<String>> omittedNames) { this.omittedNames = omittedNames;
+  /** {@code omittedNames} reads the live partitions that have no shadow. */
+  ShadowHierarchy(
+      TableLayout layout,
+      Checkpoints checkpoints,
+      Jdbc.TransactionBody<List<String>> omittedNames) {
+    this.omittedNames = omittedNames;
     this.layout = layout;
     this.checkpoints = checkpoints;
   }

@@ -1,0 +1,227 @@
+package dev.lockstep.acceptance.operator;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Move;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.postgres.Jdbc;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Changes that build partitions on other shards, through the command line. */
+class RelocationTest {
+  private static OperatorFixture fixture;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    fixture = OperatorFixture.startCluster(3);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    fixture.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          rewritten | ALTER TABLE @ ADD doubled bigint GENERATED ALWAYS AS (amount * 2) STORED; CREATE INDEX ON @ (doubled)
+          indexed | ALTER TABLE @ ADD priority int NOT NULL DEFAULT 3; CREATE INDEX ON @ (amount)
+          widened | ALTER TABLE @ ALTER id TYPE bigint, ALTER note TYPE varchar(20000), ADD CHECK (id > 0) NOT VALID
+          added | ALTER TABLE @ ADD level int DEFAULT 7; CREATE INDEX ON @ (level)
+          """)
+  void commitMovesEveryAcknowledgedWrite(String table, String ddl) throws Exception {
+    createTable(table);
+    createTable("local_" + table);
+    List<Partition> before = readPartitions(table);
+    List<ModelWriter> writers =
+        LongStream.rangeClosed(1, 4)
+            .mapToObj(index -> new ModelWriter(fixture.cluster(), table, index * 10_000_000))
+            .toList();
+    writers.forEach(ModelWriter::waitForWrites);
+
+    fixture.runCli(0, "alter", "--relocate=always", "-c", ddl.replace("@", table));
+
+    writers.forEach(ModelWriter::waitForWrites);
+    List<String> expectedRows = new ArrayList<>();
+    for (ModelWriter writer : writers) {
+      expectedRows.addAll(writer.stopWriting());
+    }
+    assertThat(
+            queryGateway("SELECT id || '=' || amount FROM " + table + " WHERE id > 0 ORDER BY id"))
+        .isEqualTo(expectedRows);
+    assertThat(readPartitions(table))
+        .hasSameSizeAs(before)
+        .extracting(Partition::shardId)
+        .doesNotContain(before.getFirst().shardId());
+    fixture.runCli(0, "alter", "--relocate=never", "-c", ddl.replace("@", "local_" + table));
+    for (String query :
+        List.of(
+            "SELECT (to_jsonb(stored) - 'number')::text FROM @ stored WHERE id < 0 ORDER BY id",
+            "SELECT replace(indexdef, 'local_', '') FROM pg_indexes WHERE tablename LIKE '@%' ORDER"
+                + " BY 1")) {
+      assertThat(queryGateway(query.replace("@", table)))
+          .isNotEmpty()
+          .isEqualTo(queryGateway(query.replace("@", "local_" + table)));
+    }
+    assertThat(queryGateway("SELECT number FROM " + table)).doesNotHaveDuplicates();
+    waitUntilVerified(table);
+  }
+
+  @Test
+  void rowThatTheTargetRejectsAbortsTheChangeAndStaysOnTheSource() throws Exception {
+    createTable("rejected");
+    List<Partition> before = readPartitions("rejected");
+    submitPostponed("rejected", "ALTER TABLE rejected ADD CHECK (amount >= 0)");
+    long day = readMoves("rejected").getFirst().partition().lowerBound();
+    queryGateway("INSERT INTO rejected (day, id, amount) VALUES (" + day + ", 1, -1) RETURNING id");
+
+    fixture.cluster().runCli("cutover", "rejected");
+
+    assertThat(fixture.runCli(1, "wait", "rejected").stdout()).contains("rejected_amount_check");
+    assertThat(readPartitions("rejected")).isEqualTo(before);
+    assertThat(queryGateway("SELECT amount FROM rejected WHERE id = 1")).containsExactly("-1");
+    waitUntilVerified("rejected");
+  }
+
+  @Test
+  void droppingAMovingPartitionCancelsItsMove() throws Exception {
+    createTable("dropped");
+    submitPostponed("dropped", "ALTER TABLE dropped ADD extra int");
+    Partition partition = readMoves("dropped").getFirst().partition();
+    try (Connection connection = fixture.cluster().connectToGateway()) {
+      Jdbc.execute(connection, "DROP TABLE " + partition.name());
+      Jdbc.execute(
+          connection,
+          "CREATE TABLE %s PARTITION OF dropped FOR VALUES FROM (%d) TO (%d)"
+              .formatted(partition.name(), partition.lowerBound(), partition.upperBound()));
+      Jdbc.update(
+          connection, "INSERT INTO dropped (day, id) VALUES (?, 1)", partition.lowerBound());
+    }
+    List<String> expectedIds = queryGateway("SELECT id FROM dropped ORDER BY id");
+
+    fixture.runCli(0, "cutover", "dropped");
+    fixture.runCli(0, "wait", "dropped");
+
+    assertThat(queryGateway("SELECT id FROM dropped ORDER BY id")).isEqualTo(expectedIds);
+    waitUntilVerified("dropped");
+  }
+
+  @Test
+  void dryRunListsTheMovesOrNamesTheirObstacle() throws Exception {
+    createTable("planned");
+    assertThat(
+            fixture
+                .runCli(
+                    0,
+                    "alter",
+                    "--dry-run",
+                    "--relocate=always",
+                    "-c",
+                    "ALTER TABLE planned ADD extra int")
+                .stdout())
+        .containsPattern("move.*planned_\\d: shard \\d to shard \\d");
+    assertThat(
+            fixture
+                .runCli(
+                    2,
+                    "alter",
+                    "--dry-run",
+                    "--relocate=always",
+                    "-c",
+                    "ALTER TABLE planned ALTER id TYPE text")
+                .stderr())
+        .contains("modifies the values or the column order of the primary key");
+  }
+
+  /**
+   * The table has a dropped column, a renamed one, a sequence, a second unique key and large
+   * values.
+   */
+  private static void createTable(String table) throws SQLException {
+    try (Connection connection = fixture.cluster().connectToGateway()) {
+      Jdbc.execute(
+          connection,
+          "CREATE TABLE %s (day int, unused int, id int, amount int, position serial, note text, PRIMARY KEY (id, day), UNIQUE (position, day)) PARTITION BY RANGE (day)"
+              .formatted(table));
+      for (int day = 0; day < ModelWriter.DAY_COUNT; day++) {
+        Jdbc.execute(
+            connection,
+            "CREATE TABLE %1$s_%2$d PARTITION OF %1$s FOR VALUES FROM (%2$d) TO (%3$d)"
+                .formatted(table, day, day + 1));
+      }
+      Jdbc.execute(
+          connection,
+          "BEGIN; ALTER TABLE %1$s DROP unused; ALTER TABLE %1$s RENAME position TO number; COMMIT"
+              .formatted(table));
+      Jdbc.execute(
+          connection,
+          IntStream.rangeClosed(1, 3_000)
+              .mapToObj(
+                  id ->
+                      "(%d, %d, %d, '%s')"
+                          .formatted(
+                              id % ModelWriter.DAY_COUNT,
+                              -id,
+                              id,
+                              new Random(id)
+                                  .longs(id <= 12 ? 1_000 : 1)
+                                  .mapToObj(Long::toHexString)
+                                  .collect(joining())))
+              .collect(
+                  joining(", ", "INSERT INTO " + table + " (day, id, amount, note) VALUES ", "")));
+    }
+  }
+
+  private static void submitPostponed(String changeId, String ddl) throws Exception {
+    fixture.submitCopy(changeId, ddl, "--relocate=always", "--postpone");
+    fixture.waitUntilBlockedOn(changeId, "the cutover command");
+  }
+
+  private static List<Move> readMoves(String changeId) {
+    return fixture
+        .cluster()
+        .getConnection()
+        .metadata()
+        .query(new Query.GetChange(changeId))
+        .findFirst()
+        .orElseThrow()
+        .plan()
+        .moves();
+  }
+
+  private static List<Partition> readPartitions(String table) {
+    return fixture
+        .cluster()
+        .getConnection()
+        .metadata()
+        .query(new Query.GetCatalog())
+        .findTable(table)
+        .orElseThrow()
+        .partitions();
+  }
+
+  private static List<String> queryGateway(String sql) throws SQLException {
+    try (Connection connection = fixture.cluster().connectToGateway()) {
+      return Jdbc.queryList(connection, sql, row -> row.getString(1));
+    }
+  }
+
+  private static void waitUntilVerified(String table) {
+    OperatorFixture.POLLING.untilAsserted(() -> fixture.runCli(0, "verify", table));
+  }
+}
