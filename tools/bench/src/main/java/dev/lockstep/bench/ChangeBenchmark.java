@@ -19,15 +19,15 @@ import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.TimelineEvent;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
@@ -59,8 +59,11 @@ public record ChangeBenchmark(
    * @param killDuringVote whether one more kill falls between the vote and the decision
    * @param longQueryCount clients that run long queries, none of which may fail
    */
-  public record Disturbances(
-      int coordinatorKillCount, boolean killDuringVote, int longQueryCount) {}
+  public record Disturbances(int coordinatorKillCount, boolean killDuringVote, int longQueryCount) {
+    int countKills() {
+      return coordinatorKillCount + (killDuringVote ? 1 : 0);
+    }
+  }
 
   /** The writes that were scheduled in one period. */
   public record WriteLatency(
@@ -81,11 +84,28 @@ public record ChangeBenchmark(
   public record Cost(
       double gibibytesPerHourPerShard, double walBytesPerRow, double diskBytesPerRow) {}
 
+  /** A transition of the change or a kill, at {@code seconds} after the submission. */
+  public record Event(double seconds, String label) {}
+
+  /**
+   * Where and when the writes were slow.
+   *
+   * @param phases the whole seconds before, during and after the change
+   * @param minutes the minutes after the change
+   * @param slowPeriods the seconds whose p99 is over twice its value before the change
+   */
+  public record Breakdown(
+      List<Event> events,
+      List<LatencyPeriod> phases,
+      List<LatencyPeriod> minutes,
+      List<LatencyPeriod> slowPeriods) {}
+
   /**
    * The measurements of a run.
    *
    * @param changeSeconds from the start of validation to the final status
-   * @param sendDelay the part of the latency {@code before} that passed in the clients
+   * @param overall the periods {@code before}, {@code during} and {@code after} together
+   * @param sendDelay the part of the latency {@code overall} that passed in the clients
    * @param slowestShardId the last shard that was seen not to be ready
    * @param brokenLimits why the run is not valid; empty if it is
    * @param errors operations that failed
@@ -98,7 +118,9 @@ public record ChangeBenchmark(
       WriteLatency before,
       WriteLatency during,
       WriteLatency after,
+      WriteLatency overall,
       WriteLatency sendDelay,
+      Breakdown breakdown,
       Cost cost,
       @Nullable Integer slowestShardId,
       List<String> brokenLimits,
@@ -111,7 +133,7 @@ public record ChangeBenchmark(
   }
 
   /** A report, with the latency of each second since the submission, and as a chart. */
-  public record Result(Report report, SortedMap<Long, WriteLatency> timeline, LatencyChart chart) {}
+  public record Result(Report report, List<LatencyPeriod> timeline, LatencyChart chart) {}
 
   public Result run(
       ClusterConnection cluster, Consumer<String> log, Consumer<ChangeStatus> observer)
@@ -128,7 +150,7 @@ public record ChangeBenchmark(
     try (Traffic traffic =
             loadHostCount > 0
                 ? new LoadHosts(cluster, table, loadHostCount)
-                : new LoadGenerator(table, load, cluster.getApplicationEndpoints());
+                : new LoadGenerator(table, load, cluster);
         LongQueries longQueries =
             new LongQueries(
                 table, disturbances.longQueryCount(), cluster.getApplicationEndpoints())) {
@@ -140,7 +162,8 @@ public record ChangeBenchmark(
       List<String> statements = change.buildStatements(table.name());
       statements.forEach(log);
       var request = new ChangeRequest(ChangeRequest.generateId(), statements, Map.of(), options);
-      long startNanos = System.nanoTime();
+      long startNanos = LatencyLog.getNextSecondNanos();
+      Thread.sleep(Duration.ofNanos(startNanos - System.nanoTime()));
       client.submitChange(request, () -> log.accept("submitting change " + request.changeId()));
       FutureTask<Boolean> voteKill =
           new FutureTask<>(
@@ -166,9 +189,6 @@ public record ChangeBenchmark(
       List<String> violations = new ArrayList<>(record.findViolations(cluster));
       violations.addAll(longQueries.findFailures());
       voteKiller.join();
-      if (voteKill.state() != Future.State.SUCCESS || !voteKill.resultNow()) {
-        violations.add("the coordinator was not killed before its decision");
-      }
       Table changedTable = cache.refreshCatalog().findTable(table.name()).orElseThrow();
       var verification = new TableVerifier(cluster, changedTable).verifyTable();
       violations.addAll(verification.problems());
@@ -180,6 +200,7 @@ public record ChangeBenchmark(
           WriteLatency.of(latencies.getHistogram(referenceNanos, startNanos - interval));
       WriteLatency during = WriteLatency.of(latencies.getHistogram(startNanos, endNanos));
       WriteLatency after = WriteLatency.of(latencies.getHistogram(endNanos + interval, stopNanos));
+      WriteLatency overall = WriteLatency.of(latencies.getHistogram(referenceNanos, stopNanos));
       List<String> brokenLimits =
           new ArrayList<>(
               RunValidity.findBrokenLimits(
@@ -187,8 +208,15 @@ public record ChangeBenchmark(
                   List.of(
                       WriteLatency.of(latencies.getHistogram(referenceNanos, middleNanos)),
                       WriteLatency.of(latencies.getHistogram(middleNanos, startNanos - interval))),
-                  during,
+                  // The control change consists of little more than its pause.
+                  change == StandardChange.CONTROL ? overall : during,
                   after));
+      if (status.state() == ChangeState.COMMITTED
+          && (voteKill.state() != Future.State.SUCCESS
+              || !voteKill.resultNow()
+              || killer.getKills().size() < disturbances.countKills())) {
+        brokenLimits.add("a coordinator kill did not occur before the decision");
+      }
       brokenLimits.addAll(verification.unreadStandbys());
       if (!record.describeErrors().isEmpty()) {
         brokenLimits.add("an operation was refused or failed");
@@ -199,8 +227,20 @@ public record ChangeBenchmark(
       double changeSeconds = (endNanos - startNanos) / 1e9;
       double rowCount = (double) Math.max(1, verification.rowCount());
       List<Marker> markers = new ArrayList<>(killer.getKills());
-      markers.add(new Marker(startNanos, "submit"));
+      for (TimelineEvent event : client.getStatus(request.changeId()).events()) {
+        markers.add(
+            new Marker(LatencyLog.convertToNanoTime(event.timestampMillis()), event.kind().name()));
+      }
       markers.add(new Marker(endNanos, status.state().name()));
+      markers.sort(Comparator.comparingLong(Marker::nanos));
+      LatencyTimeline timeline =
+          new LatencyTimeline(
+              latencies,
+              record.getShardLatencies(),
+              startNanos,
+              RunValidity.MAX_P99_RATIO * before.p99Millis());
+      long endSecond = (endNanos - startNanos) / LatencyLog.SECOND_NANOS;
+      long stopSecond = (stopNanos - startNanos) / LatencyLog.SECOND_NANOS;
       return new Result(
           new Report(
               status,
@@ -209,8 +249,9 @@ public record ChangeBenchmark(
               before,
               during,
               after,
-              WriteLatency.of(
-                  record.getSendDelays().getHistogram(referenceNanos, startNanos - interval)),
+              overall,
+              WriteLatency.of(record.getSendDelays().getHistogram(referenceNanos, stopNanos)),
+              buildBreakdown(timeline, markers, endSecond, stopSecond),
               new Cost(
                   initial.tableBytes()
                       / changeSeconds
@@ -224,7 +265,7 @@ public record ChangeBenchmark(
               verification,
               record.describeErrors(),
               violations),
-          buildTimeline(latencies, startNanos, stopNanos),
+          timeline.listPeriods(-warmup.toSeconds(), stopSecond, 1),
           new LatencyChart(latencies, startNanos - warmup.toNanos(), stopNanos, markers));
     }
   }
@@ -235,20 +276,19 @@ public record ChangeBenchmark(
         .map(ChangeProgress.SlowShard::shardId);
   }
 
-  private SortedMap<Long, WriteLatency> buildTimeline(
-      LatencyLog latencies, long startNanos, long stopNanos) {
-    long secondNanos = Duration.ofSeconds(1).toNanos();
-    SortedMap<Long, WriteLatency> timeline = new TreeMap<>();
-    for (long second = -warmup.toSeconds();
-        startNanos + second * secondNanos < stopNanos;
-        second++) {
-      long fromNanos = startNanos + second * secondNanos;
-      timeline.put(
-          second,
-          WriteLatency.of(
-              latencies.getHistogram(
-                  fromNanos, fromNanos + secondNanos - LatencyLog.INTERVAL_NANOS)));
-    }
-    return timeline;
+  private Breakdown buildBreakdown(
+      LatencyTimeline timeline, List<Marker> markers, long endSecond, long stopSecond) {
+    long firstSecond = -warmup.toSeconds() / 3;
+    return new Breakdown(
+        markers.stream()
+            .map(
+                marker -> new Event((marker.nanos() - timeline.startNanos()) / 1e9, marker.label()))
+            .toList(),
+        List.of(
+            timeline.measurePeriod(firstSecond, -1),
+            timeline.measurePeriod(0, endSecond),
+            timeline.measurePeriod(endSecond + 1, stopSecond)),
+        timeline.listPeriods(endSecond + 1, stopSecond, 60),
+        timeline.findSlowPeriods(firstSecond, stopSecond));
   }
 }

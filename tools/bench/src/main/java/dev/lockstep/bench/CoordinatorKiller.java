@@ -38,7 +38,7 @@ final class CoordinatorKiller {
 
   synchronized void observeStatus(ChangeStatus status) {
     double thresholdPercent = 100.0 * (kills.size() + 1) / (targetCount + 2);
-    if (kills.size() < targetCount && status.percent() >= thresholdPercent) {
+    if (!status.isFinal() && kills.size() < targetCount && status.percent() >= thresholdPercent) {
       killHolder("at %.0f%%".formatted(status.percent()));
     }
   }
@@ -49,6 +49,9 @@ final class CoordinatorKiller {
     while (change.phase() != ChangePhase.VOTING && change.decision() == null) {
       Thread.sleep(VOTE_POLL_MILLIS);
       change = readChange(changeId);
+    }
+    if (change.decision() != null) {
+      return false;
     }
     killHolder("during the vote");
     while (change.decision() == null) {

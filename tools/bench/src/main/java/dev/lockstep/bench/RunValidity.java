@@ -9,8 +9,8 @@ import java.util.Locale;
 final class RunValidity {
   private static final double MAX_P99_BEFORE_MILLIS = 50;
   private static final double MAX_STEADY_RATIO = 1.5;
-  private static final double MAX_P99_RATIO = 2;
-  private static final double MAX_WRITE_MILLIS = 1000;
+  static final double MAX_P99_RATIO = 2;
+  static final double MAX_WRITE_MILLIS = 1000;
 
   private RunValidity() {}
 

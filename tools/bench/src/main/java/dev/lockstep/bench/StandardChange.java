@@ -7,7 +7,14 @@ public enum StandardChange {
   /** A column with a constant default, and an index. PostgreSQL requires no rewrite. */
   A("priority int NOT NULL DEFAULT 0", "carrier_code"),
   /** A stored generated column, and an index on it. Every row is rewritten. */
-  B("region text GENERATED ALWAYS AS (left(location, 2)) STORED", "region");
+  B("region text GENERATED ALWAYS AS (left(location, 2)) STORED", "region"),
+  /** The control: a change that sets a column's default to the value that it has. */
+  CONTROL("", "") {
+    @Override
+    public List<String> buildStatements(String table) {
+      return List.of("ALTER TABLE " + table + " ALTER COLUMN revision SET DEFAULT 1");
+    }
+  };
 
   private final String columnDefinition;
   private final String indexedColumn;

@@ -76,7 +76,10 @@ public final class BenchCommand implements Callable<Integer> {
           "Only sends this host's share of the traffic, through the gateway of that index.")
   @Nullable Integer loadHostIndex;
 
-  @Option(names = "--change", description = "A: a constant default. B: a generated column.")
+  @Option(
+      names = "--change",
+      description =
+          "A: a constant default. B: a generated column. CONTROL: no effect, and no kills.")
   StandardChange change = StandardChange.B;
 
   @Option(names = "--strategy", converter = StrategyConverter.class, description = "As for alter.")
@@ -106,6 +109,12 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Writes the latency of each second as CSV.")
   @Nullable Path timelineFile;
 
+  @Option(
+      names = "--shard-timeline",
+      paramLabel = "FILE",
+      description = "Writes the latency of each second and shard as CSV.")
+  @Nullable Path shardTimelineFile;
+
   @Override
   public Integer call() throws Exception {
     EventTable table = new EventTable(tableName, partitionCount, rowsPerPartition);
@@ -116,6 +125,7 @@ public final class BenchCommand implements Callable<Integer> {
       }
       return 0;
     }
+    boolean isControl = change == StandardChange.CONTROL;
     ChangeBenchmark.Result result =
         runJob(
             new ChangeBenchmark(
@@ -127,13 +137,18 @@ public final class BenchCommand implements Callable<Integer> {
                 change,
                 ChangeOptions.ofStrategy(strategy, maxRowsPerSecond),
                 new ChangeBenchmark.Disturbances(
-                    coordinatorKillCount, killDuringVote, longQueryCount)));
+                    isControl ? 0 : coordinatorKillCount,
+                    !isControl && killDuringVote,
+                    longQueryCount)));
     output.printReport(result.report(), BenchmarkConsole::printReport);
     if (chartFile != null) {
       Files.writeString(chartFile, result.chart().renderSvg());
     }
     if (timelineFile != null) {
-      Files.writeString(timelineFile, BenchmarkConsole.formatTimeline(result.timeline()));
+      Files.writeString(timelineFile, LatencyText.formatTimeline(result.timeline()));
+    }
+    if (shardTimelineFile != null) {
+      Files.writeString(shardTimelineFile, LatencyText.formatShardTimeline(result.timeline()));
     }
     return result.report().isSuccess() ? 0 : 1;
   }

@@ -10,7 +10,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.SortedMap;
 
 /** Runs a {@link ChangeBenchmark} with progress on standard error, and prints its report. */
 final class BenchmarkConsole {
@@ -57,9 +56,11 @@ final class BenchmarkConsole {
 
   static void printReport(ChangeBenchmark.Report report) {
     printProblems(report.errors(), report.violations());
+    LatencyText.printBreakdown(report.breakdown());
     printLatency("before the change", report.before());
     printLatency("during the change", report.during());
     printLatency("after the change", report.after());
+    printLatency("overall", report.overall());
     printLatency("client send delay", report.sendDelay());
     System.out.printf(
         Locale.ROOT,
@@ -88,22 +89,6 @@ final class BenchmarkConsole {
         report.verification().rowCount(),
         report.changeSeconds(),
         report.during().p99Millis());
-  }
-
-  static String formatTimeline(SortedMap<Long, ChangeBenchmark.WriteLatency> timeline) {
-    StringBuilder csv = new StringBuilder("second,writes,p50_ms,p99_ms,max_ms\n");
-    timeline.forEach(
-        (second, latency) ->
-            csv.append(
-                String.format(
-                    Locale.ROOT,
-                    "%d,%d,%.1f,%.1f,%.1f\n",
-                    second,
-                    latency.writeCount(),
-                    latency.p50Millis(),
-                    latency.p99Millis(),
-                    latency.maxMillis())));
-    return csv.toString();
   }
 
   static void printLatency(String period, ChangeBenchmark.WriteLatency latency) {

@@ -14,7 +14,15 @@ final class LoadOptions {
   @Option(names = "--rows-per-insert", paramLabel = "N", description = "Rows of each INSERT.")
   int rowsPerInsert = 1;
 
+  @Option(
+      names = "--midnight",
+      paramLabel = "SECONDS",
+      description =
+          "The time after which the load passes from the second newest to the newest partition.")
+  int midnightSeconds;
+
   LoadGenerator.Settings toSettings() {
-    return new LoadGenerator.Settings(writesPerSecond, connectionCount, rowsPerInsert);
+    return new LoadGenerator.Settings(
+        writesPerSecond, connectionCount, rowsPerInsert, midnightSeconds);
   }
 }

@@ -16,6 +16,7 @@ import dev.lockstep.core.model.Outcome;
 import dev.lockstep.testkit.CommandOutput;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,6 +30,38 @@ class ChangeControlTest {
   @BeforeAll
   static void startCluster() throws Exception {
     fixture = OperatorFixture.startCluster(1);
+  }
+
+  @Test
+  void benchmarkReportsNoViolationAfterAnAbortBeforeTheVote() throws Exception {
+    FutureTask<JsonNode> benchmark =
+        new FutureTask<>(
+            () -> runBenchmark(1, "--table=unvoted --max-rows-per-second=1 --kill-during-vote"));
+    Thread.startVirtualThread(benchmark);
+    POLLING.until(() -> fixture.runCli(0, "history").stdout().contains("ALTER TABLE unvoted"));
+    fixture.runCli(
+        0, "cancel", fixture.runCli(0, "status", "--json").parseJson().get("id").asText());
+
+    JsonNode report = benchmark.get();
+    assertThat(report.at("/status/state").asText()).isEqualTo("ABORTED");
+    assertThat(report.get("violations")).isEmpty();
+    assertThat(report.get("coordinator_kill_count").asInt()).isZero();
+  }
+
+  @Test
+  void controlRunReportsLatencyByShardAcrossMidnight() throws Exception {
+    JsonNode report = runBenchmark(0, "--table=midnight --change=control --midnight=1");
+
+    assertThat(report.at("/breakdown/events").findValuesAsText("label"))
+        .containsSubsequence("SUBMITTED", "DECIDED", "COMMITTED");
+    assertThat(report.at("/breakdown/phases/2/shards").findValuesAsText("shard_id"))
+        .containsExactlyInAnyOrder("0", "1", "2");
+  }
+
+  private static JsonNode runBenchmark(int expectedExitCode, String options) throws Exception {
+    String command =
+        "bench --json --partitions=3 --rows=5000 --rate=300 --connections=4 --warmup=1 ";
+    return fixture.runCli(expectedExitCode, (command + options).split(" ", -1)).parseJson();
   }
 
   @Test

@@ -67,8 +67,7 @@ final class EventClient {
   }
 
   /** Inserts new events of one day in one statement. */
-  void insertEvents() throws SQLException {
-    int age = drawAge();
+  void insertEvents(int age) throws SQLException {
     List<Event> events = new ArrayList<>(rowsPerInsert);
     for (int index = 0; index < rowsPerInsert; index++) {
       events.add(ledger.allocateEvent(age));
@@ -80,21 +79,21 @@ final class EventClient {
         outcome -> events.forEach(event -> ledger.recordInsert(event, outcome)));
   }
 
-  void updateEvent() throws SQLException {
-    Event event = new Event(drawAge(), drawHotKey());
+  void updateEvent(int age) throws SQLException {
+    Event event = new Event(age, drawHotKey());
     event.bindKey(update, 0);
     incrementRevision(update, event);
   }
 
-  void upsertEvent() throws SQLException {
-    Event event = new Event(drawAge(), -drawHotKey());
+  void upsertEvent(int age) throws SQLException {
+    Event event = new Event(age, -drawHotKey());
     event.bindRow(upsert, 0);
     incrementRevision(upsert, event);
   }
 
   /** Reads a hot row, which must reflect every update acknowledged to this host before. */
-  void readEvent() throws SQLException {
-    Event event = new Event(drawAge(), drawHotKey());
+  void readEvent(int age) throws SQLException {
+    Event event = new Event(age, drawHotKey());
     RevisionBounds bounds = ledger.getBounds(event);
     long minimum = bounds.minimum().get();
     event.bindKey(pointRead, 0);
@@ -109,8 +108,7 @@ final class EventClient {
   }
 
   /** Reads one shipment's events of a week, which lie on several shards. */
-  void readHistory() throws SQLException {
-    int newestAge = drawAge();
+  void readHistory(int newestAge) throws SQLException {
     int dayCount = Math.min(HISTORY_DAYS, table.partitionCount() - newestAge);
     Event newest = new Event(newestAge, drawHotKey());
     historyRead.setLong(1, newest.getShipmentId());
@@ -156,10 +154,12 @@ final class EventClient {
     }
   }
 
-  private int drawAge() {
-    return table.partitionCount() == 1 || ThreadLocalRandom.current().nextDouble() < TODAY_FRACTION
-        ? 0
-        : drawZipf(table.partitionCount() - 1);
+  /** Draws the partition of an operation while the partition {@code currentAge} is today's. */
+  int drawAge(int currentAge) {
+    int olderCount = table.partitionCount() - 1 - currentAge;
+    return olderCount == 0 || ThreadLocalRandom.current().nextDouble() < TODAY_FRACTION
+        ? currentAge
+        : currentAge + drawZipf(olderCount);
   }
 
   private int drawHotKey() {

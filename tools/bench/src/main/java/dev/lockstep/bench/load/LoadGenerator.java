@@ -15,6 +15,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Open-loop traffic on an {@link EventTable}. Operations are scheduled at a fixed rate, any idle
@@ -22,14 +23,23 @@ import java.util.stream.IntStream;
  * writes (850 inserts, 100 updates, 50 upserts) there are 20 point reads and one cross-shard read.
  */
 public final class LoadGenerator implements Traffic {
-  /** The shape of the traffic. */
-  public record Settings(int writesPerSecond, int connectionCount, int rowsPerInsert) {
+  /**
+   * The shape of the traffic.
+   *
+   * @param midnightSeconds for this long, the second newest partition is today's
+   */
+  public record Settings(
+      int writesPerSecond, int connectionCount, int rowsPerInsert, int midnightSeconds) {
     public Settings {
-      if (writesPerSecond < 0 || connectionCount < 1 || rowsPerInsert < 1) {
+      if (writesPerSecond < 0 || connectionCount < 1 || rowsPerInsert < 1 || midnightSeconds < 0) {
         throw new IllegalArgumentException(
-            "invalid load: writesPerSecond=%d, connectionCount=%d, rowsPerInsert=%d"
-                .formatted(writesPerSecond, connectionCount, rowsPerInsert));
+            "invalid load: writesPerSecond=%d, connectionCount=%d, rowsPerInsert=%d, midnightSeconds=%d"
+                .formatted(writesPerSecond, connectionCount, rowsPerInsert, midnightSeconds));
       }
+    }
+
+    public Settings(int writesPerSecond, int connectionCount, int rowsPerInsert) {
+      this(writesPerSecond, connectionCount, rowsPerInsert, 0);
     }
   }
 
@@ -47,6 +57,7 @@ public final class LoadGenerator implements Traffic {
   private final List<SqlEndpoint> servers;
   private final LoadShare share;
   private final TrafficRecord record;
+  private final @Nullable PartitionOwners owners;
   private final ExecutorService workers =
       Executors.newThreadPerTaskExecutor(EventLoop.getThreadFactory());
   private final AtomicLong nextOperation = new AtomicLong();
@@ -56,14 +67,28 @@ public final class LoadGenerator implements Traffic {
 
   /** Opens the connections, then starts the traffic on a table that holds only its initial rows. */
   public LoadGenerator(EventTable table, Settings settings, List<SqlEndpoint> servers) {
-    this(table, settings, LoadShare.ALL, servers);
+    this(table, settings, LoadShare.ALL, servers, null);
+  }
+
+  /** Sends the traffic through all gateways of {@code cluster}, and records latency by shard. */
+  public LoadGenerator(EventTable table, Settings settings, ClusterConnection cluster) {
+    this(table, settings, LoadShare.ALL, cluster.getApplicationEndpoints(), cluster);
   }
 
   /** Sends only {@code share} of the traffic that {@code settings} describes. */
-  LoadGenerator(EventTable table, Settings settings, LoadShare share, List<SqlEndpoint> servers) {
+  LoadGenerator(
+      EventTable table,
+      Settings settings,
+      LoadShare share,
+      List<SqlEndpoint> servers,
+      @Nullable ClusterConnection cluster) {
     if (settings.writesPerSecond() > 0 && table.rowsPerPartition() == 0) {
       throw new IllegalArgumentException("traffic requires at least one row per partition");
+    } else if (settings.midnightSeconds() > 0 && table.partitionCount() == 1) {
+      throw new IllegalArgumentException(
+          "traffic across midnight requires at least two partitions");
     }
+    this.owners = cluster == null ? null : new PartitionOwners(cluster, table);
     this.table = table;
     this.settings = settings;
     this.servers = servers;
@@ -126,6 +151,7 @@ public final class LoadGenerator implements Traffic {
     EventClient client =
         new EventClient(connection, table, settings.rowsPerInsert(), share, record);
     long startNanos = scheduleStart.join();
+    long midnightNanos = startNanos + settings.midnightSeconds() * LatencyLog.SECOND_NANOS;
     double intervalNanos = 1e9 * WRITES_PER_CYCLE / CYCLE_LENGTH / settings.writesPerSecond();
     while (!connection.isClosed()) {
       long operation = nextOperation.getAndIncrement() * share.hostCount() + share.hostIndex();
@@ -135,13 +161,18 @@ public final class LoadGenerator implements Traffic {
       }
       long sendNanos = System.nanoTime();
       int slot = (int) (operation * CYCLE_STRIDE % CYCLE_LENGTH);
+      int age = client.drawAge(scheduledNanos < midnightNanos ? 1 : 0);
       try {
-        executeOperation(client, slot);
+        executeOperation(client, slot, age);
       } catch (SQLException failure) {
         record.recordError(failure);
       }
       if (slot < WRITES_PER_CYCLE) {
-        record.getWriteLatencies().recordLatency(scheduledNanos, System.nanoTime());
+        long endNanos = System.nanoTime();
+        record.getWriteLatencies().recordLatency(scheduledNanos, endNanos);
+        if (owners != null) {
+          record.getShardLog(owners.getShardId(age)).recordLatency(scheduledNanos, endNanos);
+        }
         record.getSendDelays().recordLatency(scheduledNanos, sendNanos);
       }
     }
@@ -159,17 +190,17 @@ public final class LoadGenerator implements Traffic {
     return false;
   }
 
-  private static void executeOperation(EventClient client, int slot) throws SQLException {
+  private static void executeOperation(EventClient client, int slot, int age) throws SQLException {
     if (slot < 850) {
-      client.insertEvents();
+      client.insertEvents(age);
     } else if (slot < 950) {
-      client.updateEvent();
+      client.updateEvent(age);
     } else if (slot < WRITES_PER_CYCLE) {
-      client.upsertEvent();
+      client.upsertEvent(age);
     } else if (slot < CYCLE_LENGTH - 1) {
-      client.readEvent();
+      client.readEvent(age);
     } else {
-      client.readHistory();
+      client.readHistory(age);
     }
   }
 
@@ -181,5 +212,8 @@ public final class LoadGenerator implements Traffic {
       stopNanos = now;
     }
     workers.close();
+    if (owners != null) {
+      owners.close();
+    }
   }
 }

@@ -67,7 +67,8 @@ public final class LoadHosts implements Traffic {
               table,
               settings,
               share,
-              List.of(cluster.getApplicationEndpoints().get(gatewayIndex)))) {
+              List.of(cluster.getApplicationEndpoints().get(gatewayIndex)),
+              cluster)) {
         Jdbc.update(
             connection, formatSql("INSERT INTO %s VALUES (?, false)", table), share.hostIndex());
         while (!Jdbc.queryOne(

@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
 
 /** What the clients of one or more hosts sent and observed. Thread-safe. */
 public final class TrafficRecord {
@@ -20,6 +21,7 @@ public final class TrafficRecord {
   record Export(
       WriteLedger.Export writes,
       Map<Long, byte[]> latencies,
+      Map<Integer, Map<Long, byte[]>> shardLatencies,
       Map<Long, byte[]> sendDelays,
       List<String> violations,
       Map<String, Long> errorCounts,
@@ -28,6 +30,7 @@ public final class TrafficRecord {
   private final EventTable table;
   private final WriteLedger ledger;
   private final LatencyLog latencies = new LatencyLog();
+  private final Map<Integer, LatencyLog> shardLatencies = new ConcurrentSkipListMap<>();
   private final LatencyLog sendDelays = new LatencyLog();
   private final Queue<String> violations = new ConcurrentLinkedQueue<>();
   private final Map<String, Long> errorCounts = new ConcurrentSkipListMap<>();
@@ -40,6 +43,15 @@ public final class TrafficRecord {
 
   public LatencyLog getWriteLatencies() {
     return latencies;
+  }
+
+  /** Returns the write latencies by shard id. */
+  public Map<Integer, LatencyLog> getShardLatencies() {
+    return shardLatencies;
+  }
+
+  LatencyLog getShardLog(int shardId) {
+    return shardLatencies.computeIfAbsent(shardId, _ -> LatencyLog.createCompact());
   }
 
   /**
@@ -102,6 +114,9 @@ public final class TrafficRecord {
     return new Export(
         ledger.exportWrites(),
         latencies.exportIntervals(),
+        shardLatencies.entrySet().stream()
+            .collect(
+                Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().exportIntervals())),
         sendDelays.exportIntervals(),
         List.copyOf(violations),
         errorCounts,
@@ -111,6 +126,9 @@ public final class TrafficRecord {
   void addRecord(Export export) {
     ledger.addWrites(export.writes());
     latencies.addIntervals(export.latencies());
+    export
+        .shardLatencies()
+        .forEach((shardId, encoded) -> getShardLog(shardId).addIntervals(encoded));
     sendDelays.addIntervals(export.sendDelays());
     violations.addAll(export.violations());
     export.errorCounts().forEach((state, count) -> errorCounts.merge(state, count, Long::sum));
