@@ -50,6 +50,7 @@ public final class SwapBlockerMonitor {
   private final List<String> tables;
   private final boolean cancelsWraparoundVacuum;
   private final Map<String, Long> firstSeenNanos = new HashMap<>();
+  private final RecurringTransactions recurring = new RecurringTransactions();
   private @Nullable Long firstSampleNanos;
   private @Nullable TransactionCounter firstCounter;
   private long cooldownEndNanos = System.nanoTime();
@@ -86,6 +87,15 @@ public final class SwapBlockerMonitor {
               case WRAPAROUND_VACUUM -> cancelsWraparoundVacuum;
               case MAINTENANCE, SUPERUSER, PREPARED -> false;
             });
+    List<LockHolder> clients =
+        holders.stream()
+            .filter(
+                holder ->
+                    holder.kind() == LockHolder.Kind.CLIENT
+                        || holder.kind() == LockHolder.Kind.COMMITTING)
+            .toList();
+    recurring.recordSample(clients, System.nanoTime());
+    holders.removeAll(clients.stream().filter(recurring::includesHolder).toList());
     updateReportedHolders(holders);
     if (!reportedHolders.isEmpty()) {
       return Optional.of(
@@ -93,6 +103,11 @@ public final class SwapBlockerMonitor {
               .formatted(tables.getFirst(), LockHolder.describeHolders(reportedHolders)));
     }
     return cancelsWraparoundVacuum ? Optional.empty() : findDueVacuum(connection);
+  }
+
+  /** Returns whether the vote ignores long transactions, which the swap must then terminate. */
+  public synchronized boolean hasRecurringTransactions() {
+    return recurring.isDetected();
   }
 
   /** Throws 55P03 if {@link #findWait} finds anything. */

@@ -10,12 +10,19 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -123,6 +130,40 @@ class SwapBlockerTest {
 
     assertThat(query.get()).isEqualTo(300);
     table.swapAndCompare(change);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, ROW EXCLUSIVE", "false, ACCESS SHARE", "true, ROW EXCLUSIVE"})
+  void inPlaceChangeCommitsUnderOverlappingLongTransactions(boolean adopted, String lockMode)
+      throws Exception {
+    table =
+        adopted
+            ? TableFixture.createAdoptedTable(POSTGRES, 300)
+            : TableFixture.createStandardTable(POSTGRES, 300);
+    ChangeExecution change =
+        table.setStrategy(Strategy.IN_PLACE).beginChange("ALTER TABLE t ADD note text");
+    String lock = "LOCK t IN " + lockMode + " MODE";
+    Queue<Connection> transactions =
+        new ArrayDeque<>(List.of(table.openTransaction(lock), table.openTransaction(lock)));
+    try (ScheduledExecutorService clients = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          clients.scheduleWithFixedDelay(
+              () -> replaceOldestTransaction(transactions, lock), 500, 500, TimeUnit.MILLISECONDS);
+
+      table.prepareChange(change);
+      table.retrySwap(change, SwapGate.NONE);
+    }
+
+    table.compareSwappedChange(change);
+  }
+
+  private void replaceOldestTransaction(Queue<Connection> transactions, String sql) {
+    try {
+      transactions.add(table.openTransaction(sql));
+      transactions.remove().close();
+    } catch (SQLException terminated) {
+      // The swap has terminated the new transaction.
+    }
   }
 
   private static void assertNoVote(ChangeExecution change, String expectedWait) {

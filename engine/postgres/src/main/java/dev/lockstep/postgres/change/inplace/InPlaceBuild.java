@@ -133,6 +133,18 @@ final class InPlaceBuild {
         SqlState.NOT_IN_PREREQUISITE_STATE);
   }
 
+  /** Returns the hosting's policy, or one that terminates long transactions if they never cease. */
+  LockPolicy selectSwapPolicy(Connection connection) throws SQLException {
+    if (!hosting.getInPlaceLockPolicy().equals(LockPolicy.TERMINATE_QUERIES)) {
+      // A restarted agent has only the samples of its blocked swaps.
+      var _ = blockers.findWait(connection, planner.getLockMode(), true);
+      if (blockers.hasRecurringTransactions()) {
+        return LockPolicy.terminateAfter(Duration.ZERO);
+      }
+    }
+    return hosting.getInPlaceLockPolicy();
+  }
+
   /** Stops the build of {@code partitionName} and runs {@code work}, which adds or drops it. */
   synchronized void modifyPartition(String partitionName, ResumableWork work)
       throws SQLException, InterruptedException {

@@ -113,7 +113,7 @@ public final class InPlaceChange implements ChangeExecution {
             hook.andThen(vote::dropRecord),
             _ -> {},
             planSwap()),
-        hosting.getInPlaceLockPolicy(),
+        connections.callWithConnection(build::selectSwapPolicy),
         gate);
   }
 
