@@ -54,6 +54,10 @@ The change id carries the shard and the xid, so no record changed, and an older 
 constraints are checked before the change; they used to fail after it. The first version only failed the operation, which is
 repeated forever: a no vote must be in the shard's report.
 
+That interval still lost the row when the server failed in it, so the gateway now refuses the combination with 0A000 and
+names the setting. A one-time restart costs less than a migration that a tool runs twice. Agents keep the no vote for a
+change that an older gateway submitted.
+
 ## The version row's horizon
 
 Prepared or open, its xid is the xmin of every later snapshot on that server.
@@ -70,6 +74,5 @@ needs two. They apply only while a change's own transaction is older than the mi
 ## What remains
 
 - Several DDL groups are not atomic together. The row commits only if all of them do.
-- An adopted server with `max_prepared_transactions = 0` can lose the row between its vote and the end of the cutover.
 - The metadata remembers 4,096 catalog requests, and none after a recovery from the shards. A shard that asks
   later than that rolls the row back.

@@ -1,13 +1,13 @@
 package dev.lockstep.core.model;
 
 import java.util.Optional;
-import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * A client's write transaction that stays open during its change, because its server cannot prepare
- * it. The change id names it, and its shard votes no once it has ended.
+ * it. The change id names it, and its shard votes no once it has ended. Only gateways of earlier
+ * releases submit such a change, which can outlast an upgrade.
  *
  * @param transactionId its xid8 on that shard
  */
@@ -24,9 +24,5 @@ public record SubmittingTransaction(int shardId, long transactionId) {
             new SubmittingTransaction(
                 Integer.parseInt(fields.group(1)), Long.parseLong(fields.group(2))))
         : Optional.empty();
-  }
-
-  public String formatChangeId(UUID uniqueId) {
-    return uniqueId + "-s" + shardId + "x" + transactionId;
   }
 }

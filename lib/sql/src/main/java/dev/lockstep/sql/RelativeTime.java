@@ -1,5 +1,6 @@
 package dev.lockstep.sql;
 
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /**
@@ -32,6 +33,11 @@ public final class RelativeTime {
   }
 
   public static String replaceKeywords(String text, String replacement) {
-    return KEYWORD.matcher(text).replaceAll(replacement);
+    return replaceKeywords(text, _ -> replacement);
+  }
+
+  /** Replaces each keyword, from left to right, by its result of {@code replacer}. */
+  public static String replaceKeywords(String text, UnaryOperator<String> replacer) {
+    return KEYWORD.matcher(text).replaceAll(match -> replacer.apply(match.group()));
   }
 }

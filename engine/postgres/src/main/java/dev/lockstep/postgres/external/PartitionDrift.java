@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  * @param removedIds the recorded partitions that are no longer attached with their name and bounds
  * @param added the attached partitions that have no record
  * @param unsupportedNames the attached partitions that the catalog cannot describe
- * @param unsupportedRanges those of {@code unsupportedNames} that are not DEFAULT
+ * @param unsupportedRanges their ranges; that of a DEFAULT partition has all keys
  */
 public record PartitionDrift(
     long tableId,
@@ -98,10 +98,11 @@ public record PartitionDrift(
             partition.name(), bounds.parsePartition(partition.name(), partition.bounds(), shardId));
       } else {
         unsupportedNames.add(partition.name());
-        if (!partition.bounds().equals("DEFAULT")) {
-          unsupportedRanges.add(
-              bounds.parsePartition(partition.name(), partition.bounds(), shardId));
-        }
+        String range =
+            partition.bounds().equals("DEFAULT")
+                ? "FOR VALUES FROM (MINVALUE) TO (MAXVALUE)"
+                : partition.bounds();
+        unsupportedRanges.add(bounds.parsePartition(partition.name(), range, shardId));
       }
     }
     Map<Long, Partition> partitionsById =

@@ -89,7 +89,7 @@ public record TableSurvey(
       """;
   private static final String QUERY_WARNINGS =
       """
-      SELECT 'max_prepared_transactions is 0, so a gateway cannot commit a write that spans shards'
+      SELECT 'max_prepared_transactions is 0, so a gateway cannot commit a write that spans shards, or DDL with its version row'
       WHERE current_setting('max_prepared_transactions') = '0'
       UNION ALL SELECT 'no synchronous standby is configured, so a failover can lose acknowledged writes'
       WHERE current_setting('synchronous_standby_names') = ''

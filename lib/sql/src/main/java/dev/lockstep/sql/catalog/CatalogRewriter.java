@@ -99,6 +99,7 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
             ? addParameter(parameters, JSONB_OID, readRemoteRelations(shardId, scope, context))
             : null;
     boolean hasTextBounds = remoteRelations != null && !scope.containsIdentifier("relpartbound");
+    boolean joinsRowTypes = remoteRelations != null && new ObjectReferences(scope).joinsRowTypes();
     SequenceOptions sequences = new SequenceOptions(shardId, context.getShardCount());
     CatalogFunctions functions =
         remoteRelations == null ? CatalogFunctions.LOCAL : new CatalogFunctions(remoteRelations);
@@ -110,7 +111,10 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
         String remoteRows = view.readRemoteRows(catalog, shardId, context);
         reference.replaceSource(
             editor, view.renderSource(addParameter(parameters, JSON_OID, remoteRows)));
-      } else if (isCatalogRelation(reference)) {
+      } else if (isCatalogRelation(reference)
+          || (joinsRowTypes
+              && CatalogTables.isInPgCatalog(reference.name())
+              && reference.name().name().equals("pg_type"))) {
         reference.replaceSource(
             editor,
             CatalogTables.renderSource(
@@ -146,6 +150,7 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
       return "{}";
     }
     FunctionAllowlist.checkCalls(scope.query().tree());
+    new ObjectReferences(scope).checkReferences();
     TokenRange tokens = scope.query().tokens();
     StoredColumns columns = findStoredColumns(scope);
     if ((columns.readsWholeRow("pg_class") && scope.containsIdentifier("relpartbound"))

@@ -146,7 +146,13 @@ record CatalogScope(
         || query.tokens().containsIndex(this::selectsIndexes)
         || referencesTable("pg_index")
         || referencesTable("pg_constraint")
-        || !(selectsKinds || referencesTable("pg_attribute") || referencesTable("pg_type"));
+        || !(selectsKinds || referencesTable("pg_attribute") || requiresRowType());
+  }
+
+  /** An index has no row type, so only an outer join with pg_type returns it. */
+  private boolean requiresRowType() {
+    return query.relations().stream()
+        .anyMatch(reference -> reference.name().name().equals("pg_type") && !reference.nullable());
   }
 
   /** psql labels every kind with {@code CASE relkind WHEN 'i' THEN}, whichever kinds it selects. */

@@ -63,7 +63,8 @@ final class CatalogTables {
       @Nullable String remoteRelations,
       SequenceOptions sequences,
       boolean hasTextBounds) {
-    boolean isExtended = remoteRelations != null && EXTENDED_TABLES.contains(table);
+    boolean isExtended =
+        remoteRelations != null && (EXTENDED_TABLES.contains(table) || table.equals("pg_type"));
     String remoteSource =
         """
          FROM (SELECT key::oid AS oid, pg_catalog.to_regclass(value ->> 'parent') AS parent, e.*
@@ -87,7 +88,8 @@ final class CatalogTables {
       String table, SequenceOptions sequences, boolean hasTextBounds) {
     String filter =
         " WHERE NOT EXISTS (SELECT FROM pg_catalog.pg_class hidden WHERE hidden.oid = %s AND %s)"
-            .formatted(RELATION_COLUMNS.get(table), IS_HIDDEN);
+            .formatted(
+                table.equals("pg_type") ? "p.typrelid" : RELATION_COLUMNS.get(table), IS_HIDDEN);
     return switch (table) {
       case "pg_namespace" ->
           "SELECT * FROM pg_catalog.pg_namespace WHERE nspname !~ '^lockstep($|_)'";
@@ -113,6 +115,12 @@ final class CatalogTables {
       case "pg_sequence" ->
           "SELECT s.* FROM (SELECT * FROM pg_catalog.pg_sequence%s) AS v, %s AS s"
               .formatted(filter, sequences.renderRow(table, "v::pg_catalog.pg_sequence"));
+      case "pg_type" ->
+          """
+          SELECT t.* FROM pg_catalog.pg_type p,
+            pg_catalog.jsonb_populate_record(p, pg_catalog.jsonb_build_object('typnamespace', %s)) AS t%s
+          """
+              .formatted(mapNamespace("p.typnamespace"), filter);
       case "pg_trigger" ->
           "SELECT * FROM pg_catalog.pg_trigger" + filter + " AND tgname !~ '^lockstep_'";
       default -> "SELECT * FROM pg_catalog." + table + filter;
@@ -148,6 +156,13 @@ final class CatalogTables {
             pg_catalog.jsonb_populate_record(p, r.class_row) AS c
           """
               .formatted(hasTextBounds ? "r.bound" : "p.relpartbound", remoteSource);
+      case "pg_type" ->
+          """
+          SELECT t.* %s JOIN pg_catalog.pg_type p ON typrelid = r.parent,
+            pg_catalog.jsonb_populate_record(p, pg_catalog.jsonb_build_object('oid', r.oid, 'typrelid', r.oid,
+              'typname', r.name, 'typnamespace', pg_catalog.to_regnamespace(r.namespace)::oid, 'typarray', 0)) AS t
+          """
+              .formatted(remoteSource);
       case "pg_index" ->
           """
           SELECT i.* %s LEFT JOIN pg_catalog.pg_index p ON indexrelid = r.parent,

@@ -47,6 +47,9 @@ public final class PartitionFilter {
   private final boolean keyMayWiden;
   private final Condition root;
 
+  /** The servers with a DEFAULT partition, which accepts the keys of all other servers. */
+  private final BitSet defaultShardIds = new BitSet();
+
   /**
    * Analyzes the {@code conjuncts} of a condition.
    *
@@ -61,7 +64,15 @@ public final class PartitionFilter {
       Set<Integer> repeatedParameters,
       boolean keyMayWiden) {
     this.keyMayWiden = keyMayWiden;
-    this.table = table;
+    List<Partition> boundedRejections = new ArrayList<>();
+    for (Partition rejected : table.rejectedPartitions()) {
+      if (rejected.lowerBound() == Long.MIN_VALUE && rejected.upperBound() == Long.MAX_VALUE) {
+        defaultShardIds.set(rejected.shardId());
+      } else {
+        boundedRejections.add(rejected);
+      }
+    }
+    this.table = table.withRejectedPartitions(boundedRejections);
     this.relationName = relationName;
     this.repeatedParameters = repeatedParameters;
     this.root = new Conjunction(parseConditions(conjuncts));
@@ -77,6 +88,7 @@ public final class PartitionFilter {
       if (index % 2 == 1) {
         Partition partition = table.partitions().get(index / 2);
         shardIds.set(partition.shardId());
+        shardIds.or(defaultShardIds);
         if (!table.rejectedPartitions().isEmpty() && table.findOverlap(partition).isPresent()) {
           overlapped = partition;
         }

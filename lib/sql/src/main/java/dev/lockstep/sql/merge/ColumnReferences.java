@@ -27,6 +27,25 @@ final class ColumnReferences {
         && !Expressions.isSystemColumn(node);
   }
 
+  /** The row of a table keeps its column names; that of a subquery takes the aliases. */
+  static boolean readsRowWithColumnAliases(Source source) {
+    Node block = source.reference().block().node();
+    List<String> aliases =
+        block.findNodes(NodeKind.ALIAS).stream()
+            .filter(alias -> alias.getNames().getFirst().equals(source.reference().alias()))
+            .flatMap(alias -> alias.getNames().stream().skip(1))
+            .toList();
+    List<Node> outputs =
+        block.findNodes(NodeKind.OUTPUT).stream().map(output -> output.getChild(0)).toList();
+    return !aliases.isEmpty()
+        && block.containsNode(
+            node ->
+                mayReadWholeRow(node, source)
+                    && !(node.hasKind(NodeKind.WILDCARD)
+                        ? outputs.contains(node)
+                        : aliases.contains(node.getName())));
+  }
+
   /** Returns, in table order, a superset of the columns that the source's query block reads. */
   static List<String> findColumns(Source source) {
     QueryBlock block = source.reference().block();

@@ -82,6 +82,12 @@ record GatherPlanner(ResolvedQuery query, PlanningSession session) {
   }
 
   private static void checkCopyIsEquivalent(Source source) {
+    if (ColumnReferences.readsRowWithColumnAliases(source)) {
+      throw SqlException.createUnsupported(
+          "a cross-shard query cannot read the whole row of \"%s\", which has column aliases"
+              .formatted(source.reference().getExposedName()),
+          "Omit the column aliases, or list the columns.");
+    }
     for (Node node :
         source
             .reference()

@@ -101,13 +101,18 @@ public final class Calls {
       case "current_catalog", "current_schema" -> false;
       case "pg_get_serial_sequence" -> true;
       case "age" -> call.getChildren().size() == 2;
-      case "current_setting" ->
-          !call.getChildren().isEmpty()
-              && call.getChild(0).hasKind(NodeKind.STRING)
-              && SESSION_SETTING.matcher(Expressions.getValue(call.getChild(0))).matches();
+      case "current_setting" -> !call.getChildren().isEmpty() && isSessionSetting(call.getChild(0));
       default ->
           call.hasKind(NodeKind.KEYWORD_CALL) || BuiltInFunctions.dependsOnlyOnArguments(name);
     };
+  }
+
+  /** PostgreSQL prints the constants of a column default with a cast. */
+  private static boolean isSessionSetting(Node name) {
+    return (name.hasKind(NodeKind.CAST) && name.getChild(1).getName().equals("text"))
+        ? isSessionSetting(name.getChild(0))
+        : name.hasKind(NodeKind.STRING)
+            && SESSION_SETTING.matcher(Expressions.getValue(name)).matches();
   }
 
   public static boolean containsDependency(Node tree, Dependency dependency) {

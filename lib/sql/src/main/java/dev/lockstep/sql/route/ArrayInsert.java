@@ -87,6 +87,8 @@ public final class ArrayInsert {
       List<Integer> typeOids,
       List<Parameter> clientParameters,
       RoutingContext context) {
+    SplitWriteChecker.checkInsertedDefaults(target, typeOids.size());
+    SplitWriteChecker.checkAssignedDefaults(target.relation(), target.insert().node());
     List<String> columns = target.getColumnNames(typeOids.size());
     int keyIndex = columns.indexOf(target.getTable().keyColumn());
     boolean supported =

@@ -1,17 +1,22 @@
 package dev.lockstep.sql.route;
 
+import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.query.Calls;
 import dev.lockstep.sql.query.Command;
 import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.InsertStatement;
+import dev.lockstep.sql.query.ManagedRelation;
 import dev.lockstep.sql.query.ParsedQuery;
+import dev.lockstep.sql.query.QueryBlock;
 import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
+import dev.lockstep.sql.tree.Parser;
+import java.util.List;
 
 /** Refuses a write unless running a part of it on each shard has the effect of running it once. */
-final class SplitWriteChecker {
+public final class SplitWriteChecker {
   private SplitWriteChecker() {}
 
   static void checkWrite(ResolvedQuery query, int shardCount) {
@@ -29,6 +34,14 @@ final class SplitWriteChecker {
               + " write them in a second statement. Unpartitioned tables are on shard 0.");
     }
     checkServerFunctions(write);
+    ManagedRelation target = query.sources().getFirst().relation();
+    checkAssignedDefaults(target, write);
+    if (write.hasKind(NodeKind.INSERT)) {
+      InsertStatement insert = InsertStatement.fromNode(write);
+      if (!insert.rows().isEmpty()) {
+        checkInsertedDefaults(new InsertTarget(insert, target), insert.rows().getFirst().size());
+      }
+    }
     String targetName = syntax.relations().getFirst().getExposedName();
     // Each row of VALUES is evaluated on only one shard.
     for (Node clause :
@@ -41,6 +54,44 @@ final class SplitWriteChecker {
                 + " USING or an uncorrelated subquery",
             "Pass its value as a parameter, or qualify its references to the table's columns.");
       }
+    }
+  }
+
+  /** Checks the defaults that SET assigns, in an UPDATE or in ON CONFLICT. */
+  static void checkAssignedDefaults(ManagedRelation target, Node write) {
+    new QueryBlock(write)
+        .findAssignedValues()
+        .forEach(
+            (column, value) -> {
+              if (value.hasKind(NodeKind.DEFAULT)) {
+                checkDefault(target, column);
+              }
+            });
+  }
+
+  /** Checks the defaults that source rows of {@code valueCount} values receive. */
+  static void checkInsertedDefaults(InsertTarget target, int valueCount) {
+    List<String> listedColumns = target.getColumnNames(valueCount);
+    for (TableSchema.Column column : target.getTable().schema().columns()) {
+      int index = listedColumns.indexOf(column.name());
+      if (column.defaultExpression() != null
+          && (index < 0
+              || target.insert().rows().stream()
+                  .anyMatch(row -> row.get(index).hasKind(NodeKind.DEFAULT)))) {
+        checkDefault(target.relation(), column.name());
+      }
+    }
+  }
+
+  /** Throws 0A000 if the default of {@code columnName} has another value on each shard. */
+  public static void checkDefault(ManagedRelation target, String columnName) {
+    String expression = target.findDefault(columnName);
+    if (expression != null
+        && Calls.containsDependency(Parser.parseExpression(expression), Calls.Dependency.SERVER)) {
+      throw SqlException.createUnsupported(
+          "a write on several shards cannot use the default %s of column \"%s\", whose result depends on the shard"
+              .formatted(expression, columnName),
+          "Give the column a value, or write to one partition.");
     }
   }
 

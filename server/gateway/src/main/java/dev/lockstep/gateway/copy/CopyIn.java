@@ -12,6 +12,7 @@ import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.query.ManagedRelation;
 import dev.lockstep.sql.query.NameResolver;
 import dev.lockstep.sql.route.Router;
+import dev.lockstep.sql.route.SplitWriteChecker;
 import dev.lockstep.wire.FrontendType;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PayloadWriter;
@@ -106,12 +107,22 @@ public final class CopyIn {
   private ShardCopy getCopy(int shardId) {
     ShardCopy shardCopy = copies.get(shardId);
     if (shardCopy == null) {
+      checkDefaults(requireNonNull(relation));
       shardCopy = session.runWithRetry(_ -> startCopy(shardId));
     }
     if (splitter != null && shardsWithHeader.add(shardId)) {
       shardCopy.buffer().writeBytes(splitter.getHeader());
     }
     return shardCopy;
+  }
+
+  private void checkDefaults(ManagedRelation target) {
+    for (String column : target.getColumnNames()) {
+      if (copy.options().values().containsKey("default")
+          || !(copy.columns().isEmpty() || copy.columns().contains(column))) {
+        SplitWriteChecker.checkDefault(target, column);
+      }
+    }
   }
 
   private ShardCopy startCopy(int shardId) {

@@ -35,9 +35,13 @@ public record Execution(
   }
 
   Execution withStatement(AnalyzedStatement newStatement) {
+    return withStatement(newStatement, parameters);
+  }
+
+  Execution withStatement(AnalyzedStatement newStatement, List<Parameter> newParameters) {
     return new Execution(
         newStatement,
-        parameters,
+        newParameters,
         resultFormats,
         rowLimit,
         named,

@@ -2,6 +2,7 @@ package dev.lockstep.gateway.execution;
 
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.gateway.query.RelativeTimeBinder;
 import dev.lockstep.gateway.query.RowCursor;
 import dev.lockstep.gateway.routing.AnalyzedStatement;
 import dev.lockstep.gateway.routing.PlannedQuery;
@@ -10,6 +11,7 @@ import dev.lockstep.gateway.session.ContendedRows;
 import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
+import dev.lockstep.sql.Analyzer;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.route.QueryPlan;
 import dev.lockstep.sql.route.Route;
@@ -51,7 +53,7 @@ final class QueryExecutor {
   @Nullable Result executeQuery(Execution execution) {
     writeDetected = false;
     return session
-        .runWithRetry(router -> Optional.ofNullable(attemptQuery(router, execution)))
+        .runWithRetry(router -> Optional.ofNullable(attemptQuery(router, execution, true)))
         .orElse(null);
   }
 
@@ -98,13 +100,19 @@ final class QueryExecutor {
     }
   }
 
-  private @Nullable Result attemptQuery(Router router, Execution execution) {
+  private @Nullable Result attemptQuery(
+      Router router, Execution execution, boolean bindsRelativeTimes) {
     PlannedQuery query = resolveAgainst(router, () -> execution.statement().planQuery(router));
     session.getRequestTimer().markQuery(query.plan().isWrite());
     StatementContext context = new StatementContext(session, query.versions());
     Route route =
         resolveAgainst(router, () -> query.plan().resolveRoute(execution.parameters(), context));
     checkSessionFunctions(execution.getTraits(), query);
+    Execution bound =
+        bindsRelativeTimes ? bindRelativeTimes(router, execution, route, context) : null;
+    if (bound != null) {
+      return attemptQuery(router, bound, false);
+    }
     Transaction transaction = session.getTransaction();
     if (!(route instanceof Route.SingleShard)) {
       transaction.getParticipants().completeDeferredWrites();
@@ -141,10 +149,9 @@ final class QueryExecutor {
         writeDetected = true;
         throw new LinkException(LinkException.Kind.ABORTED, "the query requires a transaction");
       }
-      boolean verbatim =
-          route instanceof Route.SingleShard single
-              && single.statement().sql().equals(execution.statement().getStatement().sql());
-      throw verbatim ? error : error.withField(PostgresException.POSITION_FIELD, null);
+      throw isVerbatim(route, execution)
+          ? error
+          : error.withField(PostgresException.POSITION_FIELD, null);
     }
     if (!transaction.isSingleStatement()) {
       transaction.pinVersions(query.versions());
@@ -155,6 +162,45 @@ final class QueryExecutor {
       transaction.getParticipants().commitShards();
     }
     return result;
+  }
+
+  private static boolean isVerbatim(Route route, Execution execution) {
+    return route instanceof Route.SingleShard single
+        && single.statement().sql().equals(execution.statement().getStatement().sql());
+  }
+
+  /** Returns null unless the statement has an input such as {@code 'now'} and several clocks. */
+  private @Nullable Execution bindRelativeTimes(
+      Router router, Execution execution, Route route, StatementContext context) {
+    String sql = execution.statement().getStatement().sql();
+    if (context.versions().tables().isEmpty()
+        || (context.isSingleStatement() && isVerbatim(route, execution))
+        || !RelativeTimeBinder.containsKeyword(sql, execution.parameters())) {
+      return null;
+    }
+    session.completeDeferredWrites();
+    int shardId =
+        switch (route) {
+          case Route.CrossShard read -> read.getMergeShardId();
+          case Route.InsertSelect insert -> insert.source().getMergeShardId();
+          default -> Route.getWriteStatements(route).getFirst().shardId();
+        };
+    try {
+      return new RelativeTimeBinder(
+              new ShardStatement(shardId, sql, execution.parameters()), context)
+          .bindKeywords(
+              session.getTransaction().getParticipants().hasWritten(shardId),
+              probe ->
+                  analyzeQuery(probe).planQuery(router).plan().getDescribeStatement(context).sql())
+          .map(bound -> execution.withStatement(analyzeQuery(bound.sql()), bound.parameters()))
+          .orElse(null);
+    } catch (PostgresException error) {
+      throw error.withField(PostgresException.POSITION_FIELD, null);
+    }
+  }
+
+  private static AnalyzedStatement analyzeQuery(String sql) {
+    return new AnalyzedStatement(Analyzer.analyzeStatement(sql));
   }
 
   private static List<Integer> getReadShardIds(Route.CrossShard read) {

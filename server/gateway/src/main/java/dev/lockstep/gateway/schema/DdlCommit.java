@@ -1,21 +1,15 @@
 package dev.lockstep.gateway.schema;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.lockstep.client.DdlTransactionId;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.core.SqlState;
-import dev.lockstep.core.model.SubmittingTransaction;
 import dev.lockstep.gateway.session.ClientErrors;
 import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.PreparedWrites;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.SqlException;
-import dev.lockstep.wire.DataRows;
-import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
@@ -28,25 +22,15 @@ record DdlCommit(Session session, DdlTransactionId transactionId) {
       SELECT WHERE pg_catalog.current_setting('max_prepared_transactions') = '0'
       """;
 
-  /** PostgreSQL 15 and 16 have no transaction_timeout. */
-  private static final String DISABLE_TIMEOUTS =
-      """
-      SELECT pg_catalog.set_config(name, '0', true) FROM pg_catalog.pg_settings
-      WHERE name IN ('idle_in_transaction_session_timeout', 'transaction_timeout')
-      """;
-
   /** Runs {@code ddl} with the id that its last command must have. */
   void commitWithWrites(Consumer<String> ddl) {
     Participants participants = session.getTransaction().getParticipants();
     List<ShardSession> writers = participants.getWrittenSessions();
-    boolean prepares = !writers.isEmpty() && writers.stream().allMatch(DdlCommit::supportsPrepare);
-    String commandId =
-        prepares || writers.isEmpty()
-            ? transactionId.decisionId()
-            : holdWritesOpen(participants, writers.getFirst());
+    writers.forEach(DdlCommit::checkPrepareEnabled);
+    String commandId = transactionId.decisionId();
     // A portal keeps its snapshot, for which the copy of an adopted table would wait.
     participants.broadcastSql("CLOSE ALL");
-    if (!prepares) {
+    if (writers.isEmpty()) {
       ddl.accept(commandId);
       return;
     }
@@ -69,26 +53,15 @@ record DdlCommit(Session session, DdlTransactionId transactionId) {
     }
   }
 
-  /**
-   * Replaces PREPARE on an adopted server that has it disabled. Returns a command id with which a
-   * change aborts if the transaction ends before the vote.
-   */
-  private String holdWritesOpen(Participants participants, ShardSession writer) {
-    participants.broadcastSql("SET CONSTRAINTS ALL IMMEDIATE");
-    participants.broadcastSql(DISABLE_TIMEOUTS);
-    if (!transactionId.isChange()) {
-      return transactionId.decisionId();
+  private static void checkPrepareEnabled(ShardSession writer) {
+    if (!writer.executeSql(PREPARE_DISABLED_QUERY).awaitCompletion().equals("SELECT 0")) {
+      throw SqlException.createUnsupported(
+          "writes cannot commit atomically with DDL on a sharded table, because"
+              + " max_prepared_transactions is 0 on shard "
+              + writer.getShardId(),
+          "Raise max_prepared_transactions on that server and restart it, or run the DDL in a"
+              + " separate transaction.");
     }
-    writer.executeSql("SET LOCAL application_name = " + SubmittingTransaction.APPLICATION_NAME);
-    Response response = writer.executeSql("SELECT pg_catalog.pg_current_xact_id()");
-    String xid = requireNonNull(DataRows.decodeText(requireNonNull(response.readRow()), 0));
-    response.awaitCompletion();
-    return new SubmittingTransaction(writer.getShardId(), Long.parseLong(xid))
-        .formatChangeId(UUID.randomUUID());
-  }
-
-  private static boolean supportsPrepare(ShardSession writer) {
-    return writer.executeSql(PREPARE_DISABLED_QUERY).awaitCompletion().equals("SELECT 0");
   }
 
   /**

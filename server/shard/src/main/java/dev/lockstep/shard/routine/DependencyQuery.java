@@ -75,6 +75,10 @@ final class DependencyQuery {
         SELECT tableoid, oid, false FROM routine WHERE proname = ANY ($4::name[] || $5::name[])
           AND (proname = ANY ($4::name[]) OR (pronargs > 0 AND pronargs - pronargdefaults <= 1))
         UNION ALL
+        -- Compiled code can reach a routine through support functions and parameter defaults.
+        SELECT tableoid, oid, false FROM pg_proc WHERE proname = ANY ($4::name[] || $5::name[])
+          AND oid >= 16384 AND (prokind = 'a' OR (pronargdefaults > 0 AND proname = ANY ($4::name[])))
+        UNION ALL
         SELECT o.tableoid, o.oid, false FROM pg_operator o
         WHERE o.oid >= 16384 AND oprname = ANY ($6::name[] || $7::name[])
           AND EXISTS (SELECT FROM routine WHERE oid = oprcode OFFSET 0)
@@ -102,6 +106,9 @@ final class DependencyQuery {
                 AND (SELECT oprname FROM pg_operator WHERE oid = objid) = ANY ($6::name[] || $7::name[])))
             UNION ALL SELECT t.tableoid, atttypid FROM pg_type t JOIN pg_attribute ON attrelid = typrelid
               WHERE t.oid = r.objid AND atttypid >= 16384
+            UNION ALL SELECT 'pg_proc'::regclass, amproc FROM pg_amproc
+              WHERE oid >= 16384 AND amproclefttype = r.objid AND amprocfamily IN (SELECT f.oid
+                FROM pg_opfamily f JOIN pg_am m ON m.oid = opfmethod WHERE amname IN ('btree', 'hash'))
           ) type_part WHERE r.classid = 'pg_type'::regclass
           UNION ALL
           SELECT *, false FROM (
@@ -170,6 +177,7 @@ final class DependencyQuery {
           SELECT hash_array_extended(ARRAY(
             SELECT xmin FROM pg_inherits
             UNION ALL SELECT xmin FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid >= 16384
+            UNION ALL SELECT xmin FROM pg_amproc WHERE oid >= 16384
             UNION ALL SELECT xmin FROM pg_attrdef WHERE oid >= 16384
             UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384
             UNION ALL SELECT xmin FROM pg_class WHERE oid >= 16384

@@ -145,6 +145,30 @@ class AdoptedCatalogTest {
   }
 
   @Test
+  void readsADefaultPartitionForTheKeysOfOtherServers() throws Exception {
+    SERVERS
+        .get(2)
+        .executeAsAdmin(
+            """
+            CREATE TABLE events_default PARTITION OF events DEFAULT;
+            INSERT INTO events (bucket, id) VALUES (0, -5000)
+            """);
+    String upsert = "INSERT INTO events (bucket, id) VALUES (0, -5000) ON CONFLICT DO NOTHING";
+    try (Connection gateway = cluster.connectToGateway()) {
+      try {
+        String query = "SELECT FROM events WHERE bucket = 0 AND id IN (-1, -5000)";
+        await().untilAsserted(() -> assertThat(countRows(gateway, query)).isEqualTo(2));
+        assertThatThrownBy(() -> Jdbc.execute(gateway, upsert))
+            .hasFieldOrPropertyWithValue("SQLState", "0A000")
+            .hasMessageContaining("events_default");
+      } finally {
+        SERVERS.get(2).executeAsAdmin("DROP TABLE events_default");
+      }
+      assertThat(countRows(gateway, upsert + " RETURNING id")).isOne();
+    }
+  }
+
+  @Test
   void keepsTheRowsOfAPartitionThatIsAttachedWithOtherBounds() throws Exception {
     try (Connection gateway = cluster.connectToGateway()) {
       createPartition(2, 30);

@@ -1,6 +1,7 @@
 package dev.lockstep.acceptance.adoption;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.cluster.ClusterLayout;
@@ -23,12 +24,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** Transactions with DDL and a version row; by default their server cannot prepare them. */
+/** Transactions with DDL and a version row on adopted servers. */
 @Timeout(120)
 class AdoptedMigrationTest {
+  private static final int PREPARED_LIMIT = 10;
   private static final String SUCCESS = "00000";
   private static final String ADD_BY_COPY = "ALTER TABLE events ADD %s float8 DEFAULT random()";
 
@@ -39,7 +39,7 @@ class AdoptedMigrationTest {
   static void adoptServers(@TempDir Path directory) throws Exception {
     SERVERS.add(new PlainServer(0, "public"));
     SERVERS.add(new PlainServer(1, "public"));
-    restartFirstServer(0);
+    restartFirstServer(PREPARED_LIMIT);
     SERVERS
         .getFirst()
         .executeAsAdmin(
@@ -66,12 +66,10 @@ class AdoptedMigrationTest {
   }
 
   /** The version row's transaction gives every snapshot an xmin that predates the change. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 10})
-  void commitsACopyAndAnIndexDuringOverlappingSnapshots(int preparedLimit) throws Exception {
-    restartFirstServer(preparedLimit);
-    String column = "weight_" + preparedLimit;
-    int version = 100 + preparedLimit;
+  @Test
+  void commitsACopyAndAnIndexDuringOverlappingSnapshots() throws Exception {
+    String column = "weight";
+    int version = 100;
     try (Connection first = SERVERS.getFirst().connectAsApplication();
         Connection second = SERVERS.getFirst().connectAsApplication()) {
       for (String ddl :
@@ -87,15 +85,35 @@ class AdoptedMigrationTest {
         assertThat(migration.get()).isEqualTo(SUCCESS);
         assertApplied(column, version, true);
       }
-    } finally {
-      // Recovery cannot replay a PREPARE with a limit of 0.
-      SERVERS.getFirst().executeAsAdmin("CHECKPOINT");
-      restartFirstServer(0);
     }
   }
 
   @Test
-  void abortsAChangeWhoseVersionRowWasLostInACrash() throws Exception {
+  void refusesDdlWithWritesIfTheServerCannotPrepare() throws Exception {
+    // Recovery cannot replay a PREPARE with a limit of 0.
+    SERVERS.getFirst().executeAsAdmin("CHECKPOINT");
+    restartFirstServer(0);
+    try (Connection connection = cluster.connectToGateway()) {
+      String ddl = "ALTER TABLE events ADD width int";
+      awaitFirstServer();
+      assertThatThrownBy(
+              () ->
+                  Jdbc.execute(
+                      connection,
+                      "BEGIN; " + ddl + "; INSERT INTO schema_version VALUES (3); COMMIT"))
+          .hasFieldOrPropertyWithValue("SQLState", "0A000")
+          .hasMessageContaining("max_prepared_transactions");
+      assertApplied("width", 3, false);
+      Jdbc.execute(connection, ddl);
+      Jdbc.execute(connection, "INSERT INTO schema_version VALUES (3)");
+      assertApplied("width", 3, true);
+    } finally {
+      restartFirstServer(PREPARED_LIMIT);
+    }
+  }
+
+  @Test
+  void commitsTheVersionRowDespiteACrashOfItsServer() throws Exception {
     String ddl = ADD_BY_COPY.formatted("volume");
     Future<String> migration;
     try (Connection blocker = SERVERS.getLast().connectAsAdmin()) {
@@ -105,12 +123,9 @@ class AdoptedMigrationTest {
       await()
           .atMost(Duration.ofMinutes(1))
           .until(() -> hasRows("lockstep.changes WHERE waiting_for LIKE '%predate%'"));
-      restartFirstServer(0);
+      restartFirstServer(PREPARED_LIMIT);
     }
-
-    assertThat(migration.get()).isEqualTo("40001");
-    assertApplied("volume", 1, false);
-    assertThat(startMigration(ddl, 1).get()).isEqualTo(SUCCESS);
+    assertThat(migration.get()).isEqualTo(SUCCESS);
     assertApplied("volume", 1, true);
   }
 
@@ -130,12 +145,16 @@ class AdoptedMigrationTest {
         .start(Map.of("max_prepared_transactions", Integer.toString(preparedLimit)));
   }
 
-  /** The result is the transaction's SQLSTATE. */
-  private static Future<String> startMigration(String ddl, int version) {
+  private static void awaitFirstServer() {
     await()
         .atMost(Duration.ofMinutes(1))
         .ignoreExceptions()
         .until(() -> hasRows("events WHERE bucket = 0"));
+  }
+
+  /** The result is the transaction's SQLSTATE. */
+  private static Future<String> startMigration(String ddl, int version) {
+    awaitFirstServer();
     FutureTask<String> migration =
         new FutureTask<>(
             () -> {

@@ -71,6 +71,17 @@ class AdoptedRoutineTest {
         'BEGIN /* not events */ RAISE DEBUG ''events''; RETURN count(*) FROM labels; END';
       CREATE FUNCTION double_id(events) RETURNS bigint LANGUAGE sql AS 'SELECT 2 * $1.id';
       CREATE FUNCTION note() RETURNS bigint RETURN count_events();
+      CREATE FUNCTION add_count(bigint, bigint) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM events';
+      CREATE AGGREGATE transition_count(bigint) (sfunc = add_count, stype = bigint);
+      CREATE AGGREGATE final_count(bigint) (sfunc = int8pl, stype = bigint, finalfunc = count_nested);
+      CREATE TYPE grade AS ENUM ('a', 'b');
+      CREATE FUNCTION compare_grades(grade, grade) RETURNS int RETURN count_events();
+      CREATE FUNCTION is_lower_grade(grade, grade) RETURNS boolean RETURN true;
+      CREATE OPERATOR <<< (LEFTARG = grade, RIGHTARG = grade, FUNCTION = is_lower_grade);
+      RESET ROLE;
+      CREATE OPERATOR CLASS grade_order DEFAULT FOR TYPE grade USING btree AS
+        OPERATOR 1 <<<, FUNCTION 1 compare_grades(grade, grade);
+      SET ROLE lockstep_app;
       CREATE SEQUENCE numbers;
       CREATE VIEW next_number AS SELECT nextval('numbers');
       CREATE TABLE visits (id int);
@@ -126,6 +137,10 @@ class AdoptedRoutineTest {
       strings = {
         "SELECT count_events()",
         "SELECT count_atomic()",
+        "SELECT transition_count(1)",
+        "SELECT transition_count(id) FROM events",
+        "SELECT final_count(1)",
+        "SELECT greatest('a'::grade, 'b')",
         "SELECT count_nested(id) FROM events WHERE bucket = 2 AND id = -1",
         "SELECT count_nested(max(id)) FROM events",
         "SELECT count_rows('eve' || 'nts')",

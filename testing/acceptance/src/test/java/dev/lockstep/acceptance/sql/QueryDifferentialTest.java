@@ -1,7 +1,11 @@
 package dev.lockstep.acceptance.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.postgres.Jdbc;
+import java.io.StringReader;
+import java.sql.Connection;
 import java.sql.Date;
 import java.sql.Timestamp;
 import java.time.LocalDate;
@@ -19,6 +23,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** Reads and writes through a gateway have the results of one PostgreSQL. */
 class QueryDifferentialTest {
@@ -103,6 +109,33 @@ class QueryDifferentialTest {
                   "007"))
           .isTrue();
       session.compareSql("ROLLBACK");
+    }
+  }
+
+  @Test
+  void givesARelativeTimeParameterOneValue() throws Exception {
+    try (DifferentialSession session = FIXTURE.openSession(Map.of("stringtype", "unspecified"))) {
+      assertThat(session.compareSql("SELECT DISTINCT now() = ?, ?::text FROM events", "now", "now"))
+          .isTrue();
+    }
+  }
+
+  @Test
+  void refusesACopyWhoseDefaultDependsOnTheShard() throws Exception {
+    try (Connection gateway = FIXTURE.getGateway().openConnection(Map.of())) {
+      Jdbc.execute(
+          gateway,
+          """
+          CREATE TABLE audit (k int PRIMARY KEY, xid bigint DEFAULT txid_current()) PARTITION BY RANGE (k);
+          CREATE TABLE audit_0 PARTITION OF audit FOR VALUES FROM (0) TO (1);
+          CREATE TABLE audit_1 PARTITION OF audit FOR VALUES FROM (1) TO (2)
+          """);
+      CopyManager copies = gateway.unwrap(PGConnection.class).getCopyAPI();
+      assertThatThrownBy(
+              () -> copies.copyIn("COPY audit (k) FROM STDIN", new StringReader("0\n1\n")))
+          .hasFieldOrPropertyWithValue("SQLState", "0A000");
+      assertThat(copies.copyIn("COPY audit FROM STDIN", new StringReader("0\t5\n1\t5\n")))
+          .isEqualTo(2);
     }
   }
 

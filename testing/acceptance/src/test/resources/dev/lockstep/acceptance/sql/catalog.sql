@@ -52,3 +52,10 @@ SELECT pg_describe_object(1259, id, 0) FROM (SELECT oid AS id FROM pg_class) AS 
 SELECT pg_index_has_property(indexrelid, 'index_scan') FROM pg_index -- unsupported
 SELECT pg_get_constraintdef(oid), count(*) FROM pg_constraint WHERE connamespace = 'public'::regnamespace GROUP BY pg_get_constraintdef(oid)
 SELECT k.conname, p.conname FROM pg_constraint k JOIN pg_constraint p ON p.oid = k.conparentid AND p.conparentid = 0
+SELECT relname, typname, typtype, typnamespace = relnamespace FROM pg_class LEFT JOIN pg_type t ON t.oid = reltype WHERE relname LIKE 'tickets%'
+SELECT relname, typname FROM pg_class c JOIN pg_type ON typrelid = c.oid WHERE relname IN ('tickets_0', 'tickets_1', 'tickets_2')
+SELECT reltype::regtype FROM pg_class -- unsupported
+SELECT typarray FROM pg_class JOIN pg_type t ON t.oid = reltype -- unsupported
+SELECT relname, deptype FROM pg_class c LEFT JOIN pg_depend ON objid = c.oid WHERE relname LIKE 'tickets%' -- unsupported
+SELECT relname FROM pg_class c LEFT JOIN pg_depend d ON d.objid = c.oid AND d.deptype = 'e' WHERE relname LIKE 'tickets%' AND d.objid IS NULL
+SELECT s.relname, t.relname FROM pg_class s JOIN pg_depend ON objid = s.oid JOIN pg_class t ON t.oid = refobjid WHERE s.relkind = 'S'

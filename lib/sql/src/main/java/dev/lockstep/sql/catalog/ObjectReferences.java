@@ -1,0 +1,74 @@
+package dev.lockstep.sql.catalog;
+
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.Words;
+import dev.lockstep.sql.query.RelationReference;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** How a query that sees the partitions of other shards uses their row types and dependencies. */
+record ObjectReferences(CatalogScope scope) {
+  private static final Set<String> DEPENDENCY_TABLES = Words.parseSet("pg_depend pg_shdepend");
+
+  /** Returns whether pg_type must contain the row types of those partitions. */
+  boolean joinsRowTypes() {
+    return scope.referencesTable("pg_type")
+        && (scope.containsIdentifier("reltype") || scope.containsIdentifier("typrelid"));
+  }
+
+  /** Throws 0A000 if the query can look up an object that only another shard has. */
+  void checkReferences() {
+    if ((joinsRowTypes() && scope.containsIdentifier("typarray"))
+        || scope.query().tree().findNodes(NodeKind.CAST, NodeKind.CALL).stream()
+            .anyMatch(ObjectReferences::printsRowType)) {
+      throw SqlException.createUnsupported(
+          "the row type of another shard's partition is available only as a row of pg_type, without"
+              + " its array type",
+          "Join pg_type and read typname, or select one relation by relname.");
+    }
+    for (RelationReference reference : scope.query().relations()) {
+      if (DEPENDENCY_TABLES.contains(reference.name().name())
+          && streamConditions(reference).noneMatch(ObjectReferences::excludesPartitions)) {
+        throw SqlException.createUnsupported(
+            reference.name().name() + " has no rows for the partitions of other shards",
+            "Select one relation by relname or by a regclass constant.");
+      }
+    }
+  }
+
+  private static boolean printsRowType(Node node) {
+    return (node.hasKind(NodeKind.CAST) ? node.getChild(1) : node)
+            .getName()
+            .matches("regtype|format_type")
+        && node.containsNode(column -> column.getName().equals("reltype"));
+  }
+
+  /** Returns the conditions of the WHERE clause, and of the join that adds {@code reference}. */
+  private Stream<NameCondition> streamConditions(RelationReference reference) {
+    Stream<TokenRange> joinConditions =
+        reference.block().node().findNodes(NodeKind.JOIN).stream()
+            .filter(
+                join ->
+                    join.getChildren().size() > 2
+                        && !join.hasChild(NodeKind.JOIN_COLUMNS)
+                        && join.getName().matches("inner|left")
+                        && join.getChild(1).getTokens().containsToken(reference.tokens().get(0)))
+            .map(join -> join.getChild(2).getTokens());
+    return Stream.concat(Stream.of(reference.getFilter()), joinConditions)
+        .flatMap(condition -> NameCondition.findConditions(condition, scope.parameters()).stream());
+  }
+
+  /** Tools look up the members of extensions, the owners of sequences, and single objects. */
+  private static boolean excludesPartitions(NameCondition condition) {
+    return switch (condition.getColumnName()) {
+      case "deptype" -> condition.values().equals(List.of("e"));
+      case "relkind" -> condition.values().equals(List.of("S"));
+      case "objid" -> true;
+      default -> false;
+    };
+  }
+}
