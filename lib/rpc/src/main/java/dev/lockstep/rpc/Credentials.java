@@ -1,5 +1,8 @@
 package dev.lockstep.rpc;
 
+import javax.security.auth.x500.X500Principal;
+import java.util.function.Predicate;
+import java.util.List;
 import dev.lockstep.common.DurableFiles;
 import dev.lockstep.common.Json;
 import java.io.IOException;
@@ -39,6 +42,7 @@ public final class Credentials {
   private volatile Passwords passwords;
   private final RevocationList revocations;
   private final KeyManagerFactory keys;
+  private final KeyStore trustStore;
   private final TrustManagerFactory trust;
   private final SSLContext sslContext;
 
@@ -59,14 +63,9 @@ public final class Credentials {
       Certificate[] chain = {readCertificate(getCertificateFile())};
       keyStore.setKeyEntry(identity, readPrivateKey(getPrivateKeyFile()), new char[0], chain);
       keys.init(keyStore, new char[0]);
-      trust = TrustManagerFactory.getInstance("PKIX");
-      KeyStore trustStore = createKeyStore();
+      trustStore = createKeyStore();
       trustStore.setCertificateEntry("ca", readCertificate(getCaCertificateFile()));
-      PKIXBuilderParameters validation = new PKIXBuilderParameters(trustStore, null);
-      // The checker replaces CRL and OCSP lookups, for which the authority has no server.
-      validation.setRevocationEnabled(false);
-      validation.addCertPathChecker(revocations.createChecker());
-      trust.init(new CertPathTrustManagerParameters(validation));
+      trust = createTrustFactory(_ -> true);
       sslContext = SSLContext.getInstance("TLS");
       sslContext.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
     } catch (GeneralSecurityException failure) {
@@ -113,6 +112,26 @@ public final class Credentials {
 
   public TrustManager[] getTrustManagers() {
     return trust.getTrustManagers();
+  }
+
+  /** Returns a trust manager that accepts only the certificates of {@code identities}. */
+  public TrustManager createTrustManager(List<String> identities) {
+    List<X500Principal> subjects = identities.stream().map(name -> new X500Principal("CN=" + name)).toList();
+    try {
+      return createTrustFactory(subjects::contains).getTrustManagers()[0];
+    } catch (GeneralSecurityException failure) {
+      throw new IllegalStateException("cannot create a trust manager for " + identities, failure);
+    }
+  }
+
+  private TrustManagerFactory createTrustFactory(Predicate<X500Principal> isTrusted) throws GeneralSecurityException {
+    PKIXBuilderParameters validation = new PKIXBuilderParameters(trustStore, null);
+    // The checker replaces CRL and OCSP lookups, for which the authority has no server.
+    validation.setRevocationEnabled(false);
+    validation.addCertPathChecker(new PeerChecker(revocations, isTrusted));
+    TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+    factory.init(new CertPathTrustManagerParameters(validation));
+    return factory;
   }
 
   public Path getCaCertificateFile() {

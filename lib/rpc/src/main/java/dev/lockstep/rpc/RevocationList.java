@@ -75,31 +75,4 @@ public final class RevocationList {
     listeners.forEach(Runnable::run);
     return changed;
   }
-
-  /** Returns a checker that fails the TLS handshake of a revoked peer. */
-  PKIXCertPathChecker createChecker() {
-    return new PKIXCertPathChecker() {
-      @Override
-      public void init(boolean forward) {}
-
-      @Override
-      public boolean isForwardCheckingSupported() {
-        return true;
-      }
-
-      @Override
-      public Set<String> getSupportedExtensions() {
-        return Set.of();
-      }
-
-      @Override
-      public void check(Certificate certificate, Collection<String> unresolvedExtensions)
-          throws CertPathValidatorException {
-        if (isRevoked(certificate)) {
-          throw new CertPathValidatorException(
-              "the certificate " + getSerialNumber(certificate) + " is revoked");
-        }
-      }
-    };
-  }
 }

@@ -59,7 +59,7 @@ final class RaftReplica implements AutoCloseable {
             .setGroup(group)
             .setStateMachine(stateMachine)
             .setProperties(RaftSettings.createProperties(context))
-            .setParameters(RaftSettings.createParameters(context.credentials(), gate, followers))
+            .setParameters(RaftSettings.createParameters(context, gate, followers))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
     // Ratis keeps the first address of a peer, so those of the cluster file override the log's.

@@ -1,5 +1,6 @@
 package dev.lockstep.metadata;
 
+import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.rpc.Credentials;
@@ -45,7 +46,10 @@ final class RaftSettings {
   }
 
   static Parameters createParameters(
-      Credentials credentials, VoteGate gate, FollowerRegistry followers) {
+      NodeContext context, VoteGate gate, FollowerRegistry followers) {
+    Credentials credentials = context.credentials();
+    // Ratis serves its client and administration calls on this port too, without a caller check.
+    List<String> replicaNames = context.cluster().getNodes(NodeRole.METADATA).stream().map(NodeConfig::name).toList();
     Parameters parameters = new Parameters();
     parameters.put(GatedRpcType.GATE_PARAMETER, gate, VoteGate.class);
     parameters.put(GatedRpcType.FOLLOWERS_PARAMETER, followers, FollowerRegistry.class);
@@ -53,7 +57,7 @@ final class RaftSettings {
         parameters,
         GrpcTlsConfig.newBuilder()
             .setKeyManager(credentials.getKeyManagers()[0])
-            .setTrustManager(credentials.getTrustManagers()[0])
+            .setTrustManager(credentials.createTrustManager(replicaNames))
             .setMutualTls(true)
             .build());
     return parameters;

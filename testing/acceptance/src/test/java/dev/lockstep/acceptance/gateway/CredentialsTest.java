@@ -1,5 +1,11 @@
 package dev.lockstep.acceptance.gateway;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import java.io.EOFException;
+import java.net.SocketException;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -180,5 +186,26 @@ class CredentialsTest {
                 .openConnection(
                     Map.of("localSocketAddress", "127.0.0.2", "sslcert", "", "sslkey", ""))
                 .close());
+  }
+
+  @Test
+  void raftPortAcceptsOnlyMetadataCertificates() throws IOException {
+    assertThatCode(() -> readFromRaftPort("metadata-0")).doesNotThrowAnyException();
+    for (String identity : List.of("gateway-0", "shard-0", "coordinator-0", "client")) {
+      assertThatThrownBy(() -> readFromRaftPort(identity)).isInstanceOfAny(SSLException.class, SocketException.class, EOFException.class);
+    }
+  }
+
+  /** Reads the first byte of the HTTP/2 settings, which follow an accepted handshake. */
+  private static void readFromRaftPort(String identity) throws IOException {
+    var node = ClusterConfig.readFile(getClusterFile()).getNode("metadata-0");
+    var factory = new Credentials(getClusterFile(), identity).getSslContext().getSocketFactory();
+    try (SSLSocket socket = (SSLSocket) factory.createSocket(node.host(), node.getRaftPort())) {
+      var parameters = socket.getSSLParameters();
+      parameters.setApplicationProtocols(new String[] {"h2"});
+      socket.setSSLParameters(parameters);
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+      socket.getInputStream().skipNBytes(1);
+    }
   }
 }
