@@ -1,8 +1,5 @@
 package dev.lockstep.rpc;
 
-import javax.security.auth.x500.X500Principal;
-import java.util.function.Predicate;
-import java.util.List;
 import dev.lockstep.common.DurableFiles;
 import dev.lockstep.common.Json;
 import java.io.IOException;
@@ -18,6 +15,8 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXBuilderParameters;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.KeyManager;
@@ -25,6 +24,7 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import javax.security.auth.x500.X500Principal;
 
 /**
  * The TLS identity and passwords of one process, read from the directory {@code credentials} beside
@@ -116,7 +116,8 @@ public final class Credentials {
 
   /** Returns a trust manager that accepts only the certificates of {@code identities}. */
   public TrustManager createTrustManager(List<String> identities) {
-    List<X500Principal> subjects = identities.stream().map(name -> new X500Principal("CN=" + name)).toList();
+    List<X500Principal> subjects =
+        identities.stream().map(name -> new X500Principal("CN=" + name)).toList();
     try {
       return createTrustFactory(subjects::contains).getTrustManagers()[0];
     } catch (GeneralSecurityException failure) {
@@ -124,7 +125,8 @@ public final class Credentials {
     }
   }
 
-  private TrustManagerFactory createTrustFactory(Predicate<X500Principal> isTrusted) throws GeneralSecurityException {
+  private TrustManagerFactory createTrustFactory(Predicate<X500Principal> isTrusted)
+      throws GeneralSecurityException {
     PKIXBuilderParameters validation = new PKIXBuilderParameters(trustStore, null);
     // The checker replaces CRL and OCSP lookups, for which the authority has no server.
     validation.setRevocationEnabled(false);

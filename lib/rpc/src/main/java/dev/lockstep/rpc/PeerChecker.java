@@ -37,9 +37,11 @@ final class PeerChecker extends PKIXCertPathChecker {
       throws CertPathValidatorException {
     X500Principal subject = ((X509Certificate) certificate).getSubjectX500Principal();
     if (revocations.isRevoked(certificate)) {
-      throw new CertPathValidatorException("the certificate " + RevocationList.getSerialNumber(certificate) + " is revoked");
+      throw new CertPathValidatorException(
+          "the certificate " + RevocationList.getSerialNumber(certificate) + " is revoked");
     } else if (!isTrusted.test(subject)) {
-      throw new CertPathValidatorException("the certificate " + subject.getName() + " may not use this port");
+      throw new CertPathValidatorException(
+          "the certificate " + subject.getName() + " may not use this port");
     }
   }
 }

@@ -1,7 +1,7 @@
 package dev.lockstep.metadata;
 
-import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.ClusterConfig;
+import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.rpc.Credentials;
 import dev.lockstep.rpc.NodeContext;
@@ -49,7 +49,8 @@ final class RaftSettings {
       NodeContext context, VoteGate gate, FollowerRegistry followers) {
     Credentials credentials = context.credentials();
     // Ratis serves its client and administration calls on this port too, without a caller check.
-    List<String> replicaNames = context.cluster().getNodes(NodeRole.METADATA).stream().map(NodeConfig::name).toList();
+    List<String> replicaNames =
+        context.cluster().getNodes(NodeRole.METADATA).stream().map(NodeConfig::name).toList();
     Parameters parameters = new Parameters();
     parameters.put(GatedRpcType.GATE_PARAMETER, gate, VoteGate.class);
     parameters.put(GatedRpcType.FOLLOWERS_PARAMETER, followers, FollowerRegistry.class);

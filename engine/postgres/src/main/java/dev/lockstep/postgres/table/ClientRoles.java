@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.table;
 
 import dev.lockstep.core.ClientLogin;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.PostgresLogin;
 import java.sql.Connection;
@@ -54,34 +55,6 @@ public final class ClientRoles {
               "ALTER DEFAULT PRIVILEGES FOR ROLE lockstep_routine, lockstep_procedure,"
                   + " lockstep_library");
 
-  /** Applies the default privileges. The query functions would run a client's text as the owner. */
-  private static final String GRANT_EXISTING_OBJECTS =
-      """
-      DO $$
-      DECLARE
-        script text;
-        owners oid[] := ARRAY['lockstep_routine', 'lockstep_library']::regrole[];
-      BEGIN
-        FOR script IN
-          SELECT format('GRANT USAGE ON SCHEMA %I TO application, reader', nspname)
-          FROM pg_namespace WHERE nspowner = ANY (owners)
-          UNION ALL
-          SELECT format('GRANT SELECT ON %1$s TO application, reader; GRANT %2$s ON %1$s TO application',
-            oid::regclass, CASE relkind WHEN 'S' THEN 'USAGE' ELSE 'INSERT, UPDATE, DELETE' END)
-          FROM pg_class
-          WHERE relowner = ANY (owners) AND relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND relpersistence <> 't'
-          UNION ALL
-          SELECT format('REVOKE EXECUTE ON ROUTINE %1$s FROM PUBLIC; GRANT EXECUTE ON ROUTINE %1$s TO %2$s',
-            oid::regprocedure, CASE WHEN {is query function} THEN 'lockstep_routine' ELSE 'application' END)
-          FROM pg_proc WHERE (proowner = 'lockstep_routine'::regrole OR {is query function})
-            AND has_function_privilege('public', oid, 'EXECUTE')
-        LOOP
-          EXECUTE script;
-        END LOOP;
-      END $$;
-      """
-          .replace("{is query function}", RoutineRole.IS_QUERY_FUNCTION);
-
   /** Lists the sharded relations that release 0.1.0 has created. */
   private static final String QUERY_UNMIGRATED_RELATIONS =
       """
@@ -128,10 +101,30 @@ public final class ClientRoles {
             connection,
             "DROP EVENT TRIGGER IF EXISTS lockstep_isolate_routines; REASSIGN OWNED BY lockstep_app"
                 + " TO lockstep_routine;");
-        Jdbc.execute(connection, CREATE_ROLES + GRANT_EXISTING_OBJECTS);
+        Jdbc.execute(
+            connection,
+            CREATE_ROLES + SharedRoleMigration.COPY_GRANTS + SharedRoleMigration.PREPARE_POLICIES);
         RoutineRole.createEventTriggers(connection);
       }
+      if (isTrue(connection, RoutineGrants.IS_MISSING)) {
+        RoutineGrants.createEventTriggers(connection);
+      }
       Jdbc.execute(connection, "COMMIT");
+    }
+    try {
+      migratePolicies(superuser);
+    } catch (SQLException failure) {
+      // A prepared transaction keeps its table locks until the primary serves.
+      if (!SqlState.LOCK_NOT_AVAILABLE.equals(failure.getSQLState())) {
+        throw failure;
+      }
+    }
+  }
+
+  /** Migrates the row security policies of release 0.1.0, unless {@link #installRoles} has. */
+  public static void migratePolicies(PostgresLogin superuser) throws SQLException {
+    try (Connection connection = openTransaction(superuser)) {
+      Jdbc.execute(connection, SharedRoleMigration.MIGRATE_POLICIES + "COMMIT");
     }
   }
 

@@ -32,6 +32,10 @@ public final class RoutineRole {
   public static final String IS_QUERY_FUNCTION =
       "prosrc IN ('ts_stat1', 'ts_stat2', 'tsquery_rewrite_query', " + QUERY_FUNCTION_NAMES + ")";
 
+  /** Matches the extension libraries whose C functions read no table that an argument names. */
+  public static final String TABLE_FREE_LIBRARIES =
+      "btree_gi(n|st)|citext|cube|hstore|_int|isn|ltree|moddatetime|pg_stat_statements|pg_trgm|pgcrypto|postgis-\\d+|unaccent|uuid-ossp|vector";
+
   /**
    * lockstep_library owns the routines that no client has created. Clients are not its members, so
    * a REVOKE applies to them.

@@ -134,6 +134,76 @@ GRANT USAGE ON SCHEMA tools TO PUBLIC
     }
   }
 
+  @Test
+  void upgradeKeepsRevokedPrivilegesAndVisibleRows() throws Exception {
+    try (TemporaryPostgres postgres = new TemporaryPostgres().start();
+        Connection client = openClientConnection(postgres)) {
+      selectRoutineRole(postgres, client);
+      Jdbc.execute(
+          client,
+          """
+          CREATE TABLE ledger (id serial, note text);
+          REVOKE UPDATE, DELETE ON ledger FROM CURRENT_USER; GRANT UPDATE (note) ON ledger TO CURRENT_USER;
+          CREATE TABLE secrets (); REVOKE SELECT ON secrets FROM CURRENT_USER;
+          CREATE TABLE exempt (owner text DEFAULT current_user);
+          INSERT INTO exempt VALUES ('lockstep_app'), ('CURRENT_USER'), ('other');
+          CREATE TABLE forced (LIKE exempt INCLUDING ALL); INSERT INTO forced TABLE exempt;
+          ALTER TABLE exempt ENABLE ROW LEVEL SECURITY;
+          CREATE POLICY own_rows ON exempt AS RESTRICTIVE USING (owner = current_user);
+          ALTER TABLE forced ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+          CREATE POLICY own_rows ON forced TO CURRENT_USER USING (owner IN (current_user, 'CURRENT_USER'))
+          """);
+
+      ClientRoles.installRoles(postgres.getAdminLogin());
+
+      Jdbc.execute(
+          client,
+          """
+          RESET ROLE; SET SESSION AUTHORIZATION application; UPDATE ledger SET note = '';
+          INSERT INTO ledger DEFAULT VALUES; INSERT INTO forced DEFAULT VALUES
+          """);
+      for (String sql :
+          List.of("DELETE FROM ledger", "UPDATE ledger SET id = 1", "TABLE secrets")) {
+        assertThatThrownBy(() -> Jdbc.execute(client, sql))
+            .hasMessageContaining("permission denied");
+      }
+      Jdbc.execute(client, "SELECT setval('ledger_id_seq', 500)");
+      for (String table : List.of("exempt", "forced")) {
+        assertThat(Jdbc.queryList(client, "TABLE " + table, row -> row.getString(1)))
+            .hasSize(3)
+            .contains("lockstep_app", "CURRENT_USER");
+      }
+    }
+  }
+
+  @Test
+  void preparedTransactionPostponesOnlyTheMigrationOfPolicies() throws Exception {
+    try (TemporaryPostgres postgres = new TemporaryPostgres().start();
+        Connection client = openClientConnection(postgres)) {
+      selectRoutineRole(postgres, client);
+      Jdbc.execute(
+          client, "CREATE TABLE rates AS SELECT 1; ALTER TABLE rates ENABLE ROW LEVEL SECURITY");
+      Jdbc.execute(client, "BEGIN; INSERT INTO rates VALUES (2); PREPARE TRANSACTION 'open'");
+
+      ClientRoles.installRoles(postgres.getAdminLogin());
+      Jdbc.execute(client, "COMMIT PREPARED 'open'");
+      ClientRoles.migratePolicies(postgres.getAdminLogin());
+
+      Jdbc.execute(client, "RESET ROLE; SET SESSION AUTHORIZATION application");
+      assertThat(Jdbc.queryList(client, "TABLE rates", row -> row.getInt(1))).containsExactly(1, 2);
+    }
+  }
+
+  /** Creates and selects the role under which release 0.1.0 runs the DDL of clients. */
+  private static void selectRoutineRole(TemporaryPostgres postgres, Connection client)
+      throws SQLException {
+    try (Connection admin = postgres.getAdminLogin().openConnection()) {
+      RoutineRole.createRole(admin);
+      Jdbc.execute(admin, "GRANT CREATE ON SCHEMA public TO " + RoutineRole.NAME);
+    }
+    Jdbc.execute(client, "SET ROLE " + RoutineRole.NAME);
+  }
+
   /** Returns a session of the role that all clients of release 0.1.0 share. */
   private static Connection openClientConnection(TemporaryPostgres postgres) throws SQLException {
     return postgres

@@ -27,7 +27,10 @@ final class PrivilegeMigration implements AutoCloseable {
   }
 
   private void migrateTables() throws SQLException {
-    completed = completed || ClientRoles.migrateShardedTables(server.getLogin(PostgresRole.ADMIN));
+    if (!completed) {
+      ClientRoles.migratePolicies(server.getLogin(PostgresRole.ADMIN));
+      completed = ClientRoles.migrateShardedTables(server.getLogin(PostgresRole.ADMIN));
+    }
   }
 
   @Override

@@ -62,6 +62,7 @@ public final class ShardResources implements AutoCloseable {
     int maxConnections;
     try (Connection connection = primary.agentLogin().openConnection()) {
       DecisionStore.createSchema(connection);
+      DecisionStore.grantAccess(connection, primary);
       DecisionStore.readPreparedIds(connection).forEach(commits::markPrepared);
       maxConnections = Jdbc.queryOne(connection, "SHOW max_connections", row -> row.getInt(1));
     }

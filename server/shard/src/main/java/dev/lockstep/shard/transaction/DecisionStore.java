@@ -1,6 +1,9 @@
 package dev.lockstep.shard.transaction;
 
+import dev.lockstep.core.ClientLogin;
+import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.server.PostgresRole;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.GlobalTransactionId;
@@ -72,6 +75,26 @@ public final class DecisionStore {
       Jdbc.execute(connection, LOCAL_COMMIT);
       Jdbc.runInTransaction(connection, transaction -> Jdbc.execute(transaction, CREATE_SCHEMA));
     }
+  }
+
+  /** Lets only the logins that can write record a commit. */
+  public static void grantAccess(Connection connection, PrimaryContext primary)
+      throws SQLException {
+    // On a Lockstep server both belong to the group, as which agents of release 0.1.0 log in.
+    String writers =
+        primary.isExternal()
+            ? Sql.quoteIdentifier(primary.getClientLogin(ClientLogin.OPERATOR).user())
+                + ", "
+                + Sql.quoteIdentifier(primary.getClientLogin(ClientLogin.APPLICATION).user())
+            : PostgresRole.APPLICATION.getRoleName();
+    Jdbc.execute(connection, LOCAL_COMMIT);
+    Jdbc.execute(
+        connection,
+        """
+        REVOKE ALL ON FUNCTION lockstep_transaction.record_commit_v1 FROM PUBLIC;
+        GRANT EXECUTE ON FUNCTION lockstep_transaction.record_commit_v1 TO %s
+        """
+            .formatted(writers));
   }
 
   /** Returns whether the transaction has committed; if it has not, it never will. */

@@ -1,12 +1,7 @@
 package dev.lockstep.acceptance.gateway;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import java.io.EOFException;
-import java.net.SocketException;
-import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLSocket;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.client.MetadataMethods;
@@ -26,10 +21,15 @@ import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.shard.replica.PeerLogins;
 import dev.lockstep.testkit.TestCluster;
+import java.io.EOFException;
 import java.io.IOException;
+import java.net.SocketException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -192,7 +192,8 @@ class CredentialsTest {
   void raftPortAcceptsOnlyMetadataCertificates() throws IOException {
     assertThatCode(() -> readFromRaftPort("metadata-0")).doesNotThrowAnyException();
     for (String identity : List.of("gateway-0", "shard-0", "coordinator-0", "client")) {
-      assertThatThrownBy(() -> readFromRaftPort(identity)).isInstanceOfAny(SSLException.class, SocketException.class, EOFException.class);
+      assertThatThrownBy(() -> readFromRaftPort(identity))
+          .isInstanceOfAny(SSLException.class, SocketException.class, EOFException.class);
     }
   }
 

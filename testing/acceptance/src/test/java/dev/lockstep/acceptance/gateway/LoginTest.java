@@ -12,12 +12,14 @@ import dev.lockstep.core.ClientLogin;
 import dev.lockstep.postgres.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -146,6 +148,105 @@ class LoginTest {
         .isEqualTo("{application}");
     executeAs(OPERATOR, "REVOKE SELECT ON notes FROM application");
     assertSqlState("42501", () -> executeAs(APPLICATION, "TABLE notes"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT lo_from_bytea(0, 'content')",
+        "SELECT lo_create(0)",
+        "SELECT pg_logical_emit_message(true, 'prefix', 'content')",
+        "SELECT lockstep_transaction.record_commit_v1('token')"
+      })
+  void readerCannotWriteThroughAPredefinedFunction(String sql) {
+    assertSqlState("42501", () -> executeAs(READER, sql));
+  }
+
+  /** Each case is the body of a routine and a later restriction; @ is a unique table name. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "PERFORM FROM @ | ALTER TABLE @ ENABLE ROW LEVEL SECURITY",
+        "PERFORM FROM @ | REVOKE SELECT ON @ FROM application",
+        "DELETE FROM @ | REVOKE DELETE ON @ FROM application",
+        "INSERT INTO @ DEFAULT VALUES | REVOKE ALL ON @_id_seq FROM application",
+        "PERFORM @_count() | REVOKE EXECUTE ON FUNCTION @_count FROM application",
+        "PERFORM FROM @_view | ALTER TABLE @ ENABLE ROW LEVEL SECURITY"
+      })
+  void routineExceedsItsCallerOnlyAfterAGrant(String body, String restriction) throws SQLException {
+    String table = "t" + Integer.toHexString((body + restriction).hashCode());
+    executeAs(
+        OPERATOR,
+        """
+        CREATE TABLE @ (id serial);
+        CREATE FUNCTION @_count() RETURNS bigint RETURN (SELECT count(*) FROM @);
+        CREATE VIEW @_view AS SELECT @_count();
+        CREATE FUNCTION @_run() RETURNS void LANGUAGE plpgsql AS 'BEGIN %s; END'
+        """
+            .formatted(body)
+            .replace("@", table));
+    String call = "SELECT " + table + "_run()";
+    executeAs(APPLICATION, call);
+
+    executeAs(OPERATOR, restriction.replace("@", table));
+    assertSqlState("42501", () -> executeAs(APPLICATION, call));
+    executeAs(OPERATOR, call);
+
+    executeAs(OPERATOR, "GRANT EXECUTE ON FUNCTION " + table + "_run TO application");
+    executeAs(APPLICATION, call);
+  }
+
+  @Test
+  void routineFollowsTheCurrentPrivilegesAndDeclaration() throws SQLException {
+    String definition =
+        "CREATE OR REPLACE FUNCTION read_rates() RETURNS void LANGUAGE plpgsql AS $$ BEGIN %s; END"
+            + " $$ SECURITY %s";
+    executeAs(
+        OPERATOR, "CREATE TABLE rates ();" + definition.formatted("PERFORM FROM rates", "INVOKER"));
+    executeAs(
+        OPERATOR, "REVOKE ALL ON rates FROM application; GRANT SELECT ON rates TO application");
+    executeAs(APPLICATION, "SELECT read_rates()");
+
+    for (String body : List.of("EXECUTE 'TABLE rates'", "TRUNCATE rates")) {
+      executeAs(OPERATOR, definition.formatted(body, "INVOKER"));
+      assertSqlState("42501", () -> executeAs(APPLICATION, "SELECT read_rates()"));
+      executeAs(OPERATOR, definition.formatted(body, "DEFINER"));
+      executeAs(APPLICATION, "SELECT read_rates()");
+    }
+  }
+
+  @Test
+  void refusesATriggerThatExceedsTheApplicationWithoutAGrant() throws SQLException {
+    executeAs(
+        OPERATOR,
+        """
+        CREATE TABLE orders (); CREATE TABLE audit (); REVOKE ALL ON audit FROM application;
+        CREATE FUNCTION audit_order() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN INSERT INTO audit DEFAULT VALUES; RETURN NULL; END'
+        """);
+    String trigger = "CREATE TRIGGER audit AFTER INSERT ON orders EXECUTE FUNCTION audit_order()";
+    assertSqlState("42501", () -> executeAs(OPERATOR, trigger));
+
+    executeAs(OPERATOR, "GRANT EXECUTE ON FUNCTION audit_order TO application;" + trigger);
+    executeAs(APPLICATION, "INSERT INTO orders DEFAULT VALUES");
+    assertThat(queryAs(OPERATOR, "SELECT count(*) FROM audit")).isEqualTo("1");
+  }
+
+  @Test
+  void extensionRunsTheQueryOfAClientOnlyAfterAGrant() throws SQLException {
+    try (Connection agent = GATEWAY.getCluster().connectToShard(0)) {
+      Jdbc.execute(agent, "CREATE EXTENSION tablefunc; CREATE EXTENSION pgcrypto");
+    }
+    String query = "SELECT b FROM crosstab('SELECT 1, 1, 7') result(a int, b int)";
+    for (ClientLogin login : List.of(APPLICATION, READER)) {
+      assertSqlState("42501", () -> executeAs(login, query));
+      assertThat(queryAs(login, "SELECT length(gen_random_bytes(4))")).isEqualTo("4");
+    }
+
+    executeAs(OPERATOR, query + "; GRANT EXECUTE ON FUNCTION crosstab(text) TO application");
+    assertThat(queryAs(APPLICATION, query)).isEqualTo("7");
+    assertSqlState("42501", () -> executeAs(READER, query));
   }
 
   @Test
