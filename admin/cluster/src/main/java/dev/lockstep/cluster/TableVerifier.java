@@ -6,6 +6,7 @@ import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.plan.ChangePlanner;
 import dev.lockstep.postgres.change.plan.TableDependencies;
 import dev.lockstep.postgres.definition.RelationDescription;
@@ -142,6 +143,18 @@ public final class TableVerifier {
     String subject = "shard " + shardId;
     Polling.waitUntil(
         SETTLE_TIMEOUT, Duration.ofMillis(250), () -> findLeftovers(primary).isEmpty());
+    long storedVersion =
+        Jdbc.queryOptional(
+                primary,
+                "SELECT schema_version FROM lockstep.managed_table WHERE table_id = ?",
+                row -> row.getLong(1),
+                table.tableId())
+            .orElse(0L);
+    if (storedVersion != table.schemaVersion()) {
+      problems.add(
+          "%s has schema version %d; expected %d"
+              .formatted(subject, storedVersion, table.schemaVersion()));
+    }
     compareLists(subject, List.of(), findLeftovers(primary));
     List<RelationDescription> relations = TableInspector.readDescriptions(primary, location);
     if (relations.isEmpty()) {

@@ -85,8 +85,8 @@ final class TablePlanner {
   }
 
   /**
-   * Repeats a committed change that an external server has lost in a failover to an asynchronous
-   * standby. The COMMIT is the only authority that these operations need.
+   * Repeats a committed change that an accepted last copy or a promoted asynchronous standby lacks.
+   * The COMMIT is the only authority that these operations need.
    */
   private static @Nullable ShardAction planRebuild(ShardPhase phase) {
     return switch (phase) {

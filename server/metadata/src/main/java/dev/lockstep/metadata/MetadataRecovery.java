@@ -16,6 +16,7 @@ import dev.lockstep.common.Parallel;
 import dev.lockstep.core.metadata.MetadataSnapshot;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.rpc.Credentials;
 import dev.lockstep.rpc.RpcClient;
@@ -50,10 +51,11 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
    * Replaces the log of every replica. It requires every replica to be running, most shard nodes,
    * and of each shard the primary or all nodes, and can be repeated after a failure.
    *
-   * @throws IllegalStateException before any modification, if a node does not answer or the group
-   *     has a quorum
+   * @param operatorOutcomes by change id, the outcomes that only the operator can know
+   * @throws IllegalStateException before any modification, if such an outcome is missing, a node
+   *     does not answer or the group has a quorum
    */
-  public Result recoverGroup() throws InterruptedException {
+  public Result recoverGroup(Map<String, Outcome> operatorOutcomes) throws InterruptedException {
     List<NodeConfig> replicas = cluster.getNodes(NodeRole.METADATA);
     checkNoQuorum();
     List<ReplicaSurvey.Status> statuses = replicas.stream().map(this::readStatus).toList();
@@ -74,7 +76,11 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
                 statuses.stream().mapToLong(ReplicaSurvey.Status::lastIndex)));
     MetadataSnapshot snapshot =
         new SnapshotRebuilder(
-                shards, readDecisions(witnesses.keySet()), survivingLog, System.currentTimeMillis())
+                shards,
+                readDecisions(witnesses.keySet()),
+                survivingLog,
+                operatorOutcomes,
+                System.currentTimeMillis())
             .buildSnapshot(
                 position,
                 IntStream.range(0, cluster.shardCount())

@@ -35,7 +35,8 @@ import java.util.stream.Stream;
 
 /**
  * Reconstructs the metadata. The decision of a change is the first that exists of: the one that a
- * shard applied, the one that a witness stores, the one in the surviving log, and ABORT.
+ * shard applied, the one that a witness stores, the one in the surviving log, the operator's if
+ * every shard voted yes, and ABORT.
  */
 final class SnapshotRebuilder {
   /** Exceeds what the lost group can have allocated without any shard seeing it. */
@@ -44,6 +45,7 @@ final class SnapshotRebuilder {
   private final List<ExportedState> shards;
   private final List<Change> witnessed;
   private final MetadataSnapshot survivingLog;
+  private final Map<String, Outcome> operatorOutcomes;
   private final long timestampMillis;
   private final Catalog newestCatalog;
   private final long epoch;
@@ -54,15 +56,18 @@ final class SnapshotRebuilder {
    * @param shards one element per shard
    * @param witnessed the decided changes of all witnesses
    * @param survivingLog the state at the end of the newest log, with its uncommitted entries
+   * @param operatorOutcomes by change id, the outcomes of the changes that are in doubt
    */
   SnapshotRebuilder(
       List<ExportedState> shards,
       List<Change> witnessed,
       MetadataSnapshot survivingLog,
+      Map<String, Outcome> operatorOutcomes,
       long timestampMillis) {
     this.shards = shards;
     this.witnessed = witnessed;
     this.survivingLog = survivingLog;
+    this.operatorOutcomes = operatorOutcomes;
     this.timestampMillis = timestampMillis;
     newestCatalog =
         shards.stream()
@@ -151,9 +156,54 @@ final class SnapshotRebuilder {
                       ? rebuilt
                       : known);
         });
+    applyOperatorOutcomes(changes, records);
     return changes.values().stream()
         .sorted(Comparator.comparingLong(Change::targetVersion))
         .toList();
+  }
+
+  /** Replaces the presumed aborts in {@code changes} that a client may have seen as COMMITTED. */
+  private void applyOperatorOutcomes(
+      Map<String, Change> changes, Map<String, List<ShardChange>> records) {
+    List<String> inDoubtIds =
+        changes.values().stream()
+            .filter(change -> isInDoubt(change, records.getOrDefault(change.changeId(), List.of())))
+            .map(Change::changeId)
+            .toList();
+    if (!operatorOutcomes.keySet().containsAll(inDoubtIds)) {
+      throw new IllegalStateException(
+          "in doubt: "
+              + String.join(", ", inDoubtIds)
+              + ". Every shard voted yes, and no running node has the decision. Start the remaining"
+              + " shard nodes, or repeat the command with --commit ID if a client received"
+              + " COMMITTED, and otherwise with --abort ID");
+    }
+    operatorOutcomes.forEach(
+        (changeId, outcome) -> {
+          Change change = changes.get(changeId);
+          if (change == null || (!inDoubtIds.contains(changeId) && !change.hasOutcome(outcome))) {
+            throw new IllegalArgumentException(
+                "change %s is not in doubt: it is %s"
+                    .formatted(changeId, change == null ? "unknown" : change.state()));
+          }
+          if (!change.hasOutcome(outcome)) {
+            Change undecided =
+                survivingLog.changes().stream()
+                    .filter(
+                        logged -> logged.changeId().equals(changeId) && logged.decision() == null)
+                    .findFirst()
+                    .orElseGet(() -> createChange(changeId, requireNonNull(records.get(changeId))));
+            changes.put(
+                changeId,
+                finishChange(undecided, new Decision(outcome, null, epoch, timestampMillis)));
+          }
+        });
+  }
+
+  private boolean isInDoubt(Change change, List<ShardChange> records) {
+    return createAbort().equals(change.decision())
+        && !records.isEmpty()
+        && countYesVotes(records, records.getFirst().voteAttempt()) == shards.size();
   }
 
   /**
@@ -201,18 +251,24 @@ final class SnapshotRebuilder {
   }
 
   private Change rebuildChange(String changeId, List<ShardChange> records) {
+    List<Decision> decisions =
+        records.stream().map(ShardChange::decision).filter(Objects::nonNull).toList();
+    if (decisions.stream().map(Decision::outcome).distinct().count() > 1) {
+      throw new IllegalStateException("shards hold conflicting decisions for change " + changeId);
+    }
+    return finishChange(
+        createChange(changeId, records),
+        decisions.isEmpty() ? createAbort() : decisions.getFirst());
+  }
+
+  /** Returns an undecided change without events, for {@link #finishChange}. */
+  private static Change createChange(String changeId, List<ShardChange> records) {
     Intent intent =
         records.stream()
             .map(ShardChange::intent)
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(new Intent(changeId, 0, 0, "", 0, 0, ChangePlan.EMPTY, List.of()));
-    List<Decision> decisions =
-        records.stream().map(ShardChange::decision).filter(Objects::nonNull).toList();
-    if (decisions.stream().map(Decision::outcome).distinct().count() > 1) {
-      throw new IllegalStateException("shards hold conflicting decisions for change " + changeId);
-    }
-    Decision decision = decisions.isEmpty() ? createAbort() : decisions.getFirst();
     return new Change(
         changeId,
         intent.tableId(),
@@ -222,10 +278,10 @@ final class SnapshotRebuilder {
         intent.plan(),
         ChangeOptions.DEFAULT,
         ChangeControls.DEFAULT,
-        ChangePhase.FINISHED,
-        decision,
-        decision.epoch(),
-        List.of(createEvent(decision)));
+        ChangePhase.SUBMITTED,
+        null,
+        0,
+        List.of());
   }
 
   private Table rebuildTable(Table stored, List<Change> changes) {

@@ -58,7 +58,7 @@ class SnapshotRebuilderTest {
   }
 
   private static MetadataSnapshot rebuildSnapshot(ExportedState... shards) {
-    return new SnapshotRebuilder(List.of(shards), List.of(), MetadataSnapshot.EMPTY, 0)
+    return new SnapshotRebuilder(List.of(shards), List.of(), MetadataSnapshot.EMPTY, Map.of(), 0)
         .buildSnapshot(10, List.of());
   }
 
@@ -98,7 +98,8 @@ class SnapshotRebuilderTest {
     List<ExportedState> shards = List.of(createShard(1, List.of(), createRecord(null)));
 
     MetadataSnapshot snapshot =
-        new SnapshotRebuilder(shards, createCommittedLog().changes(), MetadataSnapshot.EMPTY, 0)
+        new SnapshotRebuilder(
+                shards, createCommittedLog().changes(), MetadataSnapshot.EMPTY, Map.of(), 0)
             .buildSnapshot(10, List.of());
 
     assertThat(snapshot.changes())
@@ -120,7 +121,11 @@ class SnapshotRebuilderTest {
 
   private static Stream<String> recoverFromLog(ShardChange record) {
     return new SnapshotRebuilder(
-            List.of(createShard(1, List.of(), record)), List.of(), createCommittedLog(), 0)
+            List.of(createShard(1, List.of(), record)),
+            List.of(),
+            createCommittedLog(),
+            Map.of(),
+            0)
         .buildSnapshot(10, List.of()).changes().stream()
             .map(change -> change.changeId() + " " + change.state());
   }

@@ -35,7 +35,7 @@ public record BackupRestorer(Path directory, BackupManifest manifest) {
     }
     progress.accept("restoring unsharded objects");
     new UnshardedObjects(PostgresInstallation.findInstallation(), directory)
-        .restoreObjects(cluster.getOperatorEndpoints().getFirst());
+        .restoreObjects(cluster.getOperatorEndpoints().getFirst(), cluster.getPrimaryEndpoint(0));
     if (manifest.privilegeStatements() != null) {
       UnshardedPrivileges.executeStatements(
           cluster.getOperatorEndpoints().getFirst(), manifest.privilegeStatements());

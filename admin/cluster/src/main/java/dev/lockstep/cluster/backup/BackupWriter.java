@@ -1,5 +1,7 @@
 package dev.lockstep.cluster.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.backup.BackupManifest.PartitionFile;
 import dev.lockstep.cluster.backup.BackupManifest.TableEntry;
@@ -126,6 +128,7 @@ public final class BackupWriter implements AutoCloseable {
 
   /** Writes all files durably, the manifest last. Call it once. */
   public BackupManifest writeFiles() throws IOException, InterruptedException {
+    checkRestorable();
     ShardSnapshot homeShard = snapshot.getShards().getFirst();
     BackupFile unshardedObjects =
         new UnshardedObjects(PostgresInstallation.findInstallation(), directory)
@@ -143,6 +146,25 @@ public final class BackupWriter implements AutoCloseable {
             partitionFiles);
     manifest.writeFile(directory);
     return manifest;
+  }
+
+  /** Throws if a restore would lack data of the snapshot, or could not create a table. */
+  private void checkRestorable() throws IOException, InterruptedException {
+    Parallel.forEach(
+        snapshot.getShards(), shard -> shard.checkNoOmittedData(snapshot.getCatalog()));
+    for (TableEntry entry : tables) {
+      // Closing the connection rolls the transaction back.
+      try (Connection shard =
+          ShardSnapshot.openConnection(snapshot.getShards().getFirst().getEndpoint())) {
+        shard.setAutoCommit(false);
+        requireNonNull(entry.script()).validateStatements(shard, entry.table().name());
+      } catch (SQLException failure) {
+        throw new IOException(
+            "a restore could not create table \"%s\": %s"
+                .formatted(entry.table().name(), failure.getMessage()),
+            failure);
+      }
+    }
   }
 
   private void writePartitions(ShardSnapshot shard, Map<Long, PartitionFile> files)

@@ -37,6 +37,18 @@ final class ShardSnapshot implements AutoCloseable {
       ORDER BY c.oid
       """;
 
+  private static final String QUERY_OMITTED_OBJECTS =
+      """
+      SELECT 'large object ' || oid FROM pg_largeobject_metadata WHERE ? <> 0
+      UNION ALL
+      SELECT format('partition %I.%I', nspname, relname) FROM pg_class c
+        JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_inherits ON inhrelid = c.oid
+      WHERE inhparent IN (SELECT p.oid FROM pg_class p JOIN pg_namespace s ON s.oid = p.relnamespace
+                          WHERE p.relkind = 'p' AND s.nspname = ANY (?::text[]))
+        AND c.oid::bigint <> ALL (?::bigint[])
+      LIMIT 5
+      """;
+
   private final int shardId;
   private final SqlEndpoint endpoint;
   private final Connection connection;
@@ -143,6 +155,23 @@ final class ShardSnapshot implements AutoCloseable {
             """,
             row -> row.getString(1),
             table));
+  }
+
+  /** Throws if the snapshot has data that no file of a backup would contain. */
+  void checkNoOmittedData(Catalog catalog) throws SQLException, IOException {
+    List<String> objects =
+        Jdbc.queryList(
+            connection,
+            QUERY_OMITTED_OBJECTS,
+            row -> row.getString(1),
+            shardId,
+            catalog.tables().stream().map(Table::getNamespace).toArray(String[]::new),
+            oidsByPartitionId.values().toArray(Long[]::new));
+    if (!objects.isEmpty()) {
+      throw new IOException(
+          "the backup would omit %s of shard %d; move that data into a table that was created through a gateway, or delete it"
+              .formatted(String.join(", ", objects), shardId));
+    }
   }
 
   List<String> readPrivilegeStatements() throws IOException {

@@ -12,7 +12,6 @@ import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
-import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.plan.DdlStatement;
 import dev.lockstep.postgres.definition.RelationDescription;
 import dev.lockstep.postgres.table.TableDdl;
@@ -21,7 +20,6 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -91,31 +89,9 @@ record TableRestorer(
     }
   }
 
-  /** Uses temporary names first, because two sequences may have to exchange theirs. */
   private void renameSequences(int shardId, Table table) throws SQLException {
-    List<String> statements = new ArrayList<>();
-    List<String> finalRenames = new ArrayList<>();
     try (Connection shard = ShardSnapshot.openConnection(cluster.getPrimaryEndpoint(shardId))) {
-      for (TableScript.SerialSequence sequence : script.serialSequences()) {
-        String generatedName =
-            Jdbc.queryOne(
-                shard,
-                "SELECT pg_get_serial_sequence(?, ?)",
-                row -> row.getString(1),
-                Sql.qualifyName(table.getNamespace(), table.name()),
-                sequence.column());
-        String temporaryName = "lockstep_restored_" + statements.size();
-        statements.add(
-            "ALTER SEQUENCE %1$s AS %2$s; ALTER SEQUENCE %1$s RENAME TO %3$s"
-                .formatted(generatedName, sequence.type(), temporaryName));
-        finalRenames.add(
-            "ALTER SEQUENCE %s RENAME TO %s"
-                .formatted(
-                    Sql.qualifyName(table.getNamespace(), temporaryName),
-                    Sql.quoteIdentifier(sequence.name())));
-      }
-      statements.addAll(finalRenames);
-      VerbatimSql.executeAll(shard, statements);
+      script.renameSequences(shard, new TableDdl(table.getNamespace(), table.name()));
     }
   }
 

@@ -28,17 +28,20 @@ final class TableScriptReader {
   /** Shard 0 has the original start value, and every increment is multiplied by the shard count. */
   private static final String QUERY_COLUMN =
       """
+      WITH owned AS NOT MATERIALIZED (
+        SELECT * FROM pg_depend JOIN pg_sequence ON seqrelid = objid JOIN pg_class c ON c.oid = objid
+        WHERE classid = 'pg_class'::regclass AND refclassid = classid)
       SELECT (SELECT format(' CONSTRAINT %I', conname) FROM pg_constraint
               WHERE conrelid = attrelid AND contype = 'n' AND conkey[1] = attnum) AS constraint_name,
         attnotnull AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = attrelid
           AND contype = 'n' AND conkey[1] = attnum AND NOT convalidated) AS not_null,
-        relname, seqtypid::regtype::text, format(
-          ' GENERATED %s AS IDENTITY (SEQUENCE NAME %s INCREMENT %s MINVALUE %s MAXVALUE %s START %s CACHE %s %s)',
-          CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END, quote_ident(relname), seqincrement / ?,
-          seqmin, seqmax, seqstart, seqcache, CASE WHEN seqcycle THEN 'CYCLE' ELSE 'NO CYCLE' END) AS identity
+        serial.relname, serial.seqtypid::regtype::text, (SELECT format(
+          ' GENERATED %s AS IDENTITY (SEQUENCE NAME %I INCREMENT %s MINVALUE %s MAXVALUE %s START %s CACHE %s %s)',
+          CASE attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END, relname, seqincrement / ?,
+          seqmin, seqmax, seqstart, seqcache, CASE WHEN seqcycle THEN 'CYCLE' ELSE 'NO CYCLE' END)
+          FROM owned WHERE (refobjid, refobjsubid, deptype) = (attrelid, attnum, 'i')) AS identity
       FROM pg_attribute
-        LEFT JOIN pg_sequence ON seqrelid = pg_get_serial_sequence(attrelid::regclass::text, attname)::regclass
-        LEFT JOIN pg_class c ON c.oid = seqrelid
+        LEFT JOIN owned serial ON (refobjid, refobjsubid, deptype) = (attrelid, attnum, 'a')
       WHERE attrelid = ?::regclass AND attnum = ?
       """;
 
@@ -154,7 +157,13 @@ final class TableScriptReader {
           "%1$s ALTER %2$s TYPE %3$s USING %2$s::text::%4$s"
               .formatted(alterTable, name, type, column.type()));
     }
-    return name + " " + initialType + details.notNullClause() + details.identityClause();
+    String definition = name + " " + initialType + details.notNullClause();
+    // A serial column that became an identity column still owns its first sequence.
+    if (details.serial() != null && column.identity()) {
+      changeStatements.add(alterTable + " ALTER " + name + " ADD" + details.identityClause());
+      return definition;
+    }
+    return definition + details.identityClause();
   }
 
   private ColumnDetails readDetails(ColumnDefinition column) throws SQLException {
@@ -167,7 +176,7 @@ final class TableScriptReader {
                     ? Objects.toString(row.getString("constraint_name"), "") + " NOT NULL"
                     : "",
                 column.identity() ? row.getString("identity") : "",
-                column.identity() || row.getString("relname") == null
+                row.getString("relname") == null
                     ? null
                     : new SerialSequence(
                         column.name(), row.getString("relname"), row.getString("seqtypid"))),

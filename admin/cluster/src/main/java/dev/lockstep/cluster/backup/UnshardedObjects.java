@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Runs pg_dump and pg_restore for the tables, routines and other objects of shard 0. */
@@ -24,6 +25,9 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
       Pattern.compile(
           "\\d+; \\d+ \\d+ (EVENT TRIGGER|PROCEDURAL LANGUAGE - lockstep_plpgsql|COMMENT -"
               + " EXTENSION) .*");
+
+  /** pg_restore writes these with the function call protocol, which gateways do not support. */
+  private static final Pattern LARGE_OBJECT_CONTENT = Pattern.compile("\\d+; \\d+ \\d+ BLOBS .*");
 
   BackupFile dumpObjects(SqlEndpoint shard, String snapshotId)
       throws IOException, InterruptedException {
@@ -40,27 +44,41 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
     return BackupFile.finishFile(directory, FILE_NAME);
   }
 
-  void restoreObjects(SqlEndpoint gateway) throws IOException, InterruptedException {
-    String archive = directory.resolve(FILE_NAME).toAbsolutePath().toString();
+  void restoreObjects(SqlEndpoint gateway, SqlEndpoint homeShard)
+      throws IOException, InterruptedException {
+    List<String> entries =
+        runProgram(gateway, "pg_restore", "--list", getArchivePath())
+            .lines()
+            .filter(INTERNAL_ENTRY.asMatchPredicate().negate())
+            .toList();
+    Predicate<String> isContent = LARGE_OBJECT_CONTENT.asMatchPredicate();
+    restoreEntries(gateway, entries.stream().filter(isContent.negate()).toList());
+    restoreEntries(homeShard, entries.stream().filter(isContent).toList());
+  }
+
+  private void restoreEntries(SqlEndpoint endpoint, List<String> entries)
+      throws IOException, InterruptedException {
+    if (entries.isEmpty()) {
+      return;
+    }
     Path entryList = Files.createTempFile("lockstep-restore-", ".list");
     try {
-      Files.write(
-          entryList,
-          runProgram(gateway, "pg_restore", "--list", archive)
-              .lines()
-              .filter(INTERNAL_ENTRY.asMatchPredicate().negate())
-              .toList());
+      Files.write(entryList, entries);
       runProgram(
-          gateway,
+          endpoint,
           "pg_restore",
           "--dbname=" + PostgresServer.DATABASE,
           "--use-list=" + entryList,
           "--no-owner",
           "--single-transaction",
-          archive);
+          getArchivePath());
     } finally {
       Files.delete(entryList);
     }
+  }
+
+  private String getArchivePath() {
+    return directory.resolve(FILE_NAME).toAbsolutePath().toString();
   }
 
   private String runProgram(SqlEndpoint endpoint, String program, String... arguments)

@@ -110,6 +110,7 @@ record OperationExecutor(
           SqlState.DATA_CORRUPTED);
     }
     if ((operation.action() == ShardAction.DRAIN || operation.action() == ShardAction.PREPARE)
+        && record.decision() == null
         && hasLostSubmitter(operation.changeId())) {
       String message = "the transaction that submitted the change was rolled back";
       change.recordFailure(new BuildProgress.Failure(SqlState.SERIALIZATION_FAILURE, message));

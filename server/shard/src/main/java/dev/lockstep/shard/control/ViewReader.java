@@ -6,7 +6,6 @@ import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.metadata.ShardView;
 import dev.lockstep.core.model.SchemaRevision;
 import dev.lockstep.core.model.ShardPlacement;
-import dev.lockstep.core.model.Table;
 import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.shard.primary.PrimaryContext;
 import java.time.Duration;
@@ -59,11 +58,10 @@ final class ViewReader {
     subscribedChangeIds.remove(changeId);
   }
 
-  /** Returns the committed changes that an adopted table lacks, according to the previous view. */
+  /** Returns the committed changes that a table lacks, according to the previous view. */
   private Stream<String> listLostChangeIds() {
     return findLatest().map(leased -> leased.view().catalog()).stream()
         .flatMap(catalog -> catalog.tables().stream())
-        .filter(Table::isAdopted)
         .flatMap(table -> state.getStored().findMissingRevision(table).stream())
         .map(SchemaRevision::changeId);
   }

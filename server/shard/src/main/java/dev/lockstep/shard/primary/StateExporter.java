@@ -7,11 +7,13 @@ import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.Decision;
 import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.SchemaRevision;
+import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.postgres.state.StateStore;
 import dev.lockstep.postgres.state.StoredState.StoredChange;
 import java.sql.SQLException;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what a shard has stored of the metadata, for a recovery of the metadata group. */
 public final class StateExporter {
@@ -31,17 +33,28 @@ public final class StateExporter {
         epoch,
         catalog,
         store.readAllChanges().stream()
-            .map(StoredChange::record)
             .map(
-                change ->
-                    change.decision() == null && committedIds.contains(change.changeId())
-                        ? new ShardChange(
-                            change.changeId(),
-                            change.intent(),
-                            change.controls(),
-                            ChangePhase.APPLYING,
-                            commit)
-                        : change)
+                stored ->
+                    exportChange(
+                        stored, committedIds.contains(stored.record().changeId()) ? commit : null))
             .toList());
+  }
+
+  /** The exported phase VOTING means a yes vote, but a withdrawal can also run during a vote. */
+  private static ShardChange exportChange(StoredChange stored, @Nullable Decision catalogDecision) {
+    ShardChange change = stored.record();
+    if (change.decision() != null) {
+      return change;
+    }
+    ChangePhase phase =
+        stored.phase() == ShardPhase.PREPARED ? ChangePhase.VOTING : ChangePhase.COPYING;
+    return new ShardChange(
+        change.changeId(),
+        change.intent(),
+        change.controls(),
+        catalogDecision == null ? phase : ChangePhase.APPLYING,
+        catalogDecision,
+        change.voteAttempt(),
+        change.handoffOpen());
   }
 }

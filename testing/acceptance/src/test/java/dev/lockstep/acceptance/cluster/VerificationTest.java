@@ -41,6 +41,7 @@ class VerificationTest {
           dropped_range | DROP TABLE %1$s.%2$s_20270101                 | missing dropped_range_20270101
           identity_mode | ALTER TABLE %1$s.%2$s REPLICA IDENTITY FULL   | table has relreplident
           unlogged_rows | ALTER TABLE %1$s.%2$s_20270101 SET UNLOGGED   | relpersistence=u
+          old_version   | UPDATE lockstep.managed_table SET schema_version = 0 WHERE table_name = $$%2$s$$ | schema version 0; expected 1
           leftover      | CREATE SCHEMA %1$s_v9                         | unexpected namespace
           """)
   void verifyReportsDrift(String name, String corruption, String expectedProblem) throws Exception {

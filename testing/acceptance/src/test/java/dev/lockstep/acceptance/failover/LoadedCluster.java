@@ -75,7 +75,7 @@ final class LoadedCluster implements AutoCloseable {
   }
 
   /** Waits until every shard is on its preferred primary and every replica has caught up. */
-  private void awaitBalanced() throws InterruptedException {
+  void awaitBalanced() throws InterruptedException {
     for (int shardId : IntStream.range(0, SHARD_COUNT).toArray()) {
       await()
           .atMost(TIMEOUT)

@@ -6,10 +6,14 @@ import static org.awaitility.Awaitility.await;
 import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.core.failover.Election;
+import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.WalPosition;
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.testkit.CommandOutput;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -61,6 +65,79 @@ class ShardDiskLossTest extends LoadedClusterTestBase {
     assertThat(report.exitCode()).isEqualTo(2);
     assertThat(report.stdout()).contains(nodes.get(2).config().name(), "may be lost");
     assertThat(loaded.readPlacement(shardId).primary()).isNull();
+    acceptDataLoss();
+    loaded.assertRecoveredWithoutLoss();
+  }
+
+  @Test
+  void repeatsTheCommittedChangesThatAnAcceptedCopyLacks() throws Exception {
+    executeStatements(
+        """
+        CREATE TABLE prices (day int PRIMARY KEY, amount int) PARTITION BY RANGE (day);
+        CREATE TABLE prices_0 PARTITION OF prices FOR VALUES FROM (0) TO (1);
+        CREATE TABLE prices_1 PARTITION OF prices FOR VALUES FROM (1) TO (2);
+        CREATE TABLE prices_2 PARTITION OF prices FOR VALUES FROM (2) TO (4)
+        """,
+        "CREATE TABLE migration (version int)",
+        "INSERT INTO prices VALUES (0, 1), (1, 1), (2, 1), (3, -1)");
+    cluster.awaitReplicasCaughtUp(LoadedCluster.TIMEOUT);
+    assertThat(cluster.runCli("verify", "prices").exitCode()).isZero();
+    cluster.getNode("shard-2").kill();
+    loaded.awaitNewRows();
+    executeStatements(
+        "ALTER TABLE prices ALTER amount TYPE int USING amount * 100",
+        "BEGIN; INSERT INTO migration VALUES (1); ALTER TABLE prices ADD fee int DEFAULT 7; COMMIT",
+        "DELETE FROM prices WHERE day = 3",
+        "ALTER TABLE prices ALTER fee TYPE bigint, ADD CONSTRAINT positive CHECK (amount > 0)");
+
+    for (String name : List.of("shard-0", "shard-1")) {
+      cluster.getNode(name).kill();
+      LoadedCluster.runCommand("rm", "-r", cluster.getNode(name).getDataDirectory());
+    }
+    cluster.startNodes("shard-0", "shard-1", "shard-2");
+    acceptDataLoss();
+
+    loaded.awaitBalanced();
+    // The DELETE is lost, so one shard cannot repeat the last change.
+    await()
+        .atMost(LoadedCluster.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(cluster.runCli("cluster", "status").stdout())
+                    .containsPattern("BLOCKED.*positive"));
+    Table table =
+        cluster
+            .getConnection()
+            .metadata()
+            .query(new Query.GetCatalog())
+            .findTable("prices")
+            .orElseThrow();
+    int blockedShardId = table.partitions().getLast().shardId();
+    try (Connection shard = cluster.connectToShard(blockedShardId)) {
+      Jdbc.execute(shard, "DELETE FROM " + table.getNamespace() + ".prices WHERE day = 3");
+    }
+    LocalNode blockedNode = loaded.awaitPrimary(blockedShardId);
+    blockedNode.kill();
+    blockedNode.start();
+    await()
+        .atMost(LoadedCluster.TIMEOUT)
+        .untilAsserted(
+            () -> assertThat(cluster.runCli("verify", "prices").stdout()).contains("OK"));
+    try (Connection gateway = cluster.connectToGateway()) {
+      assertThat(Jdbc.queryList(gateway, "SELECT amount + fee FROM prices", row -> row.getInt(1)))
+          .containsExactly(107, 107, 107);
+    }
+  }
+
+  private void executeStatements(String... statements) throws SQLException {
+    try (Connection gateway = cluster.connectToGateway()) {
+      for (String statement : statements) {
+        Jdbc.execute(gateway, statement);
+      }
+    }
+  }
+
+  private void acceptDataLoss() {
     for (int id : List.of(0, 1, 2)) {
       await()
           .atMost(LoadedCluster.TIMEOUT)
@@ -73,7 +150,6 @@ class ShardDiskLossTest extends LoadedClusterTestBase {
                               .exitCode()
                           == 0);
     }
-    loaded.assertRecoveredWithoutLoss();
   }
 
   @Test

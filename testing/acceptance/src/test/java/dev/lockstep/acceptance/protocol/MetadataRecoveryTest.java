@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MetadataRecoveryTest {
@@ -40,7 +41,16 @@ class MetadataRecoveryTest {
       replaceMetadataDisks(cluster, 5);
       assertThat(cluster.runCli("status", "committed", "--json").parseJson().get("state").asText())
           .isEqualTo("UNKNOWN");
-      CommandOutput recovery = cluster.runCli("metadata", "recover", "--json");
+      CommandOutput question = cluster.runCli("metadata", "recover");
+      assertThat(question.exitCode()).isEqualTo(2);
+      assertThat(question.stderr()).contains("undecided", "--commit", "--abort");
+      assertThat(
+              cluster
+                  .runCli("metadata", "recover", "--abort", "undecided", "--commit", "aborted")
+                  .stderr())
+          .contains("aborted is not in doubt");
+      CommandOutput recovery =
+          cluster.runCli("metadata", "recover", "--abort", "undecided", "--json");
       assertThat(recovery.exitCode()).as(recovery.stderr()).isZero();
       protocol.releaseBreakpoints();
 
@@ -55,32 +65,33 @@ class MetadataRecoveryTest {
           .isGreaterThan(undecided.targetVersion());
       protocol.assertPromises(protocol.waitForOutcome("later", ChangeState.COMMITTED));
 
-      assertUnappliedCommitIsRecoveredFromALog(protocol);
+      assertUnappliedCommitIsRecovered(protocol, "unapplied", 3);
+      assertUnappliedCommitIsRecovered(protocol, "unwitnessed", 5, "--commit", "unwitnessed");
       assertTombstoneIsRecoveredFromTheWitnesses(protocol);
     }
   }
 
-  /** All shard nodes are down from before the decision until three metadata disks are lost. */
-  private static void assertUnappliedCommitIsRecoveredFromALog(ProtocolCluster protocol)
+  /** All shard nodes are down from before the decision until the metadata disks are lost. */
+  private static void assertUnappliedCommitIsRecovered(
+      ProtocolCluster protocol, String changeId, int lostDiskCount, String... options)
       throws Exception {
     TestCluster cluster = protocol.getCluster();
     List<String> shardNodes = List.of("shard-0", "shard-1", "shard-2");
     CompletableFuture<String> hit =
         protocol.setBreakpoint(
             protocol.getCoordinators(),
-            new Breakpoint(
-                "unapplied", "DecideCommit", Breakpoint.Mode.BEFORE, Breakpoint.ANY_SHARD));
-    protocol.submitChange("unapplied", "int", RecoveryPolicy.RESUME);
+            new Breakpoint(changeId, "DecideCommit", Breakpoint.Mode.BEFORE, Breakpoint.ANY_SHARD));
+    protocol.submitChange(changeId, "int", RecoveryPolicy.RESUME);
     hit.get();
     Parallel.forEach(shardNodes, protocol::killNode);
     protocol.releaseBreakpoints();
-    protocol.waitForOutcome("unapplied", ChangeState.COMMITTED);
+    protocol.waitForOutcome(changeId, ChangeState.COMMITTED);
 
-    replaceMetadataDisks(cluster, 3);
+    replaceMetadataDisks(cluster, lostDiskCount);
     cluster.startNodes(shardNodes.toArray(String[]::new));
-    recoverMetadata(cluster);
+    recoverMetadata(cluster, options);
 
-    protocol.assertPromises(protocol.waitForOutcome("unapplied", ChangeState.COMMITTED));
+    protocol.assertPromises(protocol.waitForOutcome(changeId, ChangeState.COMMITTED));
   }
 
   /** A bare majority writes the tombstone, so the witnesses store the term of a recovered group. */
@@ -99,8 +110,11 @@ class MetadataRecoveryTest {
         .isEqualTo("never submitted");
   }
 
-  private static void recoverMetadata(TestCluster cluster) throws Exception {
-    CommandOutput recovery = cluster.runCli("metadata", "recover");
+  private static void recoverMetadata(TestCluster cluster, String... options) throws Exception {
+    CommandOutput recovery =
+        cluster.runCli(
+            Stream.concat(Stream.of("metadata", "recover"), Stream.of(options))
+                .toArray(String[]::new));
     assertThat(recovery.exitCode()).as(recovery.stderr()).isZero();
   }
 

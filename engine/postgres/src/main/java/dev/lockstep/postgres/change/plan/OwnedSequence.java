@@ -22,7 +22,8 @@ public record OwnedSequence(
     long oid, String name, String column, String identity, String options, List<String> grants) {
   private static final String QUERY =
       """
-      SELECT c.oid::bigint, c.relname, a.attname, a.attidentity::text,
+      SELECT c.oid::bigint, c.relname, a.attname,
+        CASE d.deptype WHEN 'i' THEN a.attidentity::text ELSE '' END AS attidentity,
         format('INCREMENT %s MINVALUE %s MAXVALUE %s START %s CACHE %s %s CYCLE', seqincrement,
                seqmin, seqmax, seqstart, seqcache, CASE WHEN NOT seqcycle THEN 'NO' END) AS options,
         {grants} AS grants
