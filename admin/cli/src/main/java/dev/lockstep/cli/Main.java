@@ -12,6 +12,7 @@ import dev.lockstep.cli.bench.DemoCommand;
 import dev.lockstep.cli.change.AlterCommand;
 import dev.lockstep.cli.change.ControlCommand;
 import dev.lockstep.cli.change.HistoryCommand;
+import dev.lockstep.cli.change.MoveCommand;
 import dev.lockstep.cli.change.StatusCommand;
 import dev.lockstep.cli.change.WaitCommand;
 import dev.lockstep.cli.cluster.ClusterCommand;
@@ -44,6 +45,7 @@ public final class Main {
           BenchCommand.class,
           ChaosCommand.class,
           AlterCommand.class,
+          MoveCommand.class,
           StatusCommand.class,
           WaitCommand.class,
           HistoryCommand.class,

@@ -14,6 +14,7 @@ import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.LatencyBudget;
 import dev.lockstep.core.model.Outcome;
+import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.rpc.NodeHealth;
@@ -86,6 +87,68 @@ public final class ChangeClient {
     }
     beforeSubmit.run();
     return executeCommand(submission, DEFAULT_QUORUM_TIMEOUT);
+  }
+
+  /** Like {@link #submitChange}, for a change that only moves one partition. */
+  public Change submitMove(
+      String changeId,
+      String partitionName,
+      int targetShardId,
+      ChangeOptions options,
+      Runnable beforeSubmit)
+      throws InterruptedException {
+    Change existing =
+        metadata
+            .query(new Query.GetChange(changeId), DEFAULT_QUORUM_TIMEOUT)
+            .findFirst()
+            .orElse(null);
+    if (existing != null) {
+      if (existing.tableId() != 0
+          && (!existing.plan().statements().isEmpty()
+              || existing.plan().moves().stream()
+                  .noneMatch(
+                      move ->
+                          move.partition().name().equals(partitionName)
+                              && move.targetShardId() == targetShardId))) {
+        throw new SqlException(
+            RejectionCode.DUPLICATE_CHANGE_ID.getSqlState(),
+            "change id " + changeId + " was already used for another request",
+            null);
+      }
+      beforeSubmit.run();
+      return existing;
+    }
+    Table table =
+        cache
+            .refreshCatalog()
+            .findTableByPartition(partitionName)
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.UNDEFINED_TABLE,
+                        "partition \"" + partitionName + "\" does not exist",
+                        null));
+    Partition partition = table.findPartitionByName(partitionName).orElseThrow();
+    int shardCount = rpc.getCluster().shardCount();
+    if (targetShardId < 0 || targetShardId >= shardCount || targetShardId == partition.shardId()) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the target must be a shard from 0 to %d other than the owner %d, not %d"
+              .formatted(shardCount - 1, partition.shardId(), targetShardId),
+          null);
+    }
+    ChangePlan plan =
+        new MovePreflight(rpc, preflight.shards()).planPlainMove(table, partition, targetShardId);
+    beforeSubmit.run();
+    return executeCommand(
+        new ChangeCommand.Submit(
+            changeId,
+            table.tableId(),
+            table.schemaVersion(),
+            plan,
+            options,
+            System.currentTimeMillis()),
+        DEFAULT_QUORUM_TIMEOUT);
   }
 
   private Optional<ChangeCommand.Submit> findRepeatedSubmission(ChangeRequest request) {

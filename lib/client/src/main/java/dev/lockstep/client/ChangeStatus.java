@@ -39,7 +39,8 @@ public record ChangeStatus(
     @Nullable ChangeControls controls,
     @Nullable ChangeProgress progress,
     List<TimelineEvent> events,
-    @OptionalField List<BlockedOperation> blocked) {
+    @OptionalField List<BlockedOperation> blocked,
+    @OptionalField List<MoveSummary> moves) {
 
   /** Returns the status UNKNOWN; {@code changeId} is null if the newest change was requested. */
   public static ChangeStatus ofUnknown(
@@ -59,6 +60,7 @@ public record ChangeStatus(
         null,
         null,
         null,
+        List.of(),
         List.of(),
         List.of());
   }
@@ -83,7 +85,8 @@ public record ChangeStatus(
         change.controls(),
         progress,
         change.events(),
-        List.of());
+        List.of(),
+        MoveSummary.listMoves(change.plan()));
   }
 
   ChangeStatus withPercent(double newPercent) {
@@ -107,7 +110,8 @@ public record ChangeStatus(
         controls,
         progress,
         events,
-        newBlocked);
+        newBlocked,
+        moves);
   }
 
   public boolean isFinal() {

@@ -2,7 +2,10 @@ package dev.lockstep.client;
 
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.Parallel;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.Move;
+import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Relocation;
 import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Strategy;
@@ -12,6 +15,7 @@ import dev.lockstep.core.move.PartitionLoad;
 import dev.lockstep.core.move.ShardLoad;
 import dev.lockstep.rpc.NodeHealth;
 import dev.lockstep.rpc.RpcClient;
+import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.SqlException;
 import java.io.IOException;
 import java.time.Duration;
@@ -59,12 +63,62 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
     }
   }
 
-  private Result addMoves(
-      Table table, Result local, Map<Integer, Double> writeRates, Relocation relocation)
-      throws IOException, InterruptedException {
+  /** Plans a change that only moves {@code partition}. */
+  ChangePlan planPlainMove(Table table, Partition partition, int targetShardId)
+      throws InterruptedException {
+    try {
+      checkOwned(table);
+      checkReleases();
+      Map<String, String> indexNames =
+          measurePartitions(partition.shardId()).stream()
+              .filter(load -> load.partitionId() == partition.partitionId())
+              .map(PartitionLoad::indexNames)
+              .findFirst()
+              .orElse(Map.of());
+      ChangePlan plan =
+          new ChangePlan(
+              List.of(),
+              Map.of("timezone", "UTC"),
+              Strategy.COPY,
+              "only the partition is copied",
+              Map.of(),
+              table.schema(),
+              List.of(new Move(partition, table.keyType(), indexNames, targetShardId)));
+      checkSources(table, plan);
+      return plan;
+    } catch (IOException | RpcException obstacle) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "partition \"%s\" cannot move, because %s"
+              .formatted(partition.name(), obstacle.getMessage()),
+          null);
+    }
+  }
+
+  /** Returns the health of each node that answers. */
+  private Map<String, NodeHealth> checkReleases() throws IOException {
+    Map<String, NodeHealth> health =
+        rpc.collectRepliesByNode(rpc.getCluster().nodes(), NodeHealth.METHOD, "", HEALTH_TIMEOUT);
+    if (!health.values().stream().allMatch(NodeHealth::supportsMoves)) {
+      throw new IOException("a node runs an earlier release");
+    }
+    return health;
+  }
+
+  private static void checkOwned(Table table) throws IOException {
     if (table.isAdopted()) {
       throw new IOException("adopted servers keep their partitions");
     }
+  }
+
+  private List<PartitionLoad> measurePartitions(int shardId) {
+    return shards.call(shardId, MoveMethods.MEASURE_PARTITIONS, shardId, CALL_TIMEOUT).partitions();
+  }
+
+  private Result addMoves(
+      Table table, Result local, Map<Integer, Double> writeRates, Relocation relocation)
+      throws IOException, InterruptedException {
+    checkOwned(table);
     MovePlanner planner =
         new MovePlanner(
             readShardLoads(local.estimates(), writeRates, relocation),
@@ -82,18 +136,17 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
       }
     }
     List<PartitionLoad> loads =
-        Parallel.map(
-                sourceIds,
-                shardId ->
-                    shards
-                        .call(shardId, MoveMethods.MEASURE_PARTITIONS, shardId, CALL_TIMEOUT)
-                        .partitions())
-            .stream()
-            .flatMap(List::stream)
-            .toList();
+        Parallel.map(sourceIds, this::measurePartitions).stream().flatMap(List::stream).toList();
     ChangePlan plan = local.plan().withMoves(planner.planMoves(table, loads));
+    checkSources(table, plan);
+    return new Result(
+        plan,
+        local.estimates().stream().map(estimate -> adjustEstimate(estimate, plan, loads)).toList());
+  }
+
+  private void checkSources(Table table, ChangePlan plan) throws IOException, InterruptedException {
     Parallel.forEach(
-        sourceIds,
+        plan.moves().stream().map(Move::getSourceShardId).distinct().toList(),
         shardId -> {
           ShardMethods.Refusal refusal =
               shards
@@ -107,19 +160,12 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
             throw new IOException(refusal.message());
           }
         });
-    return new Result(
-        plan,
-        local.estimates().stream().map(estimate -> adjustEstimate(estimate, plan, loads)).toList());
   }
 
   private List<ShardLoad> readShardLoads(
       List<ShardEstimate> estimates, Map<Integer, Double> writeRates, Relocation relocation)
       throws IOException {
-    Map<String, NodeHealth> health =
-        rpc.collectRepliesByNode(rpc.getCluster().nodes(), NodeHealth.METHOD, "", HEALTH_TIMEOUT);
-    if (!health.values().stream().allMatch(NodeHealth::supportsMoves)) {
-      throw new IOException("a node runs an earlier release");
-    }
+    Map<String, NodeHealth> health = checkReleases();
     List<ShardLoad> loads = new ArrayList<>();
     for (ShardEstimate estimate : estimates) {
       List<NodeConfig> replicas = rpc.getCluster().getReplicas(estimate.shardId());

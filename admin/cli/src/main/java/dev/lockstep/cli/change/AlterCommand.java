@@ -3,19 +3,10 @@ package dev.lockstep.cli.change;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.lockstep.cli.option.DurationConverter;
 import dev.lockstep.cli.option.ExitCodes;
 import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.ChangePreview;
 import dev.lockstep.client.ChangeRequest;
-import dev.lockstep.client.ChangeStatus;
-import dev.lockstep.client.MetadataUnavailableException;
-import dev.lockstep.core.model.Change;
-import dev.lockstep.core.model.ChangeControls;
-import dev.lockstep.core.model.ChangeOptions;
-import dev.lockstep.core.model.ChangeState;
-import dev.lockstep.core.model.LatencyBudget;
-import dev.lockstep.core.model.RecoveryPolicy;
 import dev.lockstep.core.model.Relocation;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.sql.Analyzer;
@@ -28,17 +19,14 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.ITypeConverter;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
@@ -49,7 +37,7 @@ import picocli.CommandLine.TypeConversionException;
       "Runs DDL statements on one table as one atomic change.",
       "Prints the id first. Exit code: 0 COMMITTED, 1 ABORTED, 2 refused or invalid, 3 UNKNOWN."
     })
-public final class AlterCommand extends ChangeClientCommand {
+public final class AlterCommand extends SubmitCommand {
   private static final int MAX_FILE_BYTES = 1 << 20;
 
   static final class Script {
@@ -82,15 +70,6 @@ public final class AlterCommand extends ChangeClientCommand {
   @ArgGroup(multiplicity = "1")
   Script script = new Script();
 
-  @Mixin WaitOptions waitOptions = new WaitOptions();
-
-  @Option(
-      names = "--id",
-      paramLabel = "KEY",
-      showDefaultValue = Visibility.NEVER,
-      description = "The idempotency key: repeating a request attaches to its change.")
-  String changeId = ChangeRequest.generateId();
-
   @Option(
       names = "--strategy",
       paramLabel = "auto|copy|in-place",
@@ -106,51 +85,8 @@ public final class AlterCommand extends ChangeClientCommand {
       description = "Builds the partitions of busy shards on other shards, which then own them.")
   Relocation relocation = Relocation.AUTO;
 
-  @Option(
-      names = "--max-rows-per-second",
-      paramLabel = "N",
-      description = "The copy rate limit per shard; 0 selects the adaptive throttle.")
-  long maxRowsPerSecond;
-
-  @Option(
-      names = "--max-write-p99",
-      paramLabel = "D",
-      converter = DurationConverter.class,
-      description = "The limit of write p99 on the shards; twice its value before by default.")
-  @Nullable Duration maxWriteP99;
-
-  @Option(
-      names = "--recovery",
-      paramLabel = "resume|abort",
-      defaultValue = "resume",
-      description = "What a new coordinator does with the undecided change.")
-  RecoveryPolicy recovery = RecoveryPolicy.RESUME;
-
-  @Option(
-      names = "--shard-timeout",
-      paramLabel = "D",
-      defaultValue = "45s",
-      converter = DurationConverter.class,
-      description = "Aborts if a shard has no primary for this long.")
-  Duration shardTimeout = Duration.ofMillis(ChangeOptions.DEFAULT.shardTimeoutMillis());
-
-  @Option(
-      names = "--postpone",
-      description = "Copies and stays caught up until `lockstep cutover`.")
-  boolean postpone;
-
   @Option(names = "--dry-run", description = "Validates and estimates the change; runs nothing.")
   boolean dryRun;
-
-  @Option(names = "--detach", description = "Returns once the change is submitted.")
-  boolean detach;
-
-  private boolean idPrinted;
-
-  @Override
-  String getChangeId() {
-    return changeId;
-  }
 
   @Override
   int runCommand(ChangeClient client) throws IOException, InterruptedException {
@@ -162,33 +98,10 @@ public final class AlterCommand extends ChangeClientCommand {
           ? 0
           : ExitCodes.REFUSED;
     }
-    Change change;
-    try {
-      change = client.submitChange(request, this::printId);
-    } catch (MetadataUnavailableException failure) {
-      printId();
-      throw failure;
-    }
-    if (!detach) {
-      return reportOutcome(waitOptions.awaitOutcome(client, changeId));
-    }
-    boolean onlyPrintsId = change.state() == ChangeState.RUNNING && !output.isEnabled();
-    return onlyPrintsId ? 0 : reportOutcome(ChangeStatus.of(change, null));
-  }
-
-  /** With {@code --json}, standard output is reserved for one JSON document. */
-  private void printId() {
-    if (!idPrinted) {
-      (output.isEnabled() ? System.err : System.out).println(changeId);
-      idPrinted = true;
-    }
+    return runSubmission(client, beforeSubmit -> client.submitChange(request, beforeSubmit));
   }
 
   private ChangeRequest createRequest() throws IOException {
-    if (maxRowsPerSecond < 0) {
-      throw new IllegalArgumentException(
-          "--max-rows-per-second must not be negative, but is " + maxRowsPerSecond);
-    }
     List<String> statements =
         StatementSplitter.splitStatements(
             script.file == null ? script.sql : readScript(script.file));
@@ -197,20 +110,7 @@ public final class AlterCommand extends ChangeClientCommand {
         && Analyzer.analyzeStatement(statements.getLast()) instanceof Statement.Commit) {
       statements = statements.subList(1, statements.size() - 1);
     }
-    ChangeControls controls =
-        new ChangeControls(
-            false,
-            maxRowsPerSecond,
-            postpone,
-            maxWriteP99 == null
-                ? null
-                : new LatencyBudget(TimeUnit.MICROSECONDS.convert(maxWriteP99), true, 0));
-    return new ChangeRequest(
-        changeId,
-        statements,
-        Map.of(),
-        new ChangeOptions(strategy, recovery, shardTimeout.toMillis(), controls),
-        relocation);
+    return new ChangeRequest(changeId, statements, Map.of(), createOptions(strategy), relocation);
   }
 
   /** Reads UTF-8, or UTF-16 with a byte order mark, and converts CRLF to LF. */

@@ -4,6 +4,7 @@ import static dev.lockstep.cli.change.StatusText.printField;
 
 import dev.lockstep.client.ChangePreview;
 import dev.lockstep.client.ChangePreview.NodeDisk;
+import dev.lockstep.client.MoveSummary;
 import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.TableSchema;
@@ -17,7 +18,7 @@ record DryRunReport(
     Strategy strategy,
     String strategyReason,
     TableSchema resultingSchema,
-    List<PlannedMove> moves,
+    List<MoveSummary> moves,
     long rows,
     long bytes,
     long estimatedSeconds,
@@ -28,8 +29,6 @@ record DryRunReport(
 
   private static final long ASSUMED_BYTES_PER_SECOND = 50L << 20;
   private static final long FIXED_COST_SECONDS = 3;
-
-  record PlannedMove(String partition, int sourceShardId, int targetShardId) {}
 
   static DryRunReport of(ChangePreview preview, long maxRowsPerSecond) {
     List<ShardEstimate> estimates = preview.estimates();
@@ -51,12 +50,7 @@ record DryRunReport(
         preview.plan().strategy(),
         preview.plan().strategyReason(),
         preview.plan().resultingSchema(),
-        preview.plan().moves().stream()
-            .map(
-                move ->
-                    new PlannedMove(
-                        move.partition().name(), move.getSourceShardId(), move.targetShardId()))
-            .toList(),
+        MoveSummary.listMoves(preview.plan()),
         estimates.stream().mapToLong(ShardEstimate::rowCount).sum(),
         estimates.stream().mapToLong(ShardEstimate::tableBytes).sum(),
         FIXED_COST_SECONDS + slowestShardSeconds,
@@ -82,12 +76,7 @@ record DryRunReport(
     resultingSchema.columns().forEach(column -> printField("column", formatColumn(column)));
     resultingSchema.indexes().forEach(index -> printField("index", index.definition()));
     printField("size", String.format(Locale.ROOT, "about %,d rows, %s", rows, formatBytes(bytes)));
-    for (PlannedMove move : moves) {
-      printField(
-          "move",
-          "%s: shard %d to shard %d"
-              .formatted(move.partition(), move.sourceShardId(), move.targetShardId()));
-    }
+    moves.forEach(move -> printField("move", move.formatText()));
     for (NodeDisk node : nodes) {
       printField(
           "disk",

@@ -29,6 +29,7 @@ final class StatusText {
     printField("reason", status.reason());
     status.blocked().forEach(blocked -> printField("blocked", blocked.formatText()));
     status.statements().forEach(sql -> printField("statement", sql));
+    status.moves().forEach(move -> printField("move", move.formatText()));
     printField("strategy", status.strategy() == null ? null : formatStrategy(status.strategy()));
     if (status.state() == ChangeState.RUNNING) {
       printField("progress", formatProgress(status));

@@ -67,19 +67,19 @@ public final class Router {
    */
   public QueryPlan planQuery(ParsedQuery syntax) {
     ResolvedQuery query = names.resolveQuery(syntax);
-    if (query.syntax().relations().stream().anyMatch(Router::isChangesView)) {
+    if (query.syntax().relations().stream().anyMatch(Router::isStatusView)) {
       return new QueryPlan(
           query,
           query.getTables(),
           (parameters, context) -> {
-            Route route = expandChanges(query, context).resolveRoute(parameters, context);
+            Route route = expandStatusViews(query, context).resolveRoute(parameters, context);
             return route instanceof Route.SingleShard(ShardStatement statement)
                 ? new Route.SingleShard(selectStatusShard(query, statement, context))
                 : route;
           },
           context ->
               selectStatusShard(
-                  query, expandChanges(query, context).getDescribeStatement(context), context));
+                  query, expandStatusViews(query, context).getDescribeStatement(context), context));
     } else if (CatalogRewriter.isCatalogQuery(query)) {
       String describeSql =
           CatalogRewriter.renderForDescribe(TokenRange.tokenize(query.renderWithParents()));
@@ -147,26 +147,29 @@ public final class Router {
             .resolveRoute(result.parameters(), context);
   }
 
-  /** A query on {@code lockstep.changes} alone must not depend on the availability of shard 0. */
+  /** A query on status views alone must not depend on the availability of shard 0. */
   private static ShardStatement selectStatusShard(
       ResolvedQuery query, ShardStatement statement, RoutingContext context) {
-    return query.syntax().relations().stream().allMatch(Router::isChangesView)
+    return query.syntax().relations().stream().allMatch(Router::isStatusView)
         ? new ShardStatement(context.getAnyShardId(), statement.sql(), statement.parameters())
         : statement;
   }
 
-  private static boolean isChangesView(RelationReference reference) {
+  private static boolean isStatusView(RelationReference reference) {
     return Namespaces.STATE.equals(reference.name().schema())
-        && reference.name().name().equals("changes")
+        && List.of("changes", "partitions").contains(reference.name().name())
         && !reference.writeTarget();
   }
 
-  private QueryPlan expandChanges(ResolvedQuery query, RoutingContext context) {
-    String source = "(" + context.getChangesQuery() + ")";
+  private QueryPlan expandStatusViews(ResolvedQuery query, RoutingContext context) {
+
     SqlEditor editor = new SqlEditor(query.syntax().tokens());
     query.syntax().relations().stream()
-        .filter(Router::isChangesView)
-        .forEach(reference -> reference.replaceSource(editor, source));
+        .filter(Router::isStatusView)
+        .forEach(
+            reference ->
+                reference.replaceSource(
+                    editor, "(" + context.getStatusQuery(reference.name().name()) + ")"));
     return planQuery(ParsedQuery.parseQuery(editor.renderTokens()));
   }
 

@@ -19,8 +19,10 @@ public interface RoutingContext extends CatalogContext {
     return isSingleStatement() ? getTransactionTime() : Instant.now();
   }
 
-  /** Returns a SELECT without parameters that yields the rows of {@code lockstep.changes}. */
-  String getChangesQuery();
+  /**
+   * Returns a SELECT without parameters that yields the rows of the view {@code lockstep.viewName}.
+   */
+  String getStatusQuery(String viewName);
 
   /**
    * Like {@link #confirmCatalog}, but for an adopted {@code table} the catalog first receives the

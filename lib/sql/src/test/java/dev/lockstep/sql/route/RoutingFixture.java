@@ -63,7 +63,7 @@ final class RoutingFixture implements RoutingContext {
   }
 
   @Override
-  public String getChangesQuery() {
+  public String getStatusQuery(String viewName) {
     return "SELECT 'c' AS id";
   }
 

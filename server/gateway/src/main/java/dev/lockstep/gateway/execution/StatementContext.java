@@ -4,6 +4,7 @@ import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.query.QueryContext;
 import dev.lockstep.gateway.query.Rejections;
 import dev.lockstep.gateway.schema.ChangesView;
+import dev.lockstep.gateway.schema.PartitionsView;
 import dev.lockstep.gateway.session.DirectPartitions;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
@@ -73,8 +74,10 @@ record StatementContext(Session session, Versions versions) implements QueryCont
   }
 
   @Override
-  public String getChangesQuery() {
-    return ChangesView.buildQuery(session.getServices());
+  public String getStatusQuery(String viewName) {
+    return viewName.equals("partitions")
+        ? PartitionsView.buildQuery(session.getServices())
+        : ChangesView.buildQuery(session.getServices());
   }
 
   @Override

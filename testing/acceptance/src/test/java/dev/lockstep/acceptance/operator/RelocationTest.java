@@ -48,22 +48,11 @@ class RelocationTest {
     createTable(table);
     createTable("local_" + table);
     List<Partition> before = readPartitions(table);
-    List<ModelWriter> writers =
-        LongStream.rangeClosed(1, 4)
-            .mapToObj(index -> new ModelWriter(fixture.cluster(), table, index * 10_000_000))
-            .toList();
-    writers.forEach(ModelWriter::waitForWrites);
+    List<ModelWriter> writers = startWriters(table);
 
     fixture.runCli(0, "alter", "--relocate=always", "-c", ddl.replace("@", table));
 
-    writers.forEach(ModelWriter::waitForWrites);
-    List<String> expectedRows = new ArrayList<>();
-    for (ModelWriter writer : writers) {
-      expectedRows.addAll(writer.stopWriting());
-    }
-    assertThat(
-            queryGateway("SELECT id || '=' || amount FROM " + table + " WHERE id > 0 ORDER BY id"))
-        .isEqualTo(expectedRows);
+    assertWritesStored(table, writers);
     assertThat(readPartitions(table))
         .hasSameSizeAs(before)
         .extracting(Partition::shardId)
@@ -119,6 +108,27 @@ class RelocationTest {
 
     assertThat(queryGateway("SELECT id FROM dropped ORDER BY id")).isEqualTo(expectedIds);
     waitUntilVerified("dropped");
+  }
+
+  @Test
+  void moveSwitchesOnePartitionAndBack() throws Exception {
+    createTable("moved");
+    String placement =
+        "SELECT partition_name || '=' || shard_id FROM lockstep.partitions WHERE table_name ="
+            + " 'moved' AND bytes > 0 ORDER BY 1";
+    List<String> expectedPlacement = new ArrayList<>(queryGateway(placement));
+    List<ModelWriter> writers = startWriters("moved");
+    for (int shardId : List.of(2, 0)) {
+      fixture.runCli(0, "move", "moved_0", "--to=" + shardId);
+      expectedPlacement.set(0, "moved_0=" + shardId);
+      assertThat(queryGateway(placement))
+          .hasSize(ModelWriter.DAY_COUNT)
+          .isEqualTo(expectedPlacement);
+    }
+    assertWritesStored("moved", writers);
+    assertThat(fixture.runCli(2, "move", "moved_0", "--to=0").stderr())
+        .contains("other than the owner 0");
+    waitUntilVerified("moved");
   }
 
   @Test
@@ -185,6 +195,26 @@ class RelocationTest {
               .collect(
                   joining(", ", "INSERT INTO " + table + " (day, id, amount, note) VALUES ", "")));
     }
+  }
+
+  private static List<ModelWriter> startWriters(String table) {
+    List<ModelWriter> writers =
+        LongStream.rangeClosed(1, 4)
+            .mapToObj(index -> new ModelWriter(fixture.cluster(), table, index * 10_000_000))
+            .toList();
+    writers.forEach(ModelWriter::waitForWrites);
+    return writers;
+  }
+
+  private static void assertWritesStored(String table, List<ModelWriter> writers) throws Exception {
+    writers.forEach(ModelWriter::waitForWrites);
+    List<String> expectedRows = new ArrayList<>();
+    for (ModelWriter writer : writers) {
+      expectedRows.addAll(writer.stopWriting());
+    }
+    assertThat(
+            queryGateway("SELECT id || '=' || amount FROM " + table + " WHERE id > 0 ORDER BY id"))
+        .isEqualTo(expectedRows);
   }
 
   private static void submitPostponed(String changeId, String ddl) throws Exception {

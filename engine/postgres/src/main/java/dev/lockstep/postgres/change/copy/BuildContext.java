@@ -31,6 +31,6 @@ record BuildContext(
   }
 
   CaptureTriggers getTriggers(Connection connection) throws SQLException {
-    return new CaptureTriggers(getLineage(connection));
+    return new CaptureTriggers(getLineage(connection).mapping().loggedColumns());
   }
 }

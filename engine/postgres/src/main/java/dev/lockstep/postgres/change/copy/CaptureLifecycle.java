@@ -45,7 +45,7 @@ record CaptureLifecycle(TableLayout layout, Checkpoints checkpoints) {
   void captureNewPartition(Connection connection, PartitionTables partition) throws SQLException {
     Stage stage = checkpoints.lockStage(connection, Set.of(Stage.BUILDING, Stage.PREPARED));
     ColumnLineage lineage = readLineage(connection);
-    new CaptureTriggers(lineage).createLog(connection, partition);
+    new CaptureTriggers(lineage.mapping().loggedColumns()).createLog(connection, partition);
     if (stage == Stage.PREPARED) {
       new MirrorFunctions(layout, lineage).startMirroring(connection, List.of(partition));
     }

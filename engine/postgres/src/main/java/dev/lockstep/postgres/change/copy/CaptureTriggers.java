@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * it from logging keys to {@linkplain MirrorFunctions mirroring rows}, or to doing nothing.
  */
 @SuppressWarnings("InlineFormatString") // The SQL templates are too long to inline.
-record CaptureTriggers(ColumnLineage lineage) {
+record CaptureTriggers(List<String> loggedColumns) {
   /**
    * The log column that holds an entry's effect on the partition's row count: 1, 0 or -1. It is
    * null instead of 0 for an update that changed no out-of-line value.
@@ -94,7 +94,7 @@ record CaptureTriggers(ColumnLineage lineage) {
         """
             .formatted(
                 partition.getLogTable(),
-                Sql.joinIdentifiers(lineage.mapping().loggedColumns()),
+                Sql.joinIdentifiers(loggedColumns),
                 DELTA,
                 LOCATION,
                 partition.getLiveTable()));
@@ -217,7 +217,7 @@ record CaptureTriggers(ColumnLineage lineage) {
   }
 
   private String listFields(String row) {
-    return lineage.mapping().loggedColumns().stream()
+    return loggedColumns.stream()
         .map(column -> row + "." + quoteIdentifier(column))
         .collect(joining(", "));
   }

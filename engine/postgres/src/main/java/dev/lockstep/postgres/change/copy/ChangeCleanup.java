@@ -88,7 +88,7 @@ final class ChangeCleanup {
   /**
    * DROP TRIGGER queues behind readers and blocks every client meanwhile, so it skips busy tables.
    */
-  private void dropTriggers() throws SQLException, InterruptedException {
+  void dropTriggers() throws SQLException, InterruptedException {
     List<TriggerRemoval> removals =
         connections.callWithConnection(
             connection ->

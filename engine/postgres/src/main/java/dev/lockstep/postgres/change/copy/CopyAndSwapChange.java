@@ -429,10 +429,6 @@ public final class CopyAndSwapChange implements ChangeExecution {
     }
   }
 
-  BuildContext getContext() throws SQLException, InterruptedException {
-    return getScheduler().getContext();
-  }
-
   private BuildScheduler getScheduler() throws SQLException, InterruptedException {
     synchronized (buildStarted) {
       BuildScheduler current = scheduler;

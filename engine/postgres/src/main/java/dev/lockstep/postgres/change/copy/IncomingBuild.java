@@ -135,6 +135,7 @@ final class IncomingBuild {
   private void copyAndVerify(RemoteReplay replay) throws SQLException, InterruptedException {
     String incarnation = replay.getCapture().getIncarnation();
     if (replay.getCheckpoint().phase() == PartitionPhase.PENDING) {
+      context.throttle().checkFreeDisk(totalBlockCount * RemoteCopier.BLOCK_BYTES);
       replay.commitCheckpoint(
           Durability.ASYNCHRONOUS, _ -> new Checkpoint(PartitionPhase.COPYING, 0, incarnation));
     }

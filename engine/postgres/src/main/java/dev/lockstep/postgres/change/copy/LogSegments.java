@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.change.copy;
 
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.VerbatimSql;
@@ -17,7 +18,8 @@ import java.util.Set;
 final class LogSegments {
   static final long ENTRIES_PER_SEGMENT = 20_000;
 
-  private final BuildContext context;
+  private final ChangeConnections connections;
+  private final CaptureTriggers triggers;
   private final PartitionTables partition;
   private final Jdbc.TransactionBody<Boolean> loggingCheck;
   private long entriesSinceRotation;
@@ -26,7 +28,8 @@ final class LogSegments {
 
   LogSegments(BuildContext context, PartitionTables partition) {
     this(
-        context,
+        context.connections(),
+        new CaptureTriggers(context.mapping().loggedColumns()),
         partition,
         connection -> {
           // The function must not return to logging after Prepare has made it mirror.
@@ -37,9 +40,13 @@ final class LogSegments {
 
   /** {@code loggingCheck} returns whether the partition logs until its transaction ends. */
   LogSegments(
-      BuildContext context, PartitionTables partition, Jdbc.TransactionBody<Boolean> loggingCheck) {
+      ChangeConnections connections,
+      CaptureTriggers triggers,
+      PartitionTables partition,
+      Jdbc.TransactionBody<Boolean> loggingCheck) {
     this.loggingCheck = loggingCheck;
-    this.context = context;
+    this.connections = connections;
+    this.triggers = triggers;
     this.partition = partition;
   }
 
@@ -48,16 +55,14 @@ final class LogSegments {
     entriesSinceRotation += replayedEntryCount;
     try {
       if (!truncationPending && entriesSinceRotation >= ENTRIES_PER_SEGMENT) {
-        context.connections().runInTransaction(Durability.ASYNCHRONOUS, this::activateIdleSegment);
+        connections.runInTransaction(Durability.ASYNCHRONOUS, this::activateIdleSegment);
         alternateSegmentActive = !alternateSegmentActive;
         truncationPending = true;
         entriesSinceRotation = 0;
       }
       if (truncationPending) {
         truncationPending =
-            !context
-                .connections()
-                .callInTransaction(Durability.ASYNCHRONOUS, this::truncateIfEmpty);
+            !connections.callInTransaction(Durability.ASYNCHRONOUS, this::truncateIfEmpty);
       }
     } catch (SQLException failure) {
       if (!SqlFailures.isLockFailure(failure)) {
@@ -77,7 +82,7 @@ final class LogSegments {
           connection,
           "CREATE TABLE IF NOT EXISTS %s () INHERITS (%s) WITH (autovacuum_enabled = false)"
               .formatted(partition.getAlternateLogTable(), partition.getLogTable()));
-      context.getTriggers(connection).startLogging(connection, partition, getIdleSegment());
+      triggers.startLogging(connection, partition, getIdleSegment());
     }
   }
 

@@ -167,7 +167,7 @@ record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
             defersConstraints(connection, partition)
                 ? DEFER_CONSTRAINTS.formatted(quoteLiteral(shadow))
                 : "",
-            new CaptureTriggers(lineage).buildSameKeyCondition(),
+            new CaptureTriggers(lineage.mapping().loggedColumns()).buildSameKeyCondition(),
             lineage.buildUpdate(
                 shadow,
                 locator + ", (" + mapping.row().applyTo("SELECT NEW.*") + ") converted",

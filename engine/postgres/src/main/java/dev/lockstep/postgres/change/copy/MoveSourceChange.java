@@ -8,6 +8,7 @@ import dev.lockstep.core.model.Intent;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.BuildProgress;
+import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ChangeExecution;
 import dev.lockstep.postgres.change.LockPolicy;
@@ -23,18 +24,19 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * A copy that omits the partitions which move to other shards. It captures their writes for the
- * targets, and its swap retires them.
+ * Captures the writes to the partitions that move to other shards, for their targets. The local
+ * change omits them, and its swap retires them.
  */
 public final class MoveSourceChange implements ChangeExecution {
   private static final Duration LOG_POLL_INTERVAL = Duration.ofMillis(200);
   private static final long MAX_LOG_BYTES = 1 << 20;
 
-  private final CopyAndSwapChange local;
+  private final ChangeExecution local;
+  private final ChangeConnections connections;
+  private final WriterLocks locks;
   private final Intent intent;
   private final TableLayout layout;
   private final OutgoingPartitions outgoing;
@@ -42,7 +44,10 @@ public final class MoveSourceChange implements ChangeExecution {
   private final AtomicBoolean started = new AtomicBoolean();
   private final Thread captureThread;
 
-  public MoveSourceChange(CopyAndSwapChange local, Intent intent, TableLayout layout) {
+  public MoveSourceChange(
+      ChangeExecution local, Intent intent, TableLayout layout, ChangeConnections connections) {
+    this.connections = connections;
+    this.locks = new WriterLocks(connections);
     this.local = local;
     this.intent = intent;
     this.layout = layout;
@@ -57,30 +62,24 @@ public final class MoveSourceChange implements ChangeExecution {
   /** Closes {@code gate}, and commits {@code hook} once every write transaction has ended. */
   public void stopWriters(TransactionHook hook, SwapGate gate)
       throws SQLException, InterruptedException {
-    local
-        .getContext()
-        .locks()
-        .runTransaction(
-            new WriterLocks.LockedTransaction(
-                layout.getLiveTable(),
-                "SHARE",
-                Durability.ASYNCHRONOUS,
-                hook,
-                this::checkCapture,
-                _ -> {}),
-            LockPolicy.terminateAfter(Duration.ZERO),
-            gate);
+    locks.runTransaction(
+        new WriterLocks.LockedTransaction(
+            layout.getLiveTable(),
+            local instanceof PlacementChange placement ? placement.getLockMode() : "SHARE",
+            Durability.ASYNCHRONOUS,
+            hook,
+            this::checkCapture,
+            _ -> {}),
+        LockPolicy.terminateAfter(Duration.ZERO),
+        gate);
   }
 
   /** Identifies this run of the server, from which the targets must drain. */
   public String readServerRun() throws SQLException, InterruptedException {
-    return local
-        .getContext()
-        .connections()
-        .callWithConnection(
-            connection ->
-                Jdbc.queryOne(
-                    connection, "SELECT " + SourcePartition.SERVER_RUN, row -> row.getString(1)));
+    return connections.callWithConnection(
+        connection ->
+            Jdbc.queryOne(
+                connection, "SELECT " + SourcePartition.SERVER_RUN, row -> row.getString(1)));
   }
 
   private void checkCapture(Connection connection) throws SQLException {
@@ -116,30 +115,30 @@ public final class MoveSourceChange implements ChangeExecution {
 
   /** Starts each capture, and then keeps the logs small. */
   private void capturePartitions() throws SQLException, InterruptedException {
-    BuildContext context = local.getContext();
+    CaptureTriggers triggers =
+        new CaptureTriggers(
+            connections.callWithConnection(
+                connection -> IncrementalBuild.readKeyColumns(connection, layout.getLiveTable())));
     Map<String, LogSegments> logs = new HashMap<>();
     try {
-      for (PartitionTables partition :
-          context.connections().callWithConnection(outgoing::readTables)) {
-        startCapture(context, partition);
-        LogSegments segments = new LogSegments(context, partition, _ -> true);
+      for (PartitionTables partition : connections.callWithConnection(outgoing::readTables)) {
+        startCapture(triggers, partition);
+        LogSegments segments = new LogSegments(connections, triggers, partition, _ -> true);
         logs.put(partition.getLogTable(), segments);
         logs.put(partition.getAlternateLogTable(), segments);
       }
       while (true) {
         Thread.sleep(LOG_POLL_INTERVAL);
         for (String log :
-            context
-                .connections()
-                .callWithConnection(
-                    connection ->
-                        Jdbc.queryList(
-                            connection,
-                            "SELECT name FROM unnest(?::text[]) name WHERE"
-                                + " pg_relation_size(to_regclass(name)) > ?",
-                            row -> row.getString(1),
-                            logs.keySet().toArray(String[]::new),
-                            MAX_LOG_BYTES))) {
+            connections.callWithConnection(
+                connection ->
+                    Jdbc.queryList(
+                        connection,
+                        "SELECT name FROM unnest(?::text[]) name WHERE"
+                            + " pg_relation_size(to_regclass(name)) > ?",
+                        row -> row.getString(1),
+                        logs.keySet().toArray(String[]::new),
+                        MAX_LOG_BYTES))) {
           requireNonNull(logs.get(log)).reclaimSpace(LogSegments.ENTRIES_PER_SEGMENT);
         }
       }
@@ -152,31 +151,24 @@ public final class MoveSourceChange implements ChangeExecution {
   }
 
   /** No insert is logged until the target raises the watermark. */
-  private static void startCapture(BuildContext context, PartitionTables partition)
+  private void startCapture(CaptureTriggers triggers, PartitionTables partition)
       throws SQLException, InterruptedException {
     Watermark watermark = new Watermark(partition);
-    if (!context.connections().callWithConnection(watermark::hasSequence)) {
-      context
-          .locks()
-          .runTransaction(
-              new WriterLocks.LockedTransaction(
-                  partition.getLiveTable(),
-                  "SHARE ROW EXCLUSIVE",
-                  Durability.ASYNCHRONOUS,
-                  connection ->
-                      context
-                          .checkpoints()
-                          .lockStage(
-                              connection,
-                              Set.of(Checkpoints.Stage.BUILDING, Checkpoints.Stage.PREPARED)),
-                  connection -> {
-                    context.getTriggers(connection).createLog(connection, partition);
-                    watermark.setBlock(connection, 0);
-                  },
-                  connection ->
-                      VerbatimSql.executeAll(
-                          connection, CaptureTriggers.buildTriggerStatements(partition))),
-              LockPolicy.WAIT);
+    if (!connections.callWithConnection(watermark::hasSequence)) {
+      locks.runTransaction(
+          new WriterLocks.LockedTransaction(
+              partition.getLiveTable(),
+              "SHARE ROW EXCLUSIVE",
+              Durability.ASYNCHRONOUS,
+              _ -> {},
+              connection -> {
+                triggers.createLog(connection, partition);
+                watermark.setBlock(connection, 0);
+              },
+              connection ->
+                  VerbatimSql.executeAll(
+                      connection, CaptureTriggers.buildTriggerStatements(partition))),
+          LockPolicy.WAIT);
     }
   }
 

@@ -112,7 +112,9 @@ public record MoveTemplate(
         ShadowDdl.applyStatements(
             connection,
             layout,
-            DdlStatement.parseStatements(plan.statements(), layout),
+            plan.statements().isEmpty()
+                ? List.of()
+                : DdlStatement.parseStatements(plan.statements(), layout),
             PlanConstants.readFromPlan(plan),
             ReservedNames.readFrom(plan.constants()));
     RowMapping mapping = result.mapping();

@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 record RemoteCopier(IncomingContext context, RemoteReplay replay, AtomicLong copiedBlockCount) {
   private static final long CHUNK_BLOCK_COUNT = 256;
   private static final long RATE_LIMITED_BLOCK_COUNT = 4;
-  private static final long BLOCK_BYTES = 8_192;
+  static final long BLOCK_BYTES = 8_192;
   private static final int BATCH_BYTES = 256 << 10;
 
   /** The replay copies a remainder of this size, with the indexes in place. */

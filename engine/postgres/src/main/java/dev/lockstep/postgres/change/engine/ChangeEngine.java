@@ -18,6 +18,7 @@ import dev.lockstep.postgres.change.copy.MoveSourceChange;
 import dev.lockstep.postgres.change.copy.MoveTargetChange;
 import dev.lockstep.postgres.change.copy.MoveTemplate;
 import dev.lockstep.postgres.change.copy.OwnedHosting;
+import dev.lockstep.postgres.change.copy.PlacementChange;
 import dev.lockstep.postgres.change.copy.TableHosting;
 import dev.lockstep.postgres.change.inplace.InPlaceChange;
 import dev.lockstep.postgres.change.inplace.ReplaceableChange;
@@ -77,6 +78,12 @@ public final class ChangeEngine {
     TableLayout layout = getLayout(intent, adoptedNamespace);
     SessionSettings settings = new SessionSettings(intent.plan().settings());
     ChangeConnections connections = new ChangeConnections(environment, layout, settings);
+    if (intent.plan().statements().isEmpty()) {
+      PlacementChange placement = new PlacementChange(intent, layout, connections);
+      return intent.plan().isSource(intent.shardId())
+          ? new MoveSourceChange(placement, intent, layout, connections)
+          : placement;
+    }
     TableHosting hosting =
         adoptedNamespace == null
             ? new OwnedHosting(layout)
@@ -84,7 +91,7 @@ public final class ChangeEngine {
     CopyAndSwapChange copy =
         new CopyAndSwapChange(environment, intent, layout, connections, hosting);
     if (intent.plan().isSource(intent.shardId())) {
-      return new MoveSourceChange(copy, intent, layout);
+      return new MoveSourceChange(copy, intent, layout, connections);
     }
     if (intent.plan().strategy() == Strategy.COPY) {
       return copy;

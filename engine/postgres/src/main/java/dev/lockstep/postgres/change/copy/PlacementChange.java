@@ -1,0 +1,141 @@
+package dev.lockstep.postgres.change.copy;
+
+import static dev.lockstep.core.Sql.quoteIdentifier;
+
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.PartitionPhase;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.TransactionHook;
+import dev.lockstep.postgres.change.BuildProgress;
+import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.ChangeExecution;
+import dev.lockstep.postgres.change.LockPolicy;
+import dev.lockstep.postgres.change.SwapGate;
+import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.WriterLocks;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.stream.Collectors;
+
+/**
+ * The local part of a change that only moves partitions. Its swap detaches those that leave the
+ * shard.
+ */
+public record PlacementChange(Intent intent, TableLayout layout, ChangeConnections connections)
+    implements ChangeExecution {
+  /** DETACH waits for every query. The handoff ends them, so that none can delay the swap. */
+  String getLockMode() {
+    return intent.plan().isSource(intent.shardId()) ? "ACCESS EXCLUSIVE" : "SHARE UPDATE EXCLUSIVE";
+  }
+
+  @Override
+  public void begin(TransactionHook hook) throws SQLException, InterruptedException {
+    runUnlocked(
+        hook,
+        connection ->
+            Jdbc.execute(
+                connection,
+                "CREATE SCHEMA %s; CREATE SCHEMA %s"
+                    .formatted(
+                        quoteIdentifier(layout.workNamespace()),
+                        quoteIdentifier(layout.retiredNamespace()))));
+  }
+
+  @Override
+  public void startBuild() {}
+
+  @Override
+  public BuildProgress getProgress() {
+    var ready = new BuildProgress.PartitionState(PartitionPhase.READY, 0, 0);
+    return new BuildProgress(
+        true,
+        null,
+        null,
+        intent.partitions().stream().collect(Collectors.toMap(Partition::name, _ -> ready)));
+  }
+
+  @Override
+  public void setControls(ChangeControls controls) {}
+
+  @Override
+  public void prepare(TransactionHook hook) throws SQLException, InterruptedException {
+    runUnlocked(hook, _ -> {});
+  }
+
+  @Override
+  public void withdrawVote(TransactionHook hook) throws SQLException, InterruptedException {
+    runUnlocked(hook, _ -> {});
+  }
+
+  @Override
+  public void swap(TransactionHook hook, SwapGate gate) throws SQLException, InterruptedException {
+    new WriterLocks(connections)
+        .runTransaction(
+            new WriterLocks.LockedTransaction(
+                layout.getLiveTable(),
+                getLockMode(),
+                ChangeConnections.Durability.LOCAL,
+                hook,
+                _ -> {},
+                this::detachPartitions),
+            LockPolicy.TERMINATE_QUERIES,
+            gate);
+  }
+
+  private void detachPartitions(Connection connection) throws SQLException {
+    for (String name : new OutgoingPartitions(intent, layout).readNames(connection)) {
+      Jdbc.execute(
+          connection,
+          "ALTER TABLE %1$s DETACH PARTITION %2$s; ALTER TABLE %2$s SET SCHEMA %3$s"
+              .formatted(
+                  layout.getLiveTable(),
+                  layout.qualifyLive(name),
+                  quoteIdentifier(layout.retiredNamespace())));
+    }
+  }
+
+  @Override
+  public void abort(TransactionHook hook) throws SQLException, InterruptedException {
+    runUnlocked(hook, connection -> CaptureTriggers.disableFunctions(connection, layout));
+  }
+
+  @Override
+  public void addPartition(String partitionName, TransactionHook hook)
+      throws SQLException, InterruptedException {
+    runUnlocked(hook, _ -> {});
+  }
+
+  @Override
+  public void dropPartition(String partitionName, TransactionHook hook)
+      throws SQLException, InterruptedException {
+    runUnlocked(hook, _ -> {});
+  }
+
+  @Override
+  public void cleanUp() throws SQLException, InterruptedException {
+    if (connections.callWithConnection(
+        connection ->
+            Jdbc.queryOne(
+                connection,
+                "SELECT to_regnamespace(?) IS NOT NULL",
+                row -> row.getBoolean(1),
+                layout.workNamespace()))) {
+      ChangeCleanup cleanup = new ChangeCleanup(layout, connections, new Checkpoints(layout));
+      cleanup.dropNamespace(layout.retiredNamespace(), _ -> {});
+      cleanup.dropTriggers();
+      cleanup.dropNamespace(layout.workNamespace(), _ -> {});
+    }
+  }
+
+  @Override
+  public void close() {
+    connections.close();
+  }
+
+  private void runUnlocked(TransactionHook hook, ChangeConnections.Action action)
+      throws SQLException, InterruptedException {
+    new WriterLocks(connections).runUnlocked(hook, action);
+  }
+}
