@@ -15,9 +15,12 @@ import dev.lockstep.client.ChangeRequest;
 import dev.lockstep.client.ChangeStatus;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.TableVerifier;
+import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.Move;
+import dev.lockstep.core.model.Relocation;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TimelineEvent;
 import java.io.IOException;
@@ -50,6 +53,7 @@ public record ChangeBenchmark(
     Duration cooldown,
     StandardChange change,
     ChangeOptions options,
+    Relocation relocation,
     Disturbances disturbances) {
 
   /**
@@ -107,6 +111,7 @@ public record ChangeBenchmark(
    * @param overall the periods {@code before}, {@code during} and {@code after} together
    * @param sendDelay the part of the latency {@code overall} that passed in the clients
    * @param slowestShardId the last shard that was seen not to be ready
+   * @param moves the partitions that were built on other shards, newest first
    * @param brokenLimits why the run is not valid; empty if it is
    * @param errors operations that failed
    * @param violations wrong answers, lost writes and inconsistent shards
@@ -123,6 +128,7 @@ public record ChangeBenchmark(
       Breakdown breakdown,
       Cost cost,
       @Nullable Integer slowestShardId,
+      List<Move> moves,
       List<String> brokenLimits,
       TableVerifier.Verification verification,
       List<String> errors,
@@ -161,7 +167,8 @@ public record ChangeBenchmark(
       ResourceUsage initial = ResourceUsage.readUsage(cluster, initialTable);
       List<String> statements = change.buildStatements(table.name());
       statements.forEach(log);
-      var request = new ChangeRequest(ChangeRequest.generateId(), statements, Map.of(), options);
+      var request =
+          new ChangeRequest(ChangeRequest.generateId(), statements, Map.of(), options, relocation);
       long startNanos = LatencyLog.getNextSecondNanos();
       Thread.sleep(Duration.ofNanos(startNanos - System.nanoTime()));
       client.submitChange(request, () -> log.accept("submitting change " + request.changeId()));
@@ -261,6 +268,7 @@ public record ChangeBenchmark(
                   walBytes / rowCount,
                   diskBytes / rowCount),
               slowestShardId.get(),
+              readMoves(cluster, request.changeId()),
               brokenLimits,
               verification,
               record.describeErrors(),
@@ -268,6 +276,13 @@ public record ChangeBenchmark(
           timeline.listPeriods(-warmup.toSeconds(), stopSecond, 1),
           new LatencyChart(latencies, startNanos - warmup.toNanos(), stopNanos, markers));
     }
+  }
+
+  private static List<Move> readMoves(ClusterConnection cluster, String changeId) {
+    return cluster.metadata().query(new Query.GetChange(changeId)).findFirst().stream()
+        .flatMap(change -> change.plan().moves().stream())
+        .sorted(Comparator.comparingLong((Move move) -> move.partition().lowerBound()).reversed())
+        .toList();
   }
 
   private static Optional<Integer> findSlowestShard(ChangeStatus status) {

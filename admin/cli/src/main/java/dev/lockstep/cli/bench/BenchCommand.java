@@ -11,6 +11,7 @@ import dev.lockstep.cli.option.JsonOption;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.Relocation;
 import dev.lockstep.core.model.Strategy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,6 +86,9 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--strategy", converter = StrategyConverter.class, description = "As for alter.")
   Strategy strategy = Strategy.AUTO;
 
+  @Option(names = "--relocate", paramLabel = "auto|always|never", description = "As for alter.")
+  Relocation relocation = Relocation.AUTO;
+
   @Option(names = "--max-rows-per-second", paramLabel = "N", description = "As for alter.")
   long maxRowsPerSecond;
 
@@ -136,6 +140,7 @@ public final class BenchCommand implements Callable<Integer> {
                 Duration.ofSeconds(cooldownSeconds),
                 change,
                 ChangeOptions.ofStrategy(strategy, maxRowsPerSecond),
+                relocation,
                 new ChangeBenchmark.Disturbances(
                     isControl ? 0 : coordinatorKillCount,
                     !isControl && killDuringVote,

@@ -5,6 +5,7 @@ import dev.lockstep.cli.change.ProgressDisplay;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.cluster.TemporaryCluster;
+import dev.lockstep.core.model.Move;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -56,6 +57,7 @@ final class BenchmarkConsole {
 
   static void printReport(ChangeBenchmark.Report report) {
     printProblems(report.errors(), report.violations());
+    printMoves(report.moves());
     LatencyText.printBreakdown(report.breakdown());
     printLatency("before the change", report.before());
     printLatency("during the change", report.during());
@@ -89,6 +91,19 @@ final class BenchmarkConsole {
         report.verification().rowCount(),
         report.changeSeconds(),
         report.during().p99Millis());
+  }
+
+  private static void printMoves(List<Move> moves) {
+    if (!moves.isEmpty()) {
+      System.out.printf(
+          "%d moves from shards %s to %s; the newest, %s, from %d to %d%n",
+          moves.size(),
+          moves.stream().map(Move::getSourceShardId).distinct().sorted().toList(),
+          moves.stream().map(Move::targetShardId).distinct().sorted().toList(),
+          moves.getFirst().partition().name(),
+          moves.getFirst().getSourceShardId(),
+          moves.getFirst().targetShardId());
+    }
   }
 
   static void printLatency(String period, ChangeBenchmark.WriteLatency latency) {

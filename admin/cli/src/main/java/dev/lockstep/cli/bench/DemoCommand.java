@@ -8,6 +8,7 @@ import dev.lockstep.cli.option.JsonOption;
 import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.cluster.MachineCapacity;
 import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.Relocation;
 import dev.lockstep.core.model.Strategy;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -57,6 +58,7 @@ public final class DemoCommand implements Callable<Integer> {
             Duration.ofSeconds(2),
             StandardChange.A,
             ChangeOptions.ofStrategy(Strategy.COPY, rowsPerShard / COPY_SECONDS),
+            Relocation.AUTO,
             new ChangeBenchmark.Disturbances(COORDINATOR_KILL_COUNT, false, 0));
     ChangeBenchmark.Report report = console.runOnTemporaryCluster(benchmark, layout).report();
     output.printReport(report, BenchmarkConsole::printReport);
