@@ -36,6 +36,7 @@ public final class SqlState {
   public static final String UNDEFINED_PARAMETER = "42P02";
   public static final String DUPLICATE_CURSOR = "42P03";
   public static final String DUPLICATE_PREPARED_STATEMENT = "42P05";
+  public static final String DEPENDENT_OBJECTS_STILL_EXIST = "2BP01";
   public static final String DUPLICATE_TABLE = "42P07";
   public static final String INVALID_TABLE_DEFINITION = "42P16";
   public static final String INVALID_OBJECT_DEFINITION = "42P17";

@@ -7,6 +7,7 @@ import dev.lockstep.core.model.Relocation;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.Analyzer;
 import dev.lockstep.sql.QualifiedName;
+import dev.lockstep.sql.SequenceDdl;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import java.util.ArrayList;
@@ -58,16 +59,21 @@ public record ChangeRequest(
   Table resolveTable(Catalog catalog) {
     List<Table> tables = new ArrayList<>();
     List<QualifiedName> indexes = new ArrayList<>();
+    List<SequenceDdl> sequenceStatements = new ArrayList<>();
     for (String sql : statements) {
       switch (Analyzer.analyzeStatement(sql)) {
         case Statement.AlterTable alter -> tables.add(getTable(catalog, alter.table()));
         case Statement.CreateIndex create -> tables.add(getTable(catalog, create.table()));
         case Statement.AlterIndex alter -> indexes.add(alter.index());
         case Statement.DropIndex drop -> indexes.addAll(drop.indexes());
+        case Statement.Utility utility
+            when SequenceDdl.parseStatement(utility.tokens()).isPresent() ->
+            SequenceDdl.parseStatement(utility.tokens()).ifPresent(sequenceStatements::add);
         default ->
             throw SqlException.createUnsupported(
                 "statement \"%.60s\" cannot be part of a schema change".formatted(sql),
-                "A change consists of ALTER TABLE, CREATE INDEX, ALTER INDEX and DROP INDEX.");
+                "A change consists of ALTER TABLE, CREATE INDEX, ALTER INDEX, DROP INDEX and"
+                    + " sequence DDL.");
       }
     }
     // An unknown index may be created by an earlier statement; PostgreSQL checks that.
@@ -77,8 +83,18 @@ public record ChangeRequest(
                 .findTableByIndex(index.name())
                 .filter(index::isInSchemaOf)
                 .ifPresent(tables::add));
+    for (SequenceDdl statement : sequenceStatements) {
+      catalog.tables().stream().filter(statement::belongsTo).forEach(tables::add);
+    }
     List<String> names = tables.stream().map(Table::name).distinct().toList();
-    if (names.isEmpty()) {
+    if (names.isEmpty() && indexes.isEmpty()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_TABLE,
+          "no column of a sharded table uses sequence \""
+              + sequenceStatements.getFirst().sequences().getFirst()
+              + "\"",
+          null);
+    } else if (names.isEmpty()) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT,
           "index \"" + indexes.getFirst() + "\" does not exist on a sharded table",

@@ -50,7 +50,7 @@ final class SequencePositions {
           """
           SELECT setval(seqrelid, (seqstart + step_count * seqincrement)::bigint)
           FROM pg_sequence, div(?::numeric - seqstart, seqincrement) step_count
-          WHERE seqrelid = ?::regclass AND step_count >= 0
+          WHERE seqrelid = to_regclass(?) AND step_count >= 0
           """,
           row -> row.getLong(1),
           position.getValue(),

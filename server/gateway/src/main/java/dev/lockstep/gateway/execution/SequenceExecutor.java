@@ -6,6 +6,7 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.schema.SchemaExecutor;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.SequenceDdl;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.Token;
@@ -20,10 +21,7 @@ import java.util.StringJoiner;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs {@code SELECT setval(...)} and {@code ALTER SEQUENCE ... RESTART} on a {@link
- * ShardedSequence}.
- */
+/** Runs {@code SELECT setval(...)} and {@code ALTER SEQUENCE} on a {@link ShardedSequence}. */
 record SequenceExecutor(Session session, QueryExecutor queries) {
   private static final int MAX_CALL_COUNT = 10_000;
   private static final int MAX_ARGUMENT_BYTES = 512;
@@ -129,8 +127,27 @@ record SequenceExecutor(Session session, QueryExecutor queries) {
                 false)));
   }
 
-  /** Returns empty unless {@code statement} restarts a sharded sequence with a given value. */
+  /** Returns empty unless {@code statement} is DDL on a sharded sequence. */
   Optional<Result> executeIfRestart(Statement.Utility statement) {
+    return restartIfSharded(statement).or(() -> enqueueIfSharded(statement));
+  }
+
+  private Optional<Result> enqueueIfSharded(Statement.Utility statement) {
+    SequenceDdl ddl = SequenceDdl.parseStatement(statement.tokens()).orElse(null);
+    if (ddl == null
+        || ddl.sequences().stream()
+            .map(name -> statement.sql().substring(name.start(), name.end()))
+            .allMatch(name -> ShardedSequence.findSequence(session, name).isEmpty())) {
+      return Optional.empty();
+    }
+    ddl.checkSupported();
+    return new SchemaExecutor(session)
+        .enqueueIfManaged(statement)
+        .map(_ -> BufferedResult.ofTag(ddl.drops() ? "DROP SEQUENCE" : "ALTER SEQUENCE"));
+  }
+
+  /** Returns empty unless {@code statement} restarts a sharded sequence with a given value. */
+  private Optional<Result> restartIfSharded(Statement.Utility statement) {
     TokenRange tokens = statement.tokens();
     int restartIndex = tokens.findKeywords("restart");
     String value =

@@ -5,6 +5,7 @@ import static dev.lockstep.core.Sql.qualifyName;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.sql.QualifiedName;
+import dev.lockstep.sql.SequenceDdl;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.StatementSplitter;
 import dev.lockstep.sql.Token;
@@ -13,12 +14,13 @@ import dev.lockstep.sql.TokenRange;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One statement of a change, parsed only as far as is needed to redirect it to another namespace.
  * PostgreSQL checks the rest of its syntax.
  *
- * @param targets the names of the table, or of the indexes for DROP INDEX and ALTER INDEX
+ * @param targets the names of the table, the indexes or the sequence
  * @param actions the actions of an ALTER TABLE statement, otherwise empty
  */
 public record DdlStatement(
@@ -28,7 +30,9 @@ public record DdlStatement(
     ALTER_TABLE,
     CREATE_INDEX,
     DROP_INDEX,
-    ALTER_INDEX
+    ALTER_INDEX,
+    ALTER_SEQUENCE,
+    DROP_SEQUENCE
   }
 
   /** Each statement adds up to two nested subqueries to the row mapping. */
@@ -112,9 +116,18 @@ public record DdlStatement(
         return new DdlStatement(Kind.ALTER_INDEX, text, List.of(index), List.of());
       }
     }
+    Optional<SequenceDdl> sequenceDdl = SequenceDdl.parseStatement(tokens);
+    if (sequenceDdl.isPresent()) {
+      sequenceDdl.get().checkSupported();
+      return new DdlStatement(
+          sequenceDdl.get().drops() ? Kind.DROP_SEQUENCE : Kind.ALTER_SEQUENCE,
+          text,
+          sequenceDdl.get().sequences(),
+          List.of());
+    }
     throw SqlFailures.createRefusal(
-        "a change consists of ALTER TABLE, CREATE INDEX, DROP INDEX and ALTER INDEX ... RENAME"
-            + " statements, but one starts with: "
+        "a change consists of ALTER TABLE, CREATE INDEX, DROP INDEX, ALTER SEQUENCE, DROP SEQUENCE"
+            + " and ALTER INDEX ... RENAME statements, but one starts with: "
             + tokens.slice(0, 4).getText());
   }
 

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.core.Sql;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.plan.RowPipeline.Term;
+import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.RelativeTime;
 import dev.lockstep.sql.TokenRange;
 import java.sql.Connection;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Runs a change's statements on the empty shadow, and derives their effect on rows from the catalog
@@ -33,7 +36,8 @@ public final class ShadowDdl {
   /**
    * The effect of a change.
    *
-   * @param swapStatements drop the columns that exist only to validate intermediate schemas
+   * @param swapStatements drop the columns that exist only to validate intermediate schemas, and
+   *     alter sequences
    * @param newNames the relation names that the statements used, even temporarily
    */
   public record Result(RowMapping mapping, List<String> swapStatements, Set<String> newNames) {}
@@ -88,6 +92,9 @@ public final class ShadowDdl {
       if (statement.kind() == DdlStatement.Kind.ALTER_TABLE) {
         current = applyAlterTable(statement, index, current);
       } else {
+        if (statement.kind() == DdlStatement.Kind.DROP_SEQUENCE) {
+          checkSequencesUnused(statement);
+        }
         executeDdl(statement.redirectTo(layout.shadowNamespace()));
       }
       intermediateSchemas.recordSchema(current);
@@ -103,8 +110,38 @@ public final class ShadowDdl {
                         + " DROP "
                         + Sql.quoteIdentifier(column))
             .toList();
+    // The shadow has only a placeholder for a serial column's sequence until the swap.
+    Set<String> finalNames = ReservedNames.readRelationNames(connection, layout.shadowNamespace());
+    Stream<String> sequenceStatements =
+        statements.stream()
+            .filter(
+                statement ->
+                    statement.kind() == DdlStatement.Kind.ALTER_SEQUENCE
+                        && finalNames.contains(statement.targets().getFirst().name()))
+            .map(statement -> statement.redirectTo(layout.shadowNamespace()) + "\n");
     return new Result(
-        RowMapping.deriveMapping(source, readColumns(), pipeline), swapStatements, newNames);
+        RowMapping.deriveMapping(source, readColumns(), pipeline),
+        Stream.concat(swapStatements.stream(), sequenceStatements).toList(),
+        newNames);
+  }
+
+  /** The defaults of the shadow use the live sequence, so PostgreSQL does not check this. */
+  private void checkSequencesUnused(DdlStatement statement) throws SQLException {
+    for (QualifiedName sequence : statement.targets()) {
+      if (Jdbc.queryOne(
+          connection,
+          """
+          SELECT count(*) > 0 FROM pg_attrdef a JOIN pg_depend ON (classid, objid) = (a.tableoid, a.oid)
+          WHERE adrelid = ?::regclass AND refclassid = 'pg_class'::regclass AND refobjid = to_regclass(?)
+          """,
+          row -> row.getBoolean(1),
+          layout.getShadowTable(),
+          layout.qualifyLive(sequence.name()))) {
+        throw new SQLException(
+            "cannot drop sequence %s because a default depends on it".formatted(sequence),
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST);
+      }
+    }
   }
 
   private void executeDdl(String sql) throws SQLException {
