@@ -18,4 +18,19 @@ A running node's certificate is not rotated: it would still answer probes on ope
 failed, which could prevent a failover.
 
 **Passwords.** An update carries one login, so a stale operator copy cannot revert another. The reader's password was
-a hash of the operator's; the first rotation stores it, so rotating `operator` does not change it.
+a hash of the operator's, which a former operator could still compute. It is now generated, and rotating `operator`
+replaces a derived one.
+
+**PostgreSQL passwords.** A role has one password, and it travels in the WAL, so a disk can be older or newer than its node's file.
+
+| Option | Against it |
+|---|---|
+| Certificates only | PostgreSQL would need a signed revocation list, and the data path would use TLS on loopback. |
+| Rotation by rolling restart | A restarted standby could not stream from a primary with the old password. |
+| Keep the previous password too | Fails for a disk that is two rotations old. |
+| Each primary assigns its node's passwords before it waits for standbys; after 28P01 the supervisor logs in with the node's certificate | A node that missed the update cannot replicate, so all must be up. Chosen, and the only one built. |
+
+`pg_hba.conf` uses its first matching line, so the certificate login has its own source address, 127.0.0.254.
+
+**Raft port.** Ratis serves client and administration calls beside replication. Its trust manager now accepts only the subjects of
+the metadata replicas, which covers every service without an interceptor.

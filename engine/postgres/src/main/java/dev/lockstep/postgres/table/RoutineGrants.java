@@ -145,7 +145,7 @@ final class RoutineGrants {
       EXECUTE FUNCTION lockstep_isolation.flag_routines();
       """;
 
-  /** PostgreSQL checks no EXECUTE privilege when a trigger fires, so that DDL is refused. */
+  /** PostgreSQL checks no EXECUTE privilege when a trigger fires, so that DDL is refused. The planner underestimates the rows of the view, and its nested loops would be quadratic. */
   private static final String CREATE_GRANT_TRIGGER =
       """
       CREATE FUNCTION lockstep_isolation.update_grants() RETURNS event_trigger
@@ -158,7 +158,7 @@ final class RoutineGrants {
         END IF;
       END $$;
       CREATE FUNCTION lockstep_isolation.apply_default_grants() RETURNS void
-      LANGUAGE plpgsql SET session_replication_role = replica SET jit = off AS $$
+      LANGUAGE plpgsql SET session_replication_role = replica SET jit = off SET enable_nestloop = off AS $$
       DECLARE
         routine record;
         hint text;
