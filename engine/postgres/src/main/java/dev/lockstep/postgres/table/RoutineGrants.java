@@ -145,7 +145,10 @@ final class RoutineGrants {
       EXECUTE FUNCTION lockstep_isolation.flag_routines();
       """;
 
-  /** PostgreSQL checks no EXECUTE privilege when a trigger fires, so that DDL is refused. The planner underestimates the rows of the view, and its nested loops would be quadratic. */
+  /**
+   * PostgreSQL checks no EXECUTE privilege when a trigger fires, so that DDL is refused. The
+   * planner underestimates the rows of the view, and its nested loops would be quadratic.
+   */
   private static final String CREATE_GRANT_TRIGGER =
       """
       CREATE FUNCTION lockstep_isolation.update_grants() RETURNS event_trigger
