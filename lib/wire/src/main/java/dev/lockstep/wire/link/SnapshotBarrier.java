@@ -32,7 +32,6 @@ public final class SnapshotBarrier {
   /** A timeout also ends a cycle of waits through a shard that is not part of this barrier. */
   private static final List<Integer> DRAIN_TIMEOUTS_MILLIS = List.of(100, 200, 400, 400);
 
-  private final Map<ShardSession, Integer> statementCounts;
   private final Map<ShardSession, BitSet> newPeerIds;
   private final List<ShardSession> sessions;
   private final BitSet shardIds;
@@ -40,14 +39,12 @@ public final class SnapshotBarrier {
   /**
    * Describes a barrier without setting it.
    *
-   * @param statementCounts how many statements with a catalog version each session will start
+   * @param sessions each will start one statement with a catalog version
    * @param newPeerIds {@link BarrierRequest#newPeerIds} of the sessions that may have a snapshot
    */
-  public SnapshotBarrier(
-      Map<ShardSession, Integer> statementCounts, Map<ShardSession, BitSet> newPeerIds) {
-    this.statementCounts = statementCounts;
+  public SnapshotBarrier(List<ShardSession> sessions, Map<ShardSession, BitSet> newPeerIds) {
     this.newPeerIds = newPeerIds;
-    this.sessions = List.copyOf(statementCounts.keySet());
+    this.sessions = List.copyOf(sessions);
     this.shardIds = ShardSession.collectShardIds(sessions);
   }
 
@@ -63,7 +60,7 @@ public final class SnapshotBarrier {
         long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
         switch (awaitDrain(timeoutNanos)) {
           case DRAINED -> {
-            statementCounts.forEach(ShardSession::releaseBarrierAfter);
+            sessions.forEach(session -> session.releaseBarrierAfter(1));
             return true;
           }
           case OUTDATED -> {

@@ -38,12 +38,12 @@ record StatementContext(Session session, Versions versions) implements QueryCont
   }
 
   @Override
-  public void synchronizeSnapshots(List<Integer> shardIds, @Nullable ShardSession scratch) {
+  public void synchronizeSnapshots(List<Integer> shardIds, List<ShardSession> scratchSessions) {
     session
         .getTransaction()
         .getParticipants()
         .getSnapshot()
-        .synchronizeStatements(shardIds, scratch);
+        .synchronizeStatements(shardIds, scratchSessions);
   }
 
   @Override
@@ -57,9 +57,14 @@ record StatementContext(Session session, Versions versions) implements QueryCont
   }
 
   @Override
-  public boolean hasPrivateSnapshot() {
+  public int getAttemptNumber() {
+    return session.getTransaction().getParticipants().getAttemptNumber();
+  }
+
+  @Override
+  public boolean hasPrivateSnapshot(int shardId) {
     Transaction transaction = session.getTransaction();
-    return transaction.getParticipants().hasWrites()
+    return transaction.getParticipants().isWriter(shardId)
         || !transaction.getIsolationLevel().startsWith("read ");
   }
 

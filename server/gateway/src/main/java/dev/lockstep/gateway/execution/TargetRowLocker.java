@@ -72,7 +72,7 @@ record TargetRowLocker(FilteredWrite write, List<Integer> shardIds, QueryContext
     ShardStatement locking = write.buildLockingQuery(shardIds.getFirst());
     BoundStatement query = bindQuery(locking.sql(), locking.parameters());
     String portalName = "lockstep_target_" + LAST_PORTAL_ID.incrementAndGet();
-    context.synchronizeSnapshots(shardIds, null);
+    context.synchronizeSnapshots(shardIds, List.of());
     sendToAll(session -> session.openPortal(query, portalName, LinkProtocol.BIND_ONLY))
         .forEach(Response::awaitCompletion);
     boolean hasRows = false;

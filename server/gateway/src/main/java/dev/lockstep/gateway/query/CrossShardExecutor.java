@@ -73,10 +73,7 @@ public final class CrossShardExecutor {
             context.getVersions(),
             isCacheable(source.query()),
             template ->
-                context
-                    .getSessions(List.of(source.getMergeShardId()), true)
-                    .getFirst()
-                    .describeStatement(template));
+                context.getSession(source.getMergeShardId(), true).describeStatement(template));
     StatementBinder binder = new StatementBinder(context.getVersions(), parameters);
     new InsertBatcher(route, context, binder.parameters(), prepareRead(source, context, binder))
         .writeBatches(batchWriter);
@@ -113,10 +110,9 @@ public final class CrossShardExecutor {
         binder.createTemplate(query.syntax().tokens().getSource(), Access.READ, false);
     PreparedRead prepared = plans.getIfPresent(key);
     if (prepared == null) {
-      if (context.hasPrivateSnapshot()) {
+      if (context.hasPrivateSnapshot(route.getMergeShardId())) {
         // Another session would miss the transaction's DDL and wait for its table locks.
-        ShardSession session =
-            context.getSessions(List.of(route.getMergeShardId()), true).getFirst();
+        ShardSession session = context.getSession(route.getMergeShardId(), true);
         prepared = planRead(query, session, binder, true);
       } else {
         try (ShardSession session = context.openScratchSession(route.getMergeShardId())) {

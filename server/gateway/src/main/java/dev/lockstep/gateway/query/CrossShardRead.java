@@ -1,8 +1,8 @@
 package dev.lockstep.gateway.query;
 
 import dev.lockstep.core.SqlState;
-import dev.lockstep.sql.ParameterMapper;
 import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.function.Volatility;
 import dev.lockstep.sql.merge.ReadPlan;
 import dev.lockstep.sql.merge.RowLimit.Window;
 import dev.lockstep.sql.route.Route;
@@ -10,42 +10,23 @@ import dev.lockstep.wire.Field;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
-import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
-/** One execution of a {@link ReadPlan}. All shards of a source run concurrently. */
-final class CrossShardRead {
-  /** Bounds the parse time of the VALUES list; more values go to a temporary table. */
-  private static final int MAX_INLINE_VALUE_COUNT = 5_000;
-
-  /** The text of a final query depends on its row count, so a large one rarely recurs. */
-  private static final int MAX_PREPARED_VALUE_COUNT = 500;
-
-  private final Route.CrossShard route;
-  private final QueryContext context;
-  private final ReadPlan plan;
-  private final StatementBinder binder;
-  private final List<Field> fields = new ArrayList<>();
-  private final int fetchSize;
-  private final boolean repeated;
-
-  CrossShardRead(
-      Route.CrossShard route,
-      QueryContext context,
-      PreparedRead prepared,
-      Formats formats,
-      int fetchSize) {
-    this.route = route;
-    this.context = context;
-    this.plan = prepared.plan();
-    this.binder =
-        new StatementBinder(context.getVersions(), route.parameters())
-            .withParameterTypes(prepared.parameterTypes());
-    this.fetchSize = fetchSize;
-    this.repeated = prepared.repeated();
+/**
+ * One execution of a {@link ReadPlan}. Each shard runs one statement, concurrently with the others.
+ *
+ * @param fetchSize the number of rows that the client requests at a time; 0 for all
+ */
+record CrossShardRead(
+    Route.CrossShard route,
+    QueryContext context,
+    PreparedRead prepared,
+    Formats formats,
+    int fetchSize) {
+  RowCursor openCursor() {
     if (!formats.isValidFor(prepared.fields().size())) {
       throw new SqlException(
           SqlState.PROTOCOL_VIOLATION,
@@ -53,174 +34,95 @@ final class CrossShardRead {
               .formatted(formats.binaryFlags().size(), prepared.fields().size()),
           null);
     }
-    for (Field field : prepared.fields()) {
-      fields.add(field.withBinary(formats.isBinary(fields.size())));
-    }
-  }
-
-  RowCursor openCursor() {
-    return switch (plan) {
-      case ReadPlan.Stream stream -> openStream(stream);
-      case ReadPlan.Merge merge -> openMerge(merge);
-    };
-  }
-
-  private RowCursor openStream(ReadPlan.Stream stream) {
-    Window window = stream.shardQuery().rowLimit().evaluateWindow(route.evaluator());
-    String sql = window.limitQuery(stream.shardQuery().sql());
-    context.synchronizeSnapshots(route.getShardIds(), null);
-    List<ShardPortal> portals =
-        openPortals(route.getShardIds(), sql, getFormats(stream.sortKeys().size()), fetchSize);
-    return new RowCursor(fields, portals, stream.sortKeys(), window, null);
-  }
-
-  private Formats getFormats(int sortKeyCount) {
-    List<Boolean> binaryFlags = new ArrayList<>(fields.stream().map(Field::binary).toList());
-    binaryFlags.addAll(Collections.nCopies(sortKeyCount, true));
-    return new Formats(binaryFlags);
-  }
-
-  private List<ShardPortal> openPortals(
-      List<Integer> shardIds, String sql, Formats formats, int maxBatchSize) {
-    BoundStatement statement = bindShardQuery(sql, formats);
-    int batchSize = ShardPortal.getBatchSize(maxBatchSize, shardIds.size());
-    return context.getSessions(shardIds, batchSize > 0).stream()
-        .map(session -> new ShardPortal(session, statement, batchSize))
-        .toList();
-  }
-
-  private BoundStatement bindShardQuery(String sql, Formats formats) {
-    Access access = route.query().syntax().locksRows() ? Access.WRITE : Access.READ;
-    return binder.bindTemplate(binder.createTemplate(sql, access, repeated), formats);
-  }
-
-  private RowCursor openMerge(ReadPlan.Merge merge) {
-    FragmentCollector collector =
-        new FragmentCollector(
-            binder,
-            requiresClientSession() ? ParameterMapper.MAX_PARAMETER_COUNT : MAX_INLINE_VALUE_COUNT,
-            this::openMergeTables);
+    ScratchTransactions scratch = new ScratchTransactions(context);
     try {
-      return openFinalQuery(merge.finalQuery().apply(collectSources(merge, collector)), collector);
+      return switch (prepared.plan()) {
+        case ReadPlan.Stream stream -> openStream(stream, scratch);
+        case ReadPlan.Merge merge -> new MergeRead(this, merge, scratch).openCursor();
+      };
     } catch (RuntimeException failure) {
-      MergeTables tables = collector.getTables();
-      if (tables != null) {
-        tables.close();
-      }
+      scratch.close();
       throw failure;
     }
   }
 
-  private List<String> collectSources(ReadPlan.Merge merge, FragmentCollector collector) {
-    List<String> queries =
-        merge.fragments().stream()
-            .map(ReadPlan.Fragment::shardQuery)
-            .map(
-                query -> query.rowLimit().evaluateWindow(route.evaluator()).limitQuery(query.sql()))
+  private RowCursor openStream(ReadPlan.Stream stream, ScratchTransactions scratch) {
+    Window window = stream.shardQuery().rowLimit().evaluateWindow(route.evaluator());
+    BoundStatement statement =
+        bindShardQuery(
+            window.limitQuery(stream.shardQuery().sql()), getFormats(stream.sortKeys().size()));
+    List<Integer> shardIds = route.getShardIds();
+    ShardAssignment assignment = assignShards(shardIds);
+    scratch.synchronizeSnapshots(assignment.clientShardIds(), assignment.scratchShardIds());
+    int batchSize = ShardPortal.getBatchSize(fetchSize, shardIds.size());
+    List<ShardPortal> portals =
+        shardIds.stream()
+            .map(shardId -> openPortal(shardId, statement, batchSize, scratch))
             .toList();
-    synchronizeFragments(collector);
-    List<List<ShardPortal>> portals = new ArrayList<>();
-    for (String sql : queries) {
-      List<Integer> shardIds = route.shardIdsBySource().get(portals.size());
-      portals.add(
-          queries.size() == 1
-              ? openPortals(shardIds, sql, Formats.BINARY, 0)
-              : bindPortals(shardIds, sql));
-    }
-    List<String> sources = new ArrayList<>();
-    for (ReadPlan.Fragment fragment : merge.fragments()) {
-      sources.add(
-          collector.collectFragment(
-              fragment, new RowMerger(portals.get(sources.size()), List.of())));
-    }
-    if (queries.size() > 1) {
-      portals.stream()
-          .flatMap(List::stream)
-          .map(ShardPortal::dropPortal)
-          .toList()
-          .forEach(Response::awaitCompletion);
-    }
-    return sources;
+    return new RowCursor(getFields(), portals, stream.sortKeys(), window, scratch, null);
   }
 
-  private List<ShardPortal> bindPortals(List<Integer> shardIds, String sql) {
-    BoundStatement statement = bindShardQuery(sql, Formats.BINARY);
-    return context.getSessions(shardIds, true).stream()
-        .map(session -> ShardPortal.bindPortal(session, statement))
-        .toList();
-  }
+  /** The shards to read in the client's transaction, and those to read in scratch transactions. */
+  record ShardAssignment(List<Integer> clientShardIds, List<Integer> scratchShardIds) {}
 
   /**
-   * A final query that reads unpartitioned tables needs the fragments' snapshot too. The merge
-   * shard keeps its barrier until then; if that has failed, the merge tables' session takes the
-   * snapshot early.
+   * PostgreSQL plans a statement before it takes its snapshot, which can outlast the barrier. After
+   * that has happened, a scratch transaction takes the snapshot first, wherever it gives the same
+   * result and effects as the client's transaction.
    */
-  private void synchronizeFragments(FragmentCollector collector) {
-    List<Integer> shardIds = new ArrayList<>();
-    route.shardIdsBySource().forEach(shardIds::addAll);
-    ShardSession scratch = null;
-    if (route.query().hasUnmanagedRelations()) {
-      if (context.hasLostSnapshot() && !requiresClientSession()) {
-        scratch = collector.openTables().beginRepeatableRead();
-      } else {
-        shardIds.add(route.getMergeShardId());
-      }
+  ShardAssignment assignShards(List<Integer> shardIds) {
+    if (!context.hasLostSnapshot()
+        || route.query().syntax().locksRows()
+        || prepared.routineCalls().usesSessionState()
+        || queryVolatility() == Volatility.VOLATILE) {
+      return new ShardAssignment(shardIds, List.of());
     }
-    context.synchronizeSnapshots(shardIds, scratch);
+    return new ShardAssignment(
+        shardIds.stream().filter(context::hasPrivateSnapshot).toList(),
+        shardIds.stream().filter(shardId -> !context.hasPrivateSnapshot(shardId)).toList());
   }
 
-  private RowCursor openFinalQuery(String sql, FragmentCollector collector) {
-    MergeTables tables = collector.getTables();
-    ShardSession session =
-        tables == null
-            ? context.getSessions(List.of(route.getMergeShardId()), fetchSize > 0).getFirst()
-            : tables.getSession();
-    StatementBinder finalBinder = collector.getFinalBinder();
-    boolean reusable =
-        repeated && tables == null && finalBinder.parameters().size() <= MAX_PREPARED_VALUE_COUNT;
-    BoundStatement statement =
-        finalBinder.bindTemplate(
-            finalBinder.createTemplate(sql, Access.READ, reusable), getFormats(0));
-    if (tables != null) {
-      boolean callsNextval =
-          route.query().syntax().tokens().asList().stream()
-              .anyMatch(token -> token.isWord("nextval"));
-      tables.preventWrites(route.query().syntax(), callsNextval);
-      if (callsNextval) {
-        // The merge session rolls back. The client's later commit record replicates its WAL too.
-        context
-            .getSessions(List.of(route.getMergeShardId()), true)
-            .getFirst()
-            .executeSql(WriteLocks.ASSIGN_TRANSACTION_ID)
-            .awaitCompletion();
-      }
-    }
-    List<ShardPortal> portals = List.of(new ShardPortal(session, statement, fetchSize));
-    RowCursor cursor =
-        new RowCursor(fields, portals, List.of(), new Window(0, Long.MAX_VALUE), tables);
-    if (tables != null && route.query().hasUnmanagedRelations() && !context.hasLostSnapshot()) {
-      // This replaces the final query as the last statement of the client session's barrier.
-      context
-          .getSessions(List.of(route.getMergeShardId()), false)
-          .getFirst()
-          .executeStatement(binder.bindStatement("SELECT WHERE false", Formats.TEXT))
-          .awaitCompletion();
-    }
-    return cursor;
+  Volatility queryVolatility() {
+    return prepared.routineCalls().queryVolatility(context, route.getMergeShardId());
   }
 
-  private boolean requiresClientSession() {
-    return route.query().hasUnmanagedRelations() && context.hasPrivateSnapshot();
+  List<Field> getFields() {
+    List<Field> fields = new ArrayList<>();
+    for (Field field : prepared.fields()) {
+      fields.add(field.withBinary(formats.isBinary(fields.size())));
+    }
+    return fields;
   }
 
-  private MergeTables openMergeTables() {
-    if (requiresClientSession()) {
-      throw SqlException.createUnsupported(
-          "too many rows of other shards to combine with an unpartitioned table in this"
-              + " transaction",
-          "Run the query before the transaction's first write and in READ COMMITTED, or add"
-              + " conditions to its WHERE clause.");
+  Formats getFormats(int sortKeyCount) {
+    int fieldCount = prepared.fields().size();
+    return new Formats(
+        IntStream.range(0, fieldCount + sortKeyCount)
+            .mapToObj(index -> index >= fieldCount || formats.isBinary(index))
+            .toList());
+  }
+
+  StatementBinder createBinder() {
+    return new StatementBinder(context.getVersions(), route.parameters())
+        .withParameterTypes(prepared.parameterTypes());
+  }
+
+  /** After a lost barrier, a cached plan shortens the Bind of the next attempt. */
+  BoundStatement bindShardQuery(String sql, Formats resultFormats) {
+    Access access = route.query().syntax().locksRows() ? Access.WRITE : Access.READ;
+    boolean reusable = prepared.repeated() || context.hasLostSnapshot();
+    StatementBinder binder = createBinder();
+    return binder.bindTemplate(binder.createTemplate(sql, access, reusable), resultFormats);
+  }
+
+  ShardPortal openPortal(
+      int shardId, BoundStatement statement, int batchSize, ScratchTransactions scratch) {
+    ShardSession session = scratch.findSnapshotSession(shardId);
+    if (session == null) {
+      session = context.getSession(shardId, batchSize > 0);
+    } else {
+      session.executeSql("SET TRANSACTION READ ONLY");
     }
-    return new MergeTables(context.openScratchSession(route.getMergeShardId()));
+    return new ShardPortal(session, statement, batchSize);
   }
 }

@@ -33,12 +33,12 @@ final class FragmentCollector {
   }
 
   /** Reads all of {@code rows} and returns a table name or a subquery that yields them. */
-  String collectFragment(Fragment fragment, RowMerger rows) {
+  String collectFragment(Fragment fragment, Supplier<@Nullable Message> rows) {
     boolean hasBuiltInTypes = fragment.typeOids().stream().allMatch(StatementBinder::isBuiltInType);
     int columnCount = Math.max(1, fragment.typeOids().size());
     int maxRowCount = hasBuiltInTypes ? (maxParameterCount - parameters.size()) / columnCount : 0;
     List<Message> bufferedRows = new ArrayList<>();
-    for (Message row = rows.readRow(); row != null; row = rows.readRow()) {
+    for (Message row = rows.get(); row != null; row = rows.get()) {
       bufferedRows.add(row);
       inlineBytes += row.body().length;
       if (bufferedRows.size() > maxRowCount || inlineBytes > MAX_INLINE_BYTES) {
@@ -73,7 +73,7 @@ final class FragmentCollector {
     return new StatementBinder(binder.versions(), parameters);
   }
 
-  /** Returns the tables, which the caller must close, or null if no fragment needed one. */
+  /** Returns the tables, or null if no fragment needed one. */
   @Nullable MergeTables getTables() {
     return tables;
   }

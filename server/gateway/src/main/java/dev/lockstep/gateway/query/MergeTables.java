@@ -2,28 +2,25 @@ package dev.lockstep.gateway.query;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.function.Volatility;
 import dev.lockstep.sql.merge.ReadPlan.Fragment;
-import dev.lockstep.sql.query.ParsedQuery;
-import dev.lockstep.sql.query.ReferencedNames;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PayloadWriter;
-import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.StatementTemplate;
-import dev.lockstep.wire.link.TransactionAction;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Temporary tables that hold the fragments of one query. They exist in a transaction of their own
  * that is never committed, so they need no replication and no cleanup after a failure.
  */
-final class MergeTables implements AutoCloseable {
+final class MergeTables {
   private static final long MAX_TOTAL_BYTES = 1L << 30;
   private static final int CHUNK_BYTES = 32 << 10;
   private static final byte[] COPY_SIGNATURE = "PGCOPY\n\377\r\n\0".getBytes(ISO_8859_1);
@@ -33,27 +30,21 @@ final class MergeTables implements AutoCloseable {
   private long totalBytes;
   private boolean writable = true;
 
-  /** Takes ownership of {@code session}. */
+  /** {@code session} must be in one of the {@link ScratchTransactions}. */
   MergeTables(ShardSession session) {
     this.session = session;
-    session.executeSql("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE");
-    // PostgreSQL cannot detect a wait for a lock that the client's own transaction holds.
-    session.executeSql("SET LOCAL lock_timeout = '10s'");
   }
 
   ShardSession getSession() {
     return session;
   }
 
-  /** Makes the session's first snapshot last until the final query. */
-  ShardSession beginRepeatableRead() {
-    session.executeSql("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ").awaitCompletion();
-    return session;
-  }
-
   /** Copies binary rows to a new table and returns its name. */
   String createTable(
-      Fragment fragment, StatementBinder binder, List<Message> firstRows, RowMerger otherRows) {
+      Fragment fragment,
+      StatementBinder binder,
+      List<Message> firstRows,
+      Supplier<@Nullable Message> otherRows) {
     String name = "pg_temp.lockstep_fragment_" + tableCount++;
     String createSql = "CREATE TABLE " + name + " AS " + fragment.emptyQuery() + " WITH NO DATA";
     session.executeStatement(binder.bindStatement(createSql, Formats.TEXT)).awaitCompletion();
@@ -62,7 +53,7 @@ final class MergeTables implements AutoCloseable {
     PayloadWriter chunk = new PayloadWriter(2 * CHUNK_BYTES);
     chunk.writeBytes(COPY_SIGNATURE).writeInt(0).writeInt(0);
     firstRows.forEach(row -> appendRow(chunk, row));
-    for (Message row = otherRows.readRow(); row != null; row = otherRows.readRow()) {
+    for (Message row = otherRows.get(); row != null; row = otherRows.get()) {
       appendRow(chunk, row);
     }
     session.sendCopyData(chunk.writeShort(-1).toByteArray());
@@ -91,29 +82,15 @@ final class MergeTables implements AutoCloseable {
    * forbids nextval, so a query that calls it is refused if it names a VOLATILE routine, and
    * otherwise relies on {@link #checkNoWrites}.
    */
-  void preventWrites(ParsedQuery query, boolean callsNextval) {
+  void preventWrites(Volatility volatility, boolean callsNextval) {
     writable = callsNextval;
     if (!writable) {
       session.executeSql("SET TRANSACTION READ ONLY");
-    } else if (callsVolatileRoutine(query)) {
+    } else if (volatility == Volatility.VOLATILE) {
       throw SqlException.createUnsupported(
           "a cross-shard query of this size cannot combine nextval with a VOLATILE routine",
           "Declare the routine STABLE if it does not write, or call it in a separate statement.");
     }
-  }
-
-  private boolean callsVolatileRoutine(ParsedQuery query) {
-    String names =
-        ReferencedNames.scanQuery(query).getNames(ReferencedNames.Kind.ROUTINE).stream()
-            .map(Sql::quoteLiteral)
-            .collect(Collectors.joining(","));
-    String sql =
-        """
-        SELECT FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_language l ON l.oid = prolang
-        WHERE proname = ANY (ARRAY[%s]::pg_catalog.name[]) AND p.oid >= 16384 AND provolatile = 'v' AND lanpltrusted
-        """
-            .formatted(names);
-    return !session.executeSql(sql).awaitCompletion().equals("SELECT 0");
   }
 
   /** Throws 0A000 if the final query has written so far. */
@@ -122,19 +99,6 @@ final class MergeTables implements AutoCloseable {
       throw SqlException.createUnsupported(
           "a routine cannot write in a cross-shard query of this size",
           "Call it in a separate statement, or add conditions to the WHERE clause.");
-    }
-  }
-
-  /** Drops the tables. The explicit rollback only keeps the connection reusable. */
-  @Override
-  public void close() {
-    try (session) {
-      if (!session.isClosed() && !session.hasPendingResponses()) {
-        session.endTransaction(TransactionAction.ROLLBACK, "");
-        session.discardResponses();
-      }
-    } catch (LinkException connectionLost) {
-      // The shard rolls back the transaction of a lost connection.
     }
   }
 }

@@ -13,9 +13,13 @@ import java.util.List;
  * @param repeated whether the query has run before, so that the shards should keep it prepared
  */
 record PreparedRead(
-    ReadPlan plan, List<Integer> parameterTypes, List<Field> fields, boolean repeated) {
+    ReadPlan plan,
+    List<Integer> parameterTypes,
+    List<Field> fields,
+    RoutineCalls routineCalls,
+    boolean repeated) {
   PreparedRead asRepeated() {
-    return new PreparedRead(plan, parameterTypes, fields, true);
+    return new PreparedRead(plan, parameterTypes, fields, routineCalls, true);
   }
 
   /** Plans {@code query}. An invalid query fails here, with PostgreSQL's error for its text. */
@@ -30,6 +34,11 @@ record PreparedRead(
             untyped.inTransaction(),
             untyped.descriptions());
     ReadPlanner planner = new ReadPlanner(query, ShardPlanningSession.toColumns(fields), typed);
-    return new PreparedRead(planner.planRead(), parameterTypes, fields, false);
+    return new PreparedRead(
+        planner.planRead(),
+        parameterTypes,
+        fields,
+        RoutineCalls.analyzeQuery(query.syntax()),
+        false);
   }
 }

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** The client session on whose behalf one cross-shard statement runs. */
 public interface QueryContext extends RoutingContext {
@@ -25,14 +24,18 @@ public interface QueryContext extends RoutingContext {
    */
   List<ShardSession> getSessions(List<Integer> shardIds, boolean needsTransaction);
 
+  default ShardSession getSession(int shardId, boolean needsTransaction) {
+    return getSessions(List.of(shardId), needsTransaction).getFirst();
+  }
+
   /**
    * Makes the next statements of {@link #getSessions} see each cross-shard transaction on all
    * shards or on none. Cross-shard commits wait until those statements are bound.
    *
-   * @param shardIds the shard of each statement
-   * @param scratch a scratch session in REPEATABLE READ that takes its snapshot with them
+   * @param shardIds the shards on which the client's session starts one statement each
+   * @param scratchSessions further sessions that start one statement each
    */
-  void synchronizeSnapshots(List<Integer> shardIds, @Nullable ShardSession scratch);
+  void synchronizeSnapshots(List<Integer> shardIds, List<ShardSession> scratchSessions);
 
   /** Returns whether an earlier attempt of the statement has lost its snapshot barrier. */
   boolean hasLostSnapshot();
@@ -41,10 +44,13 @@ public interface QueryContext extends RoutingContext {
   ShardSession openScratchSession(int shardId);
 
   /**
-   * Returns whether the client's transaction can see other data than a new session: it has written,
-   * or its isolation level is above READ COMMITTED.
+   * Returns whether the client's transaction can see other data on a shard than a new session: it
+   * has written there, or its isolation level is above READ COMMITTED.
    */
-  boolean hasPrivateSnapshot();
+  boolean hasPrivateSnapshot(int shardId);
+
+  /** Returns a number that differs for each attempt of a statement within one transaction. */
+  int getAttemptNumber();
 
   @Override
   default List<String> queryShards(Map<Integer, String> sqlByShardId) {

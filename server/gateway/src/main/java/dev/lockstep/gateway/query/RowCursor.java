@@ -17,6 +17,7 @@ public final class RowCursor implements AutoCloseable {
   private final List<ShardPortal> portals;
   private final RowMerger merger;
   private final Window window;
+  private final ScratchTransactions scratch;
   private final @Nullable MergeTables mergeTables;
   private long rowIndex;
 
@@ -25,11 +26,13 @@ public final class RowCursor implements AutoCloseable {
       List<ShardPortal> portals,
       List<SortKey> sortKeys,
       Window window,
+      ScratchTransactions scratch,
       @Nullable MergeTables mergeTables) {
     this.fields = fields;
     this.portals = portals;
     this.merger = new RowMerger(portals, sortKeys);
     this.window = window;
+    this.scratch = scratch;
     this.mergeTables = mergeTables;
     portals.forEach(ShardPortal::awaitPin);
   }
@@ -77,11 +80,9 @@ public final class RowCursor implements AutoCloseable {
     close();
   }
 
-  /** Releases the merge tables. It does not use the client's sessions, so it is valid any time. */
+  /** Does not use the client's sessions, so it is valid at any time. */
   @Override
   public void close() {
-    if (mergeTables != null) {
-      mergeTables.close();
-    }
+    scratch.close();
   }
 }

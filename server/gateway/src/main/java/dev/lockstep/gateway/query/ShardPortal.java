@@ -1,5 +1,8 @@
 package dev.lockstep.gateway.query;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.LinkProtocol;
@@ -25,6 +28,7 @@ final class ShardPortal {
   private int batchSize;
   private final Deque<Message> bufferedRows = new ArrayDeque<>();
   private Response response;
+  private boolean requiresClose;
 
   /** Starts the statement. A {@code batchSize} of 0 requests all rows at once. */
   ShardPortal(ShardSession session, BoundStatement statement, int batchSize) {
@@ -35,18 +39,21 @@ final class ShardPortal {
     session.flush();
   }
 
-  /** Takes the statement's snapshot now and runs it at the first read. Requires a transaction. */
+  /**
+   * Takes the statement's snapshot now; {@link #requestNextBatch} runs it. Requires a transaction.
+   */
   static ShardPortal bindPortal(ShardSession session, BoundStatement statement) {
     ShardPortal portal = new ShardPortal(session, statement, LinkProtocol.BIND_ONLY);
-    portal.setBatchSize(0);
+    portal.requiresClose = true;
     return portal;
   }
 
-  /** Frees a portal of {@link #bindPortal} after its last row. */
-  Response dropPortal() {
-    Response closing = session.closePortal(name);
-    session.flush();
-    return closing;
+  /** Runs a statement that returns one value in text format, which must not be NULL. */
+  static String queryText(ShardSession session, BoundStatement statement) {
+    Response response = session.executeStatement(statement);
+    Message row = requireNonNull(response.readRow());
+    response.awaitCompletion();
+    return requireNonNull(DataRows.decodeText(row, 0));
   }
 
   /** Returns the rows to request from each of {@code portalCount} shards for one client fetch. */
@@ -95,7 +102,8 @@ final class ShardPortal {
   void closePortal() {
     bufferedRows.clear();
     response.awaitCompletion();
-    if (response.isSuspended() && !session.isClosed()) {
+    if ((requiresClose || response.isSuspended()) && !session.isClosed()) {
+      requiresClose = false;
       response = session.closePortal(name);
       response.awaitCompletion();
     }

@@ -57,7 +57,7 @@ public record StatementTraits(
               + " -|- / < <-> << <<= <<| <= <> <@ <^ = > >= >> >>= >^ ? ?# ?& ?- ?-| ?| ?|| @ @-@"
               + " @> @? @@ @@@ ^ ^@ | |&> |/ |>> || ||/ ~ ~* ~<=~ ~<~ ~= ~>=~ ~>~ ~~ ~~*");
 
-  static StatementTraits analyzeQuery(ParsedQuery query) {
+  public static StatementTraits analyzeQuery(ParsedQuery query) {
     Node tree = query.tree();
     boolean callsUnknownFunction = hasUnknownOperator(tree);
     boolean takesSessionLock = false;

@@ -38,6 +38,10 @@ public final class Participants {
       this.session = session;
       this.joinAttempt = joinAttempt;
     }
+
+    boolean isWriter() {
+      return written || session.hasTransactionId();
+    }
   }
 
   /** The random suffix prevents a conflict with a client's savepoint. */
@@ -184,6 +188,16 @@ public final class Participants {
     return participant != null && participant.written;
   }
 
+  /** Like {@link #hasWritten}, but includes the writes of routines in reads. */
+  public boolean isWriter(int shardId) {
+    Participant participant = participants.get(shardId);
+    return participant != null && participant.isWriter();
+  }
+
+  public int getAttemptNumber() {
+    return attempt;
+  }
+
   public boolean hasWrites() {
     return participants.values().stream().anyMatch(participant -> participant.written);
   }
@@ -237,9 +251,7 @@ public final class Participants {
   }
 
   private List<Participant> getWriters() {
-    return participants.values().stream()
-        .filter(participant -> participant.written || participant.session.hasTransactionId())
-        .toList();
+    return participants.values().stream().filter(Participant::isWriter).toList();
   }
 
   List<String> getControlStatements() {

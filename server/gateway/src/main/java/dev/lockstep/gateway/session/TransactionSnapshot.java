@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the shards' snapshots agree on every cross-shard transaction: those of one statement in
@@ -38,25 +37,16 @@ public final class TransactionSnapshot {
   /**
    * Must directly precede the statements of a cross-shard read.
    *
-   * @param shardIds the shard of each statement
-   * @param scratch a REPEATABLE READ session outside the transaction that needs the same snapshot
+   * @param shardIds the shards on which the client's session starts one statement each
+   * @param scratchSessions sessions outside the transaction that start one statement each
    */
-  public void synchronizeStatements(List<Integer> shardIds, @Nullable ShardSession scratch) {
+  public void synchronizeStatements(List<Integer> shardIds, List<ShardSession> scratchSessions) {
     if (session.getTransaction().isRepeatableRead()) {
       addShards(shardIds);
-    } else if (shardIds.size() > 1 || scratch != null) {
-      Map<ShardSession, Integer> statementCounts = new HashMap<>();
-      shardIds.stream()
-          .sorted()
-          .forEachOrdered(
-              shardId -> statementCounts.merge(participants.joinShard(shardId), 1, Integer::sum));
-      if (scratch != null) {
-        statementCounts.put(scratch, 1);
-      }
-      new SnapshotBarrier(statementCounts, Map.of()).acquireBarrier();
-      if (scratch != null) {
-        takeSnapshots(List.of(scratch));
-      }
+    } else if (shardIds.size() + scratchSessions.size() > 1) {
+      List<ShardSession> sessions = new ArrayList<>(scratchSessions);
+      shardIds.stream().sorted().map(participants::joinShard).forEachOrdered(sessions::add);
+      new SnapshotBarrier(sessions, Map.of()).acquireBarrier();
     }
   }
 
@@ -110,11 +100,11 @@ public final class TransactionSnapshot {
 
   private boolean synchronizeShards(Set<Integer> allIds, Set<Integer> joiningIds) {
     participants.completeDeferredWrites();
-    Map<ShardSession, Integer> statementCounts = new HashMap<>();
+    List<ShardSession> sessions = new ArrayList<>();
     Map<ShardSession, BitSet> newPeerIds = new HashMap<>();
     for (int shardId : allIds) {
       ShardSession shardSession = participants.joinShard(shardId);
-      statementCounts.put(shardSession, 1);
+      sessions.add(shardSession);
       if (participants.isInTransaction(shardId)) {
         BitSet peerIds = new BitSet();
         (joiningIds.contains(shardId) ? allIds : joiningIds).forEach(peerIds::set);
@@ -122,7 +112,7 @@ public final class TransactionSnapshot {
         newPeerIds.put(shardSession, peerIds);
       }
     }
-    if (!new SnapshotBarrier(statementCounts, newPeerIds).acquireBarrier()) {
+    if (!new SnapshotBarrier(sessions, newPeerIds).acquireBarrier()) {
       return false;
     }
     takeSnapshots(

@@ -17,6 +17,7 @@ import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,16 @@ class TransactionIsolationTest {
           """);
       GATEWAY.createTable("payment").close();
       Jdbc.execute(connection, "INSERT INTO payment (id) SELECT generate_series(1000, 2999)");
+      GATEWAY.createTable("ledger").close();
+      Jdbc.execute(
+          connection,
+          """
+          INSERT INTO ledger (id) SELECT generate_series(0, 2999);
+          CREATE TABLE fee AS SELECT generate_series(0, 9) AS id, 0 AS amount;
+          CREATE FUNCTION sum_fees() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT sum(amount) FROM fee';
+          CREATE FUNCTION record_fee(bigint) RETURNS bigint LANGUAGE sql
+            AS 'INSERT INTO fee VALUES (-1, 0) RETURNING $1'
+          """);
     }
   }
 
@@ -60,7 +71,7 @@ class TransactionIsolationTest {
       })
   void readsAConstantSumDuringTransfers(String query) throws Exception {
     runWithWriters(
-        false,
+        TransactionIsolationTest::buildTransfer,
         () -> {
           try (Connection reader = GATEWAY.openConnection(0)) {
             for (int index = 0; index < 60 || transferCount.get() < 100; index++) {
@@ -70,6 +81,97 @@ class TransactionIsolationTest {
               }
               assertThat(querySum(reader, query)).isZero();
             }
+          }
+          return null;
+        });
+  }
+
+  /** Some transfers write one shard, so no barrier defers them. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(a.amount + b.amount) FROM ledger a JOIN ledger b ON b.id = a.id + 100"
+            + " WHERE a.id % 1000 < 10 AND b.id % 1000 < 110",
+        "SELECT (SELECT sum(amount) FROM ledger WHERE id % 1000 < 100)"
+            + " + (SELECT sum(amount) FROM ledger WHERE id % 1000 BETWEEN 100 AND 199)",
+        "SELECT (SELECT sum(amount) FROM ledger) + sum(amount) FROM fee",
+        "SELECT sum(amount) + sum_fees() FROM ledger",
+        "SELECT amount, id, note FROM ledger UNION ALL SELECT sum_fees(), 0, ''"
+      })
+  void usesOneSnapshotOnEachShard(String query) throws Exception {
+    runWithWriters(
+        TransactionIsolationTest::buildLedgerTransfer,
+        () -> {
+          try (Connection reader = GATEWAY.openConnection(0)) {
+            for (int index = 0; index < 45 || transferCount.get() < 100; index++) {
+              reader.setAutoCommit(index % 3 == 0);
+              if (index % 3 == 2) {
+                // A large merge that reads unpartitioned tables is refused after a write on shard
+                // 0.
+                Jdbc.execute(reader, UPDATE.formatted(0, query.contains("note") ? 2999 : 999));
+                Jdbc.execute(reader, UPDATE.formatted(0, 1999));
+              }
+              assertThat(querySum(reader, query)).isZero();
+            }
+          }
+          return null;
+        });
+  }
+
+  /** PostgreSQL evaluates the constant in Bind, for longer than a shard defers a commit. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT amount FROM ledger WHERE id % 1000 < 200 AND",
+        "SELECT sum(amount) FROM ledger WHERE id % 1000 < 200 AND",
+        "SELECT sum(amount) + sum_fees() FROM ledger WHERE"
+      })
+  void completesAQueryWithASlowBindDuringTransfers(String prefix) throws Exception {
+    String query = prefix + " id::text <> md5(repeat(?, 400000000))";
+    runWithWriters(
+        TransactionIsolationTest::buildLedgerTransfer,
+        () -> {
+          try (Connection reader = GATEWAY.openConnection(0)) {
+            List<Long> amounts = Jdbc.queryList(reader, query, row -> row.getLong(1), "x");
+            assertThat(amounts.stream().reduce(Long::sum)).hasValue(0L);
+          }
+          return null;
+        });
+  }
+
+  /** The final query needs the client's session, and its rows arrive after the barrier's limit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void completesASlowMergeInATransactionThatWrites(boolean writesInQuery) throws Exception {
+    String query =
+        """
+        SELECT %s((SELECT sum(amount) FROM fee) + total), ratio = 1999 / 7::float8, label, missing IS NULL
+        FROM (SELECT sum(amount) AS total, max(id %% 2000 / 7::float8) AS ratio,
+            max(CASE WHEN id > 999 THEN '"a\\' END::char(5)) AS label, max(note) AS missing
+          FROM ledger WHERE id <> 1500 OR length(md5(repeat(id::text, 100000000))) > 0) totals
+        """
+            .formatted(writesInQuery ? "record_fee" : "");
+    runWithWriters(
+        TransactionIsolationTest::buildLedgerTransfer,
+        () -> {
+          try (Connection reader = GATEWAY.openConnection(0)) {
+            reader.setAutoCommit(false);
+            Jdbc.execute(reader, "SET extra_float_digits = 0");
+            if (!writesInQuery) {
+              Jdbc.execute(reader, "INSERT INTO fee VALUES (-1, 7)");
+            }
+            List<Object> values =
+                Jdbc.queryOne(
+                    reader,
+                    query,
+                    row ->
+                        List.of(
+                            row.getInt(1), row.getBoolean(2), row.getString(3), row.getBoolean(4)));
+            assertThat(values).containsExactly(writesInQuery ? 0 : 7, true, "\"a\\  ", true);
+            assertThat(queryText(reader, "SELECT count(*) FROM fee WHERE id = -1")).isEqualTo("1");
+            assertThat(queryText(reader, "SHOW extra_float_digits")).isEqualTo("0");
+            assertThat(queryText(reader, "SELECT count(*) FROM pg_cursors WHERE name <> ''"))
+                .isEqualTo("0");
           }
           return null;
         });
@@ -139,6 +241,30 @@ class TransactionIsolationTest {
     }
   }
 
+  @Test
+  void checksADeferrableConstraintAtTheEndOfAMultiShardUpdate() throws SQLException {
+    try (Connection connection = GATEWAY.openConnection(0)) {
+      Jdbc.execute(
+          connection,
+          """
+          CREATE TABLE ranked (day int, id int, rank int, PRIMARY KEY (day, id), UNIQUE (day, rank) DEFERRABLE)
+            PARTITION BY RANGE (day);
+          CREATE TABLE ranked_0 PARTITION OF ranked FOR VALUES FROM (0) TO (1);
+          CREATE TABLE ranked_1 PARTITION OF ranked FOR VALUES FROM (1) TO (2);
+          INSERT INTO ranked SELECT n % 2, n, n / 2 FROM generate_series(0, 23999) n
+          """);
+      Jdbc.execute(connection, "UPDATE ranked SET rank = rank + 1");
+      assertThat(queryText(connection, "SELECT count(*) FROM ranked WHERE rank = id / 2 + 1"))
+          .isEqualTo("24000");
+
+      String duplicatingUpdate = "UPDATE ranked SET rank = rank % 11999";
+      assertSqlState("23505", () -> Jdbc.execute(connection, "BEGIN;" + duplicatingUpdate));
+      Jdbc.execute(
+          connection, "ROLLBACK; BEGIN; SET CONSTRAINTS ALL DEFERRED;" + duplicatingUpdate);
+      assertSqlState("23505", () -> Jdbc.execute(connection, "COMMIT"));
+    }
+  }
+
   /** The second query outlasts the time for which a shard defers a commit. */
   @ParameterizedTest
   @ValueSource(strings = {"true", "id <> 1500 OR length(md5(repeat(id::text, 100000000))) > 0"})
@@ -147,7 +273,7 @@ class TransactionIsolationTest {
         "SELECT amount FROM payment WHERE %s UNION ALL SELECT amount FROM reserve"
             .formatted(condition);
     runWithWriters(
-        true,
+        TransactionIsolationTest::buildPayment,
         () -> {
           try (Connection reader = GATEWAY.openConnection(0)) {
             do {
@@ -161,7 +287,7 @@ class TransactionIsolationTest {
   @Test
   void completesARepeatableReadTransactionWithinThreeAttemptsDuringTransfers() throws Exception {
     runWithWriters(
-        false,
+        TransactionIsolationTest::buildTransfer,
         () -> {
           int failureCount = 0;
           try (Connection reader = beginRepeatableRead()) {
@@ -232,7 +358,8 @@ class TransactionIsolationTest {
     return Jdbc.queryList(connection, query, row -> row.getLong(1)).stream().reduce(0L, Long::sum);
   }
 
-  private void runWithWriters(boolean usesReserve, Callable<Void> reader) throws Exception {
+  private void runWithWriters(IntFunction<String> transferBuilder, Callable<Void> reader)
+      throws Exception {
     AtomicBoolean stopped = new AtomicBoolean();
     Parallel.forEach(
         IntStream.rangeClosed(0, WRITER_COUNT).boxed().toList(),
@@ -242,13 +369,26 @@ class TransactionIsolationTest {
               reader.call();
             }
             while (index < WRITER_COUNT && !stopped.get()) {
-              Jdbc.execute(writer, usesReserve ? buildPayment(index) : buildTransfer(index));
+              Jdbc.execute(writer, transferBuilder.apply(index));
               transferCount.incrementAndGet();
             }
           } finally {
             stopped.set(true);
           }
         });
+  }
+
+  /** Only the ids 200 to 299 of a partition exchange amounts with the table fee. */
+  private static String buildLedgerTransfer(int index) {
+    String update = UPDATE.replace("account", "ledger");
+    if (index >= 5) {
+      return UPDATE.replace("account", "fee").formatted(-1, index)
+          + update.formatted(1, index % 3 * 1000 + 200 + index);
+    }
+    int debitShardId = index % 3;
+    int creditShardId = index < 3 ? debitShardId : debitShardId + 1;
+    return update.formatted(-1, debitShardId * 1000 + index)
+        + update.formatted(1, creditShardId * 1000 + 100 + index);
   }
 
   private static String buildPayment(int index) {
