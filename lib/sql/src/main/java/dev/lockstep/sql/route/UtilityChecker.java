@@ -1,5 +1,6 @@
 package dev.lockstep.sql.route;
 
+import dev.lockstep.sql.query.SessionStateCheck;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
@@ -33,6 +34,10 @@ record UtilityChecker(NameResolver names) {
         tokens.get(0).isWord("do")
             || (tokens.get(0).isWord("create")
                 && (tokens.containsKeywords("function") || tokens.containsKeywords("procedure")));
+    SessionStateCheck.checkNoSeedCall(tokens);
+    if (hasCode) {
+      SessionStateCheck.checkRoutine(tokens);
+    }
     // In table and index DDL most identifiers are columns, which may be named like a managed table.
     boolean isTableDdl =
         (tokens.get(0).isWord("create") || tokens.get(0).isWord("alter"))

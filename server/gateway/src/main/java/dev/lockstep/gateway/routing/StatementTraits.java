@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.routing;
 
+import dev.lockstep.sql.query.SessionStateCheck;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.Words;
 import dev.lockstep.sql.query.Calls;
@@ -75,6 +76,9 @@ public record StatementTraits(
           setConfigCalls.add(call.getTokens().getGroupContent(2 * call.getNames().size() - 1));
         }
       }
+    }
+    if (callsUnknownFunction || tree.containsKind(NodeKind.FIELD)) {
+      SessionStateCheck.checkNoSeedCall(query.tokens());
     }
     return new StatementTraits(
         callsUnknownFunction,

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.session;
 
+import dev.lockstep.sql.query.SessionStateCheck;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -46,9 +47,7 @@ public final class SettingValidator {
   /** Returns {@code value} as SHOW prints it, or null if it is the only permitted value. */
   public @Nullable String normalizeValue(Session session, String name, String value) {
     if (name.equals("seed")) {
-      throw SqlException.createUnsupported(
-          "SET seed is not supported",
-          "Shard connections are pooled; generate repeatable values in the client.");
+      throw SessionStateCheck.createSeedRefusal();
     }
     Map<String, String> current = session.getSettings();
     if (name.length() + value.length() > MAX_SETTING_LENGTH

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.routine;
 
+import dev.lockstep.sql.query.SessionStateCheck;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
@@ -240,6 +241,7 @@ public final class IndirectAccessGuard {
   }
 
   private static ReferencedNames addBody(ReferencedNames names, String description, String body) {
+    SessionStateCheck.checkNoSeedAssignment(body);
     TokenRange tokens = TokenRange.tokenize(body);
     if (tokens.containsIndex(index -> isDynamicSql(tokens, index))) {
       throw createOpaqueCodeRefusal(description);

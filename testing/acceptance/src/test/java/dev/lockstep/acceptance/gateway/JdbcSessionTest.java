@@ -1,5 +1,7 @@
 package dev.lockstep.acceptance.gateway;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -155,8 +157,10 @@ class JdbcSessionTest {
         Connection second = GATEWAY.openConnection(0)) {
       Jdbc.execute(
           first,
-          "CREATE FUNCTION set_hidden() RETURNS text LANGUAGE sql AS $$ SELECT"
-              + " set_config('bytea_output', 'escape', false) $$");
+          """
+          CREATE FUNCTION set_hidden() RETURNS void LANGUAGE plpgsql
+            AS $$ BEGIN EXECUTE 'SET bytea_output = escape'; END $$
+          """);
       String defaultValue = queryText(second, "SHOW work_mem");
       Jdbc.execute(first, "SET work_mem = '7MB'");
       for (int iteration = 0; iteration < 20; iteration++) {
@@ -174,6 +178,56 @@ class JdbcSessionTest {
           () ->
               Jdbc.execute(
                   first, "SELECT set_config('standard_conforming_strings', 'off', false)"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT setseed(0.42)",
+        "SELECT * FROM pg_catalog.setseed(0.42)",
+        "SELECT (0.42::float8).setseed",
+        "DO $$ BEGIN EXECUTE 'SELECT setseed(0.42)'; END $$",
+        "CREATE VIEW seeded AS SELECT setseed(0.42)::text",
+        "CREATE FUNCTION set_tenant() RETURNS text RETURN set_config('app.tenant', '7', false)",
+        "CREATE PROCEDURE set_zone() LANGUAGE sql AS 'SET TIME ZONE 2'",
+        "DO $$ BEGIN PERFORM set_config('app.tenant', '7', false); END $$",
+        "DO $$ BEGIN IF true THEN RESET ALL; END IF; END $$"
+      })
+  void refusesStateThatWouldStayInAPooledConnection(String sql) throws SQLException {
+    try (Connection connection = GATEWAY.openConnection(0)) {
+      assertSqlState("0A000", () -> Jdbc.execute(connection, sql));
+    }
+  }
+
+  @Test
+  void leavesNoSeedAfterARefusedSetConfig() throws SQLException {
+    try (Connection connection = GATEWAY.openConnection(0)) {
+      // The lock keeps one shard connection for all statements.
+      Jdbc.execute(connection, "SELECT pg_advisory_lock(42)");
+      String assignment = "SELECT set_config('seed', '0.42', false)";
+      assertSqlState("0A000", () -> Jdbc.execute(connection, assignment));
+      String firstValue = queryText(connection, "SELECT random()");
+      assertSqlState("0A000", () -> Jdbc.execute(connection, assignment));
+      assertThat(queryText(connection, "SELECT random()")).isNotEqualTo(firstValue);
+    }
+  }
+
+  @Test
+  void acceptsARoutineWhoseSettingsEndWithItsTransaction() throws SQLException {
+    try (Connection connection = GATEWAY.openConnection(0)) {
+      Jdbc.execute(
+          connection,
+          """
+          CREATE TABLE generator AS SELECT 0 AS seed;
+          CREATE FUNCTION enter_tenant(label text DEFAULT 'set label') RETURNS text
+          LANGUAGE plpgsql SET search_path = public AS $$ BEGIN
+            SET LOCAL work_mem = '7MB';
+            UPDATE generator SET seed = 1;
+            RETURN set_config('app.tenant', concat(7, 0), TRUE);
+          END $$
+          """);
+      assertThat(queryText(connection, "SELECT enter_tenant()")).isEqualTo("70");
     }
   }
 
