@@ -61,3 +61,7 @@ Only the last option was built.
 The price is a lock record in the WAL per row, three parallel round trips, and one more per written partition and batch.
 Each write names its partition's bounds, because `tableoid` prunes nothing and every partition would be probed with every ctid.
 A locking read needed no change: it has its snapshot at Bind like any query.
+
+Batches of 10,000 rows were wrong under a deferrable unique constraint, which PostgreSQL checks after each statement:
+`SET position = position + 1` failed with 23505. Deferring the constraint around the batches would need its current mode, which
+PostgreSQL does not show. Such a table now gets one statement per partition, up to 1,000,000 ctids of gateway memory.

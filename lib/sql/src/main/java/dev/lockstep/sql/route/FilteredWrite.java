@@ -51,9 +51,13 @@ public record FilteredWrite(ResolvedQuery query, List<Parameter> parameters) {
     return new ShardStatement(shardId, sql, mapper.getParameters());
   }
 
-  /** Returns the write of the locked rows {@code tupleIds} of one partition. */
+  /**
+   * Returns the write of locked rows of one partition.
+   *
+   * @param tupleIds their ctids, as an array constant
+   */
   public ShardStatement buildWrite(
-      int shardId, long partitionOid, @Nullable Partition partition, List<String> tupleIds) {
+      int shardId, long partitionOid, @Nullable Partition partition, String tupleIds) {
     String condition =
         "%1$s.tableoid = '%2$s' AND %1$s.ctid = ANY ($%3$s::pg_catalog.tid[])%4$s"
             .formatted(
@@ -77,9 +81,7 @@ public record FilteredWrite(ResolvedQuery query, List<Parameter> parameters) {
                   write.hasChild(NodeKind.FROM) ? "" : "true OR ", filter.getChild(0), condition));
     }
     List<Parameter> values = new ArrayList<>(parameters);
-    values.add(
-        Parameter.ofText(
-            tupleIds.isEmpty() ? "{}" : "{\"" + String.join("\",\"", tupleIds) + "\"}"));
+    values.add(Parameter.ofText(tupleIds));
     return new ShardStatement(shardId, editor.renderText(), values);
   }
 

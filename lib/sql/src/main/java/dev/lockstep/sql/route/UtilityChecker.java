@@ -1,11 +1,11 @@
 package dev.lockstep.sql.route;
 
-import dev.lockstep.sql.query.SessionStateCheck;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.Words;
 import dev.lockstep.sql.query.NameResolver;
+import dev.lockstep.sql.query.SessionStateCheck;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;

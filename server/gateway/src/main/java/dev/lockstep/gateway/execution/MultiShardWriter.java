@@ -91,7 +91,9 @@ final class MultiShardWriter {
     }
     List<Integer> shardIds = getShardIds(route);
     participants.joinForWrites(shardIds);
-    TargetRowLocker locker = new TargetRowLocker(write.filteredWrite(), shardIds, context);
+    TargetRowLocker locker =
+        new TargetRowLocker(
+            write.filteredWrite(), shardIds, context, session.getChannel().getMemory());
     if (!locker.isRequired()) {
       return false;
     }

@@ -57,8 +57,8 @@ record StatementContext(Session session, Versions versions) implements QueryCont
   }
 
   @Override
-  public int getAttemptNumber() {
-    return session.getTransaction().getParticipants().getAttemptNumber();
+  public int getStatementNumber() {
+    return session.getTransaction().getParticipants().getAttemptNumber() - session.getRetryCount();
   }
 
   @Override

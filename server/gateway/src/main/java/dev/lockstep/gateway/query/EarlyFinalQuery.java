@@ -24,7 +24,7 @@ final class EarlyFinalQuery {
     this.fragments = fragments;
     this.session = context.getSession(shardId, true);
     // A suspended portal can read its setting after later statements.
-    this.settingName = "lockstep.fragments_" + context.getAttemptNumber();
+    this.settingName = "lockstep.fragments_" + context.getStatementNumber();
   }
 
   /** Returns a subquery for each fragment, which yields the rows of {@link #storeRows}. */

@@ -151,17 +151,19 @@ final class MergeRead {
   private BoundStatement bindFinalQuery(List<String> collectedSources, boolean reusable) {
     List<String> sources = new ArrayList<>(collectedSources);
     if (readsMergeShard) {
-      // Like a collected fragment, a materialized one is evaluated once.
-      String union =
-          "((WITH lockstep_local AS MATERIALIZED (%s) TABLE lockstep_local)"
-              + " UNION ALL SELECT * FROM %s AS f)";
       getShardQueries(mergeShardId)
-          .forEach((index, sql) -> sources.set(index, union.formatted(sql, sources.get(index))));
+          .forEach((index, sql) -> sources.set(index, addLocalRows(sql, sources.get(index))));
     }
     StatementBinder binder = collector.getFinalBinder();
     return binder.bindTemplate(
         binder.createTemplate(merge.finalQuery().apply(sources), Access.READ, reusable),
         read.getFormats(0));
+  }
+
+  /** Like a collected fragment, a materialized one is evaluated once. */
+  private static String addLocalRows(String localQuery, String source) {
+    return "((WITH lockstep_local AS MATERIALIZED (%s) TABLE lockstep_local) UNION ALL SELECT * FROM %s AS f)"
+        .formatted(localQuery, source);
   }
 
   private RowCursor openFinalQuery(List<String> sources) {

@@ -49,8 +49,8 @@ public interface QueryContext extends RoutingContext {
    */
   boolean hasPrivateSnapshot(int shardId);
 
-  /** Returns a number that differs for each attempt of a statement within one transaction. */
-  int getAttemptNumber();
+  /** Returns a number that differs for each statement of one transaction. */
+  int getStatementNumber();
 
   @Override
   default List<String> queryShards(Map<Integer, String> sqlByShardId) {

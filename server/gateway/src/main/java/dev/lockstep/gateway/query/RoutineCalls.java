@@ -21,16 +21,6 @@ import org.jspecify.annotations.Nullable;
  * @param usesSessionState whether a built-in function reads or modifies its session's state
  */
 record RoutineCalls(@Nullable String volatilityQuery, boolean usesSessionState) {
-  private static final String VOLATILITY_QUERY =
-      """
-      SELECT COALESCE(pg_catalog.max(provolatile::pg_catalog.text), 'i')
-      FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_language l ON l.oid = prolang
-      WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal') AND (proname = ANY (%s)
-        OR p.oid IN (SELECT oprcode FROM pg_catalog.pg_operator WHERE oprname = ANY (%s))
-        OR p.oid IN (SELECT castfunc FROM pg_catalog.pg_cast
-          JOIN pg_catalog.pg_type t ON t.oid = casttarget WHERE typname = ANY (%s)))
-      """;
-
   static RoutineCalls analyzeQuery(ParsedQuery query) {
     StatementTraits traits = StatementTraits.analyzeQuery(query);
     return new RoutineCalls(
@@ -41,10 +31,18 @@ record RoutineCalls(@Nullable String volatilityQuery, boolean usesSessionState) 
   }
 
   private static String buildVolatilityQuery(ReferencedNames names) {
-    return VOLATILITY_QUERY.formatted(
-        formatArray(names.getNames(ReferencedNames.Kind.ROUTINE)),
-        formatArray(names.getNames(ReferencedNames.Kind.OPERATOR)),
-        formatArray(names.getNames(ReferencedNames.Kind.TYPE)));
+    return """
+    SELECT COALESCE(pg_catalog.max(provolatile::pg_catalog.text), 'i')
+    FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_language l ON l.oid = prolang
+    WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal') AND (proname = ANY (%s)
+      OR p.oid IN (SELECT oprcode FROM pg_catalog.pg_operator WHERE oprname = ANY (%s))
+      OR p.oid IN (SELECT castfunc FROM pg_catalog.pg_cast
+        JOIN pg_catalog.pg_type t ON t.oid = casttarget WHERE typname = ANY (%s)))
+    """
+        .formatted(
+            formatArray(names.getNames(ReferencedNames.Kind.ROUTINE)),
+            formatArray(names.getNames(ReferencedNames.Kind.OPERATOR)),
+            formatArray(names.getNames(ReferencedNames.Kind.TYPE)));
   }
 
   private static String formatArray(List<String> names) {

@@ -19,10 +19,6 @@ import org.jspecify.annotations.Nullable;
  * them, so they share a snapshot in READ COMMITTED too.
  */
 final class ShardFragments {
-  /** The LIMIT prevents a Parallel Append, which would interleave the fragments. */
-  private static final String TAGGED_QUERY =
-      "(SELECT %s, pg_catalog.record_send(ROW(f.*)) FROM (%s) AS f LIMIT " + Long.MAX_VALUE + ")";
-
   private final ShardPortal portal;
   private final List<Integer> fragmentIndexes;
   private @Nullable Message nextRow;
@@ -40,8 +36,14 @@ final class ShardFragments {
             queries.size() == 1
                 ? queries.firstEntry().getValue()
                 : queries.entrySet().stream()
-                    .map(query -> TAGGED_QUERY.formatted(query.getKey(), query.getValue()))
+                    .map(query -> buildTaggedQuery(query.getKey(), query.getValue()))
                     .collect(Collectors.joining(" UNION ALL ")));
+  }
+
+  /** The LIMIT prevents a Parallel Append, which would interleave the fragments. */
+  private static String buildTaggedQuery(int fragmentIndex, String query) {
+    return "(SELECT %s, pg_catalog.record_send(ROW(f.*)) FROM (%s) AS f LIMIT %s)"
+        .formatted(fragmentIndex, query, Long.MAX_VALUE);
   }
 
   /** Returns a supplier of one fragment's rows on all {@code shards}, and of null after them. */

@@ -1,12 +1,12 @@
 package dev.lockstep.gateway.routing;
 
-import dev.lockstep.sql.query.SessionStateCheck;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.Words;
 import dev.lockstep.sql.query.Calls;
 import dev.lockstep.sql.query.Command;
 import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.ParsedQuery;
+import dev.lockstep.sql.query.SessionStateCheck;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
 import java.util.ArrayList;

@@ -198,10 +198,6 @@ public final class Participants {
     return attempt;
   }
 
-  public boolean hasWrites() {
-    return participants.values().stream().anyMatch(participant -> participant.written);
-  }
-
   public boolean isEmpty() {
     return participants.isEmpty();
   }

@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.session;
 
-import dev.lockstep.sql.query.SessionStateCheck;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -8,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.query.SessionStateCheck;
 import dev.lockstep.wire.PostgresException;
 import java.util.List;
 import java.util.Map;

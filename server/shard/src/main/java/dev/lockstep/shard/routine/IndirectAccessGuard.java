@@ -1,6 +1,5 @@
 package dev.lockstep.shard.routine;
 
-import dev.lockstep.sql.query.SessionStateCheck;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
@@ -15,6 +14,7 @@ import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.Words;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.query.ReferencedNames;
+import dev.lockstep.sql.query.SessionStateCheck;
 import dev.lockstep.wire.link.StatementTemplate;
 import java.io.IOException;
 import java.util.List;

@@ -299,9 +299,13 @@ class ShardIsolationTest {
         "25006",
         () ->
             Jdbc.execute(
-                connection, "SELECT add_total(sum(merged.id + amount)) FROM merged, labels"));
+                connection,
+                "SELECT add_total(sum(merged.id + amount) + count(merged.note)) FROM merged,"
+                    + " labels"));
     Jdbc.execute(connection, "CREATE SEQUENCE merge_ids");
-    String query = "SELECT nextval('merge_ids'), %s(sum(merged.id + amount)) FROM merged, labels";
+    String query =
+        "SELECT nextval('merge_ids'), %s(sum(merged.id + amount) + count(merged.note)) FROM merged,"
+            + " labels";
     assertSqlState("0A000", () -> Jdbc.execute(connection, query.formatted("add_total")));
     assertThat(queryText(connection, query.formatted("abs"))).isEqualTo("1");
     Jdbc.execute(
