@@ -159,10 +159,7 @@ final class DependencyQuery {
       """
           .replace("{query function names}", RoutineRole.QUERY_FUNCTION_NAMES)
           .replace("{is query function}", RoutineRole.IS_QUERY_FUNCTION)
-          // The C functions of these extensions read no table that an argument names.
-          .replace(
-              "{libraries}",
-              "btree_gi(n|st)|citext|cube|hstore|_int|isn|ltree|moddatetime|pg_stat_statements|pg_trgm|pgcrypto|postgis-\\d+|unaccent|uuid-ossp|vector");
+          .replace("{libraries}", RoutineRole.TABLE_FREE_LIBRARIES);
 
   private static final StatementTemplate TEMPLATE =
       new StatementTemplate(SQL, List.of(), Versions.NONE, Access.READ, true);

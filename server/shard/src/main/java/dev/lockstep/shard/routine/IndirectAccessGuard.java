@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.lockstep.client.SharedRead;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.shard.backend.ConnectionPool;
 import dev.lockstep.shard.backend.ServingAuthority;
@@ -32,6 +33,8 @@ public final class IndirectAccessGuard {
   private static final Set<String> DEFINITION_COMMANDS =
       Words.parseSet("drop comment grant revoke lock");
   private static final Set<String> ROUTINE_KINDS = Words.parseSet("function procedure routine");
+  private static final Set<String> SIGNAL_FUNCTIONS =
+      Words.parseSet("pg_cancel_backend pg_terminate_backend");
   private static final String FEATURE_NOT_SUPPORTED = "0A000";
   private static final int MAX_CACHED_NAME_COUNT = 50_000;
   private static final int MAX_CACHED_SQL_LENGTH = 128 << 10;
@@ -39,7 +42,7 @@ public final class IndirectAccessGuard {
   /** Identifies the state of everything that a verdict depends on. */
   public record CatalogVersion(String signature, List<String> shardedTables) {}
 
-  private record Analysis(boolean selfContained, boolean containsDdl) {}
+  private record Analysis(boolean selfContained, boolean containsDdl, boolean signalsBackends) {}
 
   private record Verdict(
       CatalogVersion version, Analysis analysis, @Nullable SqlException refusal) {}
@@ -113,21 +116,30 @@ public final class IndirectAccessGuard {
    *
    * @param ddlExecuted whether {@code connection} has uncommitted DDL, so that the check must use
    *     it
+   * @param signalsDenied whether to throw 42501 if the statement can signal a backend
    */
   public boolean checkStatement(
-      StatementTemplate template, BackendConnection connection, boolean ddlExecuted)
+      StatementTemplate template,
+      BackendConnection connection,
+      boolean ddlExecuted,
+      boolean signalsDenied)
       throws IOException, InterruptedException {
     ReferencedNames names = getNames(template);
     if (names.names().isEmpty()) {
       return false;
-    } else if (ddlExecuted) {
-      if (!connection.queryValues("SHOW transaction_isolation").contains("read committed")) {
-        // The transaction's snapshot hides later DDL, which its statements execute nevertheless.
-        checkCommittedCatalog(names);
-      }
-      return checkNames(names, connection).containsDdl();
+    } else if (ddlExecuted
+        && !connection.queryValues("SHOW transaction_isolation").contains("read committed")) {
+      // The transaction's snapshot hides later DDL, which its statements execute nevertheless.
+      checkCommittedCatalog(names);
     }
-    return checkCommittedCatalog(names).containsDdl();
+    Analysis analysis = ddlExecuted ? checkNames(names, connection) : checkCommittedCatalog(names);
+    if (signalsDenied && analysis.signalsBackends()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to signal a backend of an adopted server",
+          "Use the login \"operator\".");
+    }
+    return analysis.containsDdl();
   }
 
   /**
@@ -197,7 +209,7 @@ public final class IndirectAccessGuard {
         if (!refusal.getSqlState().equals(FEATURE_NOT_SUPPORTED)) {
           throw refusal;
         }
-        verdict = new Verdict(version, new Analysis(false, false), refusal);
+        verdict = new Verdict(version, new Analysis(false, false, false), refusal);
       }
       // DDL during the analysis could be undone later, which restores the signature.
       if (readVersion().equals(version)) {
@@ -229,7 +241,9 @@ public final class IndirectAccessGuard {
         }
       }
     } while (!names.equals(checkedNames));
-    return new Analysis(selfContained, containsDdl(names));
+    boolean signalsBackends =
+        names.names().stream().anyMatch(name -> SIGNAL_FUNCTIONS.contains(name.text()));
+    return new Analysis(selfContained && !signalsBackends, containsDdl(names), signalsBackends);
   }
 
   /** Every word of a routine's body is among its nested relation names. */

@@ -80,8 +80,11 @@ final class RoutineIsolation {
       Token command = Lexer.readFirstToken(template.sql());
       boolean isQuery = ParsedQuery.startsQuery(command);
       IndirectAccessGuard guard = resources.getAccessGuard();
+      boolean isOperator =
+          ClientLogin.fromSettings(settings, ClientLogin.OPERATOR) == ClientLogin.OPERATOR;
+      // On an adopted server, the application can have the same role as the operator.
       boolean runsNestedDdl =
-          guard != null && guard.checkStatement(template, connection, ddlExecuted);
+          guard != null && guard.checkStatement(template, connection, ddlExecuted, !isOperator);
       if (runsNestedDdl
           || (command.isAnyWord(DDL_COMMANDS)
               && template.versions().tables().isEmpty()
@@ -95,7 +98,7 @@ final class RoutineIsolation {
       } else if (!isQuery
           && !command.isWord("copy")
           && template.versions().tables().isEmpty()
-          && ClientLogin.fromSettings(settings, ClientLogin.OPERATOR) == ClientLogin.OPERATOR) {
+          && isOperator) {
         Map<String, String> routineSettings = new HashMap<>(settings);
         routineSettings.put(ROLE, RoutineRole.NAME);
         connection.applySettings(routineSettings, List.of());

@@ -184,6 +184,22 @@ class AdoptedRoutineTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT pg_cancel_backend(0)",
+        "UPDATE events SET amount = pg_terminate_backend(0)::int WHERE bucket = 2 AND id = 0"
+      })
+  void applicationCannotSignalTheBackendsOfASharedRole(String sql) throws SQLException {
+    try (Connection application =
+            cluster.getConnection().getApplicationEndpoints().getFirst().openConnection();
+        Connection operator = cluster.connectToGateway()) {
+      assertThatThrownBy(() -> Jdbc.execute(application, sql))
+          .hasMessageContaining("permission denied to signal");
+      Jdbc.execute(operator, sql);
+    }
+  }
+
   @Test
   void followsDirectDdl() throws SQLException {
     String update = "UPDATE events SET amount = events.compute_rank WHERE bucket = 0 AND id = -3";
