@@ -14,6 +14,7 @@ import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.CoordinatorLease;
 import dev.lockstep.core.model.Decision;
 import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.SchemaRevision;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -287,7 +289,9 @@ final class SnapshotRebuilder {
   private Table rebuildTable(Table stored, List<Change> changes) {
     // The stored rejections can be outdated, and the agents report the current ones again.
     Table table =
-        stored.withPartitions(mergePartitions(stored.tableId())).withRejectedPartitions(List.of());
+        stored
+            .withPartitions(mergePartitions(stored.tableId(), changes))
+            .withRejectedPartitions(List.of());
     for (Change change : changes) {
       // A shard swaps before it stores the catalog that contains the revision.
       if (change.tableId() == table.tableId()
@@ -301,12 +305,15 @@ final class SnapshotRebuilder {
     return table;
   }
 
-  /** A partition whose name or range belongs to a newer one was dropped, and its shard lags. */
-  private List<Partition> mergePartitions(long tableId) {
+  /**
+   * A partition whose name or range belongs to a newer one was dropped or moved, and its shard
+   * lags.
+   */
+  private List<Partition> mergePartitions(long tableId, List<Change> changes) {
     List<Partition> newestFirst =
-        shards.stream()
-            .flatMap(shard -> shard.catalog().findTable(tableId).stream())
-            .flatMap(table -> table.partitions().stream())
+        IntStream.range(0, shards.size())
+            .boxed()
+            .flatMap(shardId -> streamPartitions(shardId, tableId, changes))
             .sorted(Comparator.comparingLong(Partition::partitionId).reversed())
             .toList();
     NavigableMap<Long, Partition> byLowerBound = new TreeMap<>();
@@ -319,5 +326,25 @@ final class SnapshotRebuilder {
       }
     }
     return List.copyOf(byLowerBound.values());
+  }
+
+  /**
+   * A source can already have stored a catalog without the partitions that a lagging target owns.
+   */
+  private Stream<Partition> streamPartitions(int shardId, long tableId, List<Change> changes) {
+    return shards.get(shardId).catalog().findTable(tableId).stream()
+        .flatMap(
+            table ->
+                Stream.concat(
+                    table.partitions().stream(),
+                    changes.stream()
+                        .filter(
+                            change ->
+                                change.tableId() == tableId
+                                    && change.hasOutcome(Outcome.COMMIT)
+                                    && change.targetVersion() > table.schemaVersion())
+                        .flatMap(change -> change.plan().listMoves(shardId).stream())
+                        .filter(move -> move.targetShardId() == shardId)
+                        .map(Move::getMovedPartition)));
   }
 }

@@ -22,8 +22,10 @@ import dev.lockstep.core.model.CoordinatorLease;
 import dev.lockstep.core.model.Decision;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.SchemaRevision;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableDefinition;
 import dev.lockstep.core.model.TableSchema;
@@ -91,6 +93,32 @@ class SnapshotRebuilderTest {
         rebuildSnapshot(createShard(3, List.of(kept, dropped)), createShard(5, List.of(recreated)));
     assertThat(snapshot.catalog().tables().getFirst().partitions())
         .containsExactly(kept, recreated);
+  }
+
+  @Test
+  void movedPartitionBelongsToItsTargetWhicheverShardLags() {
+    Move move =
+        new Move(new Partition(2, "first", 0, 10, 0), KeyType.DATE, Map.of(), 1)
+            .withNewPartitionId(3);
+    ChangePlan plan = ChangePlan.EMPTY.withMoves(List.of(move));
+    ShardChange record =
+        new ShardChange(
+            "a",
+            new Intent("a", 0, 1, "events", 1, 2, plan, List.of()),
+            ChangeControls.DEFAULT,
+            ChangePhase.APPLYING,
+            COMMIT);
+    ExportedState laggingTarget = createShard(1, List.of(), record);
+    Table swapped =
+        laggingTarget.catalog().tables().getFirst().withRevision(new SchemaRevision(2, "a", plan));
+
+    for (ExportedState source :
+        List.of(
+            createShard(1, List.of(move.partition()), record),
+            new ExportedState(3, new Catalog(2, List.of(swapped)), List.of(record)))) {
+      assertThat(rebuildSnapshot(source, laggingTarget).catalog().tables().getFirst().partitions())
+          .containsExactly(move.getMovedPartition());
+    }
   }
 
   @Test

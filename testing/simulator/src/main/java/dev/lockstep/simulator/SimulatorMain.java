@@ -32,6 +32,9 @@ public final class SimulatorMain implements Callable<Integer> {
       description = "Simulate the elections of one shard instead of changes.")
   boolean failover;
 
+  @Option(names = "--moves", description = "Let the changes move partitions.")
+  boolean moves;
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new SimulatorMain()).execute(arguments));
   }
@@ -45,7 +48,9 @@ public final class SimulatorMain implements Callable<Integer> {
     Consumer<Scheduler> simulation =
         failover
             ? FailoverSimulation::run
-            : scheduler -> ChangeSimulation.run(scheduler, shardCount);
+            : moves
+                ? scheduler -> ChangeSimulation.runWithMoves(scheduler, shardCount)
+                : scheduler -> ChangeSimulation.run(scheduler, shardCount);
     if (trace) {
       simulation.accept(new Scheduler(firstSeed, System.out::println));
       return 0;

@@ -46,6 +46,16 @@ class ChangeSimulationTest {
   }
 
   @Test
+  void promisesHoldWhilePartitionsMove() {
+    SeedRunner.Summary summary =
+        SeedRunner.runSeeds(1, 4_000, scheduler -> ChangeSimulation.runWithMoves(scheduler, 4));
+    assertThat(summary.failures())
+        .as("replay with bin/simulate --moves --trace --seed SEED")
+        .isEmpty();
+    assertThat(summary.counters()).containsKeys("committed", "HAND_OFF", "CLOSE_VOTE", "WITHDRAW");
+  }
+
+  @Test
   void promisesHoldWithOneShard() {
     runSeeds(500, 1);
   }

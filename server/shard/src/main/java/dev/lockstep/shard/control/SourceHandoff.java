@@ -40,10 +40,10 @@ record SourceHandoff(int shardId, MovePeers peers, ViewReader views) {
   private static final Duration DECISION_POLL_INTERVAL = Duration.ofMillis(2);
 
   /**
-   * The first drain ends the targets' own rounds, and the second leaves only its own duration's
-   * writes.
+   * Each drain before the gate closes leaves only the writes of its own duration. Draining for a
+   * fixed time also makes busy and quiet sources close their gates together.
    */
-  private static final int PRELIMINARY_DRAIN_COUNT = 2;
+  private static final Duration PRELIMINARY_DRAIN_TIME = Duration.ofMillis(300);
 
   /** Keeps a gate closed beyond the transaction that closed it. */
   private static final class RetainedGate implements SwapGate, AutoCloseable {
@@ -91,7 +91,8 @@ record SourceHandoff(int shardId, MovePeers peers, ViewReader views) {
     String changeId = change.getRecord().changeId();
     try (RetainedGate gate = new RetainedGate(tableGate)) {
       String serverRun = source.readServerRun();
-      for (int count = 0; count < PRELIMINARY_DRAIN_COUNT; count++) {
+      long closeNanos = System.nanoTime() + PRELIMINARY_DRAIN_TIME.toNanos();
+      while (System.nanoTime() - closeNanos < 0) {
         drainIntoTargets(change, voteAttempt, serverRun, false, CALL_TIMEOUT);
       }
       source.stopWriters(hook, gate);

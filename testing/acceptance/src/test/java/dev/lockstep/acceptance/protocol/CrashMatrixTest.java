@@ -65,7 +65,11 @@ class CrashMatrixTest {
   @Test
   void matrixCoversEveryStepAndCoordinatorCommand() {
     assertThat(
-            Stream.of(COMMIT_TRANSITIONS, ABORT_TRANSITIONS, AdoptedCrashMatrixTest.TRANSITIONS)
+            Stream.of(
+                    COMMIT_TRANSITIONS,
+                    ABORT_TRANSITIONS,
+                    AdoptedCrashMatrixTest.TRANSITIONS,
+                    MoveCrashMatrixTest.TRANSITIONS)
                 .<Class<?>>flatMap(List::stream))
         .contains(CoordinatorCommand.class.getPermittedSubclasses())
         .contains(Step.ChangeStep.class.getPermittedSubclasses());

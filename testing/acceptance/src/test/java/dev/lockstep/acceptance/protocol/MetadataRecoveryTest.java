@@ -110,7 +110,7 @@ class MetadataRecoveryTest {
         .isEqualTo("never submitted");
   }
 
-  private static void recoverMetadata(TestCluster cluster, String... options) throws Exception {
+  static void recoverMetadata(TestCluster cluster, String... options) throws Exception {
     CommandOutput recovery =
         cluster.runCli(
             Stream.concat(Stream.of("metadata", "recover"), Stream.of(options))
@@ -118,7 +118,7 @@ class MetadataRecoveryTest {
     assertThat(recovery.exitCode()).as(recovery.stderr()).isZero();
   }
 
-  private static void replaceMetadataDisks(TestCluster cluster, int diskCount) throws Exception {
+  static void replaceMetadataDisks(TestCluster cluster, int diskCount) throws Exception {
     List<LocalNode> replicas =
         cluster.getCluster().getNodes().stream()
             .filter(node -> node.config().role() == NodeRole.METADATA)

@@ -21,6 +21,7 @@ import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.RecoveryPolicy;
+import dev.lockstep.core.model.Relocation;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
@@ -202,8 +203,14 @@ final class ProtocolCluster implements AutoCloseable {
   }
 
   Change submitDdl(String changeId, String ddl, ChangeOptions options) throws InterruptedException {
+    return submitDdl(changeId, ddl, options, Relocation.AUTO);
+  }
+
+  Change submitDdl(String changeId, String ddl, ChangeOptions options, Relocation relocation)
+      throws InterruptedException {
     return changes.submitChange(
-        new ChangeRequest(changeId, StatementSplitter.splitStatements(ddl), Map.of(), options),
+        new ChangeRequest(
+            changeId, StatementSplitter.splitStatements(ddl), Map.of(), options, relocation),
         () -> {});
   }
 

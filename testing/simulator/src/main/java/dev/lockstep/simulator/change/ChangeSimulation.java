@@ -28,7 +28,17 @@ public final class ChangeSimulation {
 
   /** Runs the simulation and throws InvariantViolation at the first violated promise. */
   public static void run(Scheduler scheduler, int shardCount) {
+    runPhases(new ChangeSimulation(scheduler, shardCount));
+  }
+
+  /** Like {@link #run}, with changes that move partitions. */
+  public static void runWithMoves(Scheduler scheduler, int shardCount) {
     ChangeSimulation simulation = new ChangeSimulation(scheduler, shardCount);
+    simulation.cluster.movesPartitions = true;
+    runPhases(simulation);
+  }
+
+  private static void runPhases(ChangeSimulation simulation) {
     simulation.runWithFaults();
     simulation.checkFinalAnswers();
     simulation.checkCoordinatorOutage();

@@ -2,6 +2,7 @@ package dev.lockstep.simulator.change;
 
 import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CoordinatorCommand;
+import dev.lockstep.core.metadata.HandoffCommand;
 import dev.lockstep.simulator.kernel.NodeFaults;
 import dev.lockstep.simulator.kernel.Scheduler;
 import dev.lockstep.simulator.kernel.SimulatedNode;
@@ -52,7 +53,7 @@ final class FaultInjector {
   }
 
   private boolean injectAtTransition(Command command) {
-    if (command instanceof CoordinatorCommand
+    if ((command instanceof CoordinatorCommand || command instanceof HandoffCommand)
         && scheduler.drawBoolean(transitionFaultProbability)) {
       scheduler.schedule(scheduler.drawInt(80), this::injectFault);
     }

@@ -26,6 +26,7 @@ import java.util.function.IntFunction;
  * client. It reads the global state and uses none of the protocol's logic.
  */
 final class PromiseChecker {
+  final PartitionRows partitionRows = new PartitionRows();
   private final IntFunction<ShardData> shardData;
   private final Map<String, Change> knownChanges = new HashMap<>();
   private final Map<String, List<Integer>> intentShardIds = new HashMap<>();
@@ -180,6 +181,7 @@ final class PromiseChecker {
   }
 
   void checkShardData(int shardId, ShardData data) {
+    partitionRows.checkOwner(metadata.catalog(), shardId, data);
     acknowledgedRows
         .getOrDefault(shardId, Map.of())
         .forEach(

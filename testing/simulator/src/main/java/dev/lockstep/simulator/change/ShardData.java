@@ -1,16 +1,20 @@
 package dev.lockstep.simulator.change;
 
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.participant.Operation;
 import dev.lockstep.core.participant.ShardAction;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * An immutable model of a shard's PostgreSQL contents. A set of rows is a bit set of row ids.
@@ -63,11 +67,20 @@ record ShardData(long storedEpoch, Map<Long, TableData> tables, Map<String, Mark
     return new ShardData(Math.max(epoch, storedEpoch), tables, markers);
   }
 
-  ShardData withPartitions(Table table, long catalogVersion) {
+  /** Creates and drops partitions; a dropped one loses its rows. */
+  ShardData withPartitions(Table table, long catalogVersion, PartitionRows rows) {
     TableData data = getTable(table.tableId());
     return withTable(
         table.tableId(),
-        new TableData(data.schemaVersion(), data.liveRows(), catalogVersion, table.partitions()));
+        new TableData(
+            data.schemaVersion(),
+            data.liveRows()
+                .andNot(
+                    rows.getRowIds(
+                        data.partitions().stream()
+                            .filter(partition -> !table.partitions().contains(partition)))),
+            catalogVersion,
+            table.partitions()));
   }
 
   /** Inserts a row, and mirrors it to the shadow table of a prepared change. */
@@ -76,19 +89,41 @@ record ShardData(long storedEpoch, Map<Long, TableData> tables, Map<String, Mark
     ShardData updated =
         withTable(tableId, table.withRows(table.schemaVersion(), table.liveRows().setBit(rowId)));
     return findPreparedChangeId(tableId)
-        .map(
-            changeId -> {
-              Marker marker = getMarker(changeId);
-              return updated.withMarker(
-                  changeId,
-                  new Marker(
-                      tableId,
-                      marker.phase(),
-                      true,
-                      marker.voteAttempt(),
-                      marker.shadowRows().setBit(rowId)));
-            })
+        .map(changeId -> updated.addShadowRows(changeId, BigInteger.ZERO.setBit(rowId)))
         .orElse(updated);
+  }
+
+  ShardData addShadowRows(String changeId, BigInteger rows) {
+    Marker marker = getMarker(changeId);
+    return withMarker(
+        changeId,
+        new Marker(
+            marker.tableId(),
+            marker.phase(),
+            true,
+            marker.voteAttempt(),
+            marker.shadowRows().or(rows)));
+  }
+
+  /**
+   * Completes a swap: removes the partitions that leave {@code shardId}, and adds those that
+   * arrive.
+   */
+  ShardData applyMoves(Change change, int shardId, PartitionRows rows) {
+    TableData table = getTable(change.tableId());
+    List<Partition> partitions = new ArrayList<>(table.partitions());
+    BigInteger liveRows = table.liveRows();
+    for (Move move : change.plan().listMoves(shardId)) {
+      if (move.targetShardId() == shardId) {
+        partitions.add(move.getMovedPartition());
+      } else {
+        partitions.remove(move.partition());
+        liveRows = liveRows.andNot(rows.getRowIds(Stream.of(move.partition())));
+      }
+    }
+    return withTable(
+        change.tableId(),
+        new TableData(table.schemaVersion(), liveRows, table.catalogVersion(), partitions));
   }
 
   ShardData applyOperation(Operation operation, long targetVersion, int voteAttempt) {

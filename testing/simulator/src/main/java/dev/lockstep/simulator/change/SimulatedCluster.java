@@ -33,6 +33,9 @@ final class SimulatedCluster {
   final List<SimulatedGateway> gateways = new ArrayList<>();
   final List<Long> tableIds;
 
+  /** Whether the changes of the operator have moves, and gateways route writes by partition. */
+  boolean movesPartitions;
+
   /** For a change that must abort, the shard with a row that violates its schema. */
   final Map<String, Integer> invalidRowShardIds = new HashMap<>();
 

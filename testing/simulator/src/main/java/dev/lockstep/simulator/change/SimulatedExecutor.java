@@ -50,6 +50,7 @@ final class SimulatedExecutor {
   private final SimulatedShard shard;
   private final int shardId;
   private final OperationScheduler operations;
+  private final SimulatedHandoff handoff;
   private final Set<String> copiedChangeIds = new HashSet<>();
   private final Set<Long> modifiedTableIds = new HashSet<>();
   private final List<StepReply> stepReplies = new ArrayList<>();
@@ -61,7 +62,12 @@ final class SimulatedExecutor {
     this.cluster = cluster;
     this.shard = shard;
     this.shardId = shardId;
+    this.handoff = new SimulatedHandoff(cluster, shard, shardId);
     this.operations = new OperationScheduler(shardId);
+  }
+
+  SimulatedHandoff getHandoff() {
+    return handoff;
   }
 
   void setFault(@Nullable OperationFault fault) {
@@ -145,7 +151,8 @@ final class SimulatedExecutor {
         getPhase(changeId),
         marker.marked(),
         marker.voteAttempt(),
-        requestedIds.contains(changeId) || view.findChange(changeId).isPresent());
+        requestedIds.contains(changeId) || view.findChange(changeId).isPresent(),
+        handoff.isHandedOff(changeId));
   }
 
   private void sendOnce(StepReply reply) {
@@ -170,18 +177,34 @@ final class SimulatedExecutor {
               attempt.result() instanceof OperationResult.Done
                   ? commitOperation(operation, voteAttempt)
                   : attempt.result();
-          cluster.scheduler.recordEvent(
-              "operation " + result.getClass().getSimpleName(), shardId, operation);
-          if (modifiesTable) {
-            modifiedTableIds.remove(operation.tableId());
-          }
-          long delayMillis =
-              operations.completeOperation(operation, result, shard.getMonotonicMillis());
-          startOperations();
-          if (delayMillis > 0) {
-            shard.scheduleTimer(delayMillis, this::startOperations);
+          Change change = cluster.checker.getChange(operation.changeId());
+          if (result instanceof OperationResult.Done
+              && operation.action() == ShardAction.HAND_OFF) {
+            handoff.handOffPartitions(
+                change, voteAttempt, () -> completeOperation(operation, result));
+          } else if (result instanceof OperationResult.Done
+              && operation.action() == ShardAction.CLOSE_VOTE) {
+            handoff.closeVote(
+                change,
+                voteAttempt,
+                () -> completeOperation(operation, new OperationResult.Retry("the next view")));
+          } else {
+            completeOperation(operation, result);
           }
         });
+  }
+
+  private void completeOperation(Operation operation, OperationResult result) {
+    cluster.scheduler.recordEvent(
+        "operation " + result.getClass().getSimpleName(), shardId, operation);
+    if (operation.action() != ShardAction.CLEAN_UP) {
+      modifiedTableIds.remove(operation.tableId());
+    }
+    long delayMillis = operations.completeOperation(operation, result, shard.getMonotonicMillis());
+    startOperations();
+    if (delayMillis > 0) {
+      shard.scheduleTimer(delayMillis, this::startOperations);
+    }
   }
 
   private OperationResult commitOperation(Operation operation, int voteAttempt) {
@@ -201,11 +224,17 @@ final class SimulatedExecutor {
         operation);
     cluster.scheduler.recordEvent(operation.action().name(), shardId, operation.changeId());
     cluster.checker.checkAction(shardId, operation.action(), operation.changeId(), data);
+    Change change = cluster.checker.getChange(operation.changeId());
+    ShardData updated = data.applyOperation(operation, change.targetVersion(), voteAttempt);
     shard.commitData(
-        data.applyOperation(
-            operation,
-            cluster.checker.getChange(operation.changeId()).targetVersion(),
-            voteAttempt));
+        switch (operation.action()) {
+          case HAND_OFF, CLOSE_VOTE -> data;
+          case SWAP -> updated.applyMoves(change, shardId, cluster.checker.partitionRows);
+          default -> updated;
+        });
+    if (operation.action() == ShardAction.PREPARE) {
+      handoff.recordPreparation(operation.changeId());
+    }
     if (operation.action() == ShardAction.BEGIN) {
       startCopy(operation.changeId());
     }
@@ -224,8 +253,13 @@ final class SimulatedExecutor {
     List<Table> acquired = new ArrayList<>();
     for (Table table : catalog.tables()) {
       if (table.partitions().equals(shard.getData().getTable(table.tableId()).partitions())) {
-        shard.commitData(shard.getData().withPartitions(table, catalog.version()));
-      } else if (operations.tryAcquireTable(table.tableId())) {
+        shard.commitData(
+            shard
+                .getData()
+                .withPartitions(table, catalog.version(), cluster.checker.partitionRows));
+      } else if (table.permitsReconciliation(
+              shardId, shard.getData().getTable(table.tableId()).schemaVersion())
+          && operations.tryAcquireTable(table.tableId())) {
         beginModification(table.tableId());
         acquired.add(table);
       }
@@ -234,7 +268,10 @@ final class SimulatedExecutor {
         acquired.isEmpty() ? 0 : cluster.drawLockWaitMillis(),
         () -> {
           for (Table table : acquired) {
-            shard.commitData(shard.getData().withPartitions(table, catalog.version()));
+            shard.commitData(
+                shard
+                    .getData()
+                    .withPartitions(table, catalog.version(), cluster.checker.partitionRows));
             modifiedTableIds.remove(table.tableId());
             operations.releaseTable(table.tableId());
           }

@@ -1,6 +1,7 @@
 package dev.lockstep.simulator.change;
 
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Partition;
 import dev.lockstep.simulator.kernel.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,7 @@ final class SimulatedGateway extends SimulatedNode {
   private final long tableId;
   private long cachedCatalogVersion;
   private long cachedVersion;
+  private List<Partition> cachedPartitions = List.of();
   private long lastSeenVersion;
   private long previousSeenVersion;
 
@@ -42,6 +44,7 @@ final class SimulatedGateway extends SimulatedNode {
               catalog -> {
                 cachedVersion = catalog.findTable(tableId).orElseThrow().schemaVersion();
                 cachedCatalogVersion = catalog.version();
+                cachedPartitions = catalog.findTable(tableId).orElseThrow().partitions();
               });
           scheduleStatement();
         });
@@ -57,10 +60,22 @@ final class SimulatedGateway extends SimulatedNode {
     int targetCount = write ? 1 : 3;
     long reportedVersion = cluster.checker.getReportedVersion(tableId);
     List<OptionalLong> replies = new ArrayList<>();
+    Partition partition =
+        cluster.movesPartitions && write && !cachedPartitions.isEmpty()
+            ? scheduler.drawElement(cachedPartitions)
+            : null;
     var statement =
-        new SimulatedShard.Statement(tableId, cachedVersion, cachedCatalogVersion, write);
+        new SimulatedShard.Statement(
+            tableId,
+            cachedVersion,
+            cachedCatalogVersion,
+            write,
+            partition == null ? null : partition.name());
     for (int index = 0; index < targetCount; index++) {
-      SimulatedShard shard = scheduler.drawElement(cluster.shards);
+      SimulatedShard shard =
+          partition == null
+              ? scheduler.drawElement(cluster.shards)
+              : cluster.shards.get(partition.shardId());
       cluster.network.<OptionalLong>call(
           this,
           shard,

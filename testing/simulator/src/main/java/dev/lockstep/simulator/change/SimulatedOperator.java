@@ -8,11 +8,14 @@ import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.RecoveryPolicy;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.simulator.kernel.SimulatedNode;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /** A client that submits changes, asks for their status, controls them and modifies partitions. */
 final class SimulatedOperator extends SimulatedNode {
@@ -39,6 +42,9 @@ final class SimulatedOperator extends SimulatedNode {
   }
 
   private void sendRequest(Table table) {
+    if (cluster.movesPartitions && table.partitions().size() < 4) {
+      cluster.metadata.executeCommand(this, drawPartitionCommand(table), _ -> {});
+    }
     Command command =
         switch (scheduler.drawInt(6)) {
           case 0 -> drawPartitionCommand(table);
@@ -71,7 +77,26 @@ final class SimulatedOperator extends SimulatedNode {
       }
     }
     return new ChangeCommand.Submit(
-        changeId, table.tableId(), table.schemaVersion(), ChangePlan.EMPTY, options, 0);
+        changeId,
+        table.tableId(),
+        table.schemaVersion(),
+        cluster.movesPartitions ? ChangePlan.EMPTY.withMoves(drawMoves(table)) : ChangePlan.EMPTY,
+        options,
+        0);
+  }
+
+  private List<Move> drawMoves(Table table) {
+    List<Integer> targetIds =
+        IntStream.range(0, cluster.shards.size())
+            .filter(_ -> scheduler.drawBoolean(0.5))
+            .boxed()
+            .toList();
+    return table.partitions().stream()
+        .filter(partition -> !targetIds.isEmpty() && !targetIds.contains(partition.shardId()))
+        .map(
+            partition ->
+                new Move(partition, table.keyType(), Map.of(), scheduler.drawElement(targetIds)))
+        .toList();
   }
 
   private Command drawControlCommand() {

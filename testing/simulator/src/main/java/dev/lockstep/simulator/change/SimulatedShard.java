@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard agent. Every protocol decision comes from the production {@link Participant}, {@link
@@ -32,11 +33,21 @@ final class SimulatedShard extends SimulatedNode {
   private final ShardStorage storage;
   private final Map<String, Long> leaseExpiryMillis = new HashMap<>();
   private SimulatedExecutor executor;
-  private int nextRowId;
+
   private long metadataBlockedUntilMillis;
 
   /** A statement as a gateway routed it. */
-  record Statement(long tableId, long schemaVersion, long catalogVersion, boolean write) {}
+  record Statement(
+      long tableId,
+      long schemaVersion,
+      long catalogVersion,
+      boolean write,
+      @Nullable String partitionName) {
+    /** Creates a statement on rows that never move. */
+    Statement(long tableId, long schemaVersion, long catalogVersion, boolean write) {
+      this(tableId, schemaVersion, catalogVersion, write, null);
+    }
+  }
 
   SimulatedShard(SimulatedCluster cluster, int shardId) {
     super(cluster.scheduler, "shard-" + shardId);
@@ -148,12 +159,22 @@ final class SimulatedShard extends SimulatedNode {
       scheduler.incrementCounter("statement refused");
       reply.accept(OptionalLong.empty());
     } else if (statement.write()) {
-      int rowId = nextRowId++;
+      if (statement.partitionName() != null) {
+        cluster.checker.partitionRows.checkRead(
+            cluster.checker.getMetadata().catalog(),
+            statement.partitionName(),
+            getData().getTable(statement.tableId()).liveRows());
+      }
+      int rowId = cluster.checker.partitionRows.allocateRowId(statement.partitionName());
       commitData(getData().insertRow(statement.tableId(), rowId));
       storage.confirmReplication(
           this,
           () -> {
-            cluster.checker.recordAcknowledgedWrite(shardId, statement.tableId(), rowId);
+            if (statement.partitionName() == null) {
+              cluster.checker.recordAcknowledgedWrite(shardId, statement.tableId(), rowId);
+            } else {
+              cluster.checker.partitionRows.acknowledgeRow(statement.partitionName(), rowId);
+            }
             reply.accept(servedVersion);
           });
     } else {
@@ -163,7 +184,8 @@ final class SimulatedShard extends SimulatedNode {
 
   VersionGate.Verdict checkVersions(Statement statement) {
     ShardData.TableData table = getData().getTable(statement.tableId());
-    if (statement.catalogVersion() > table.catalogVersion()) {
+    if (statement.catalogVersion() > table.catalogVersion()
+        || executor.getHandoff().refusesStatements(statement.tableId())) {
       return VersionGate.Verdict.CATCH_UP;
     }
     Optional<String> prepared = getData().findPreparedChangeId(statement.tableId());
@@ -174,6 +196,10 @@ final class SimulatedShard extends SimulatedNode {
             .isPresent();
     return VersionGate.checkVersion(
         statement.schemaVersion(), table.schemaVersion(), prepared.isPresent(), leaseValid);
+  }
+
+  void confirmReplication(Runnable callback) {
+    storage.confirmReplication(this, callback);
   }
 
   void commitData(ShardData data) {
