@@ -7,6 +7,7 @@ import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.participant.Operation;
 import dev.lockstep.core.participant.ShardAction;
+import dev.lockstep.simulator.kernel.InvariantViolation;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -115,6 +116,10 @@ record ShardData(long storedEpoch, Map<Long, TableData> tables, Map<String, Mark
     BigInteger liveRows = table.liveRows();
     for (Move move : change.plan().listMoves(shardId)) {
       if (move.targetShardId() == shardId) {
+        InvariantViolation.checkInvariant(
+            !partitions.contains(move.getMovedPartition()),
+            "P5: a target created a moved partition empty",
+            move);
         partitions.add(move.getMovedPartition());
       } else {
         partitions.remove(move.partition());

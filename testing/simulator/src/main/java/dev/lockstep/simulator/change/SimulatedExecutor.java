@@ -83,7 +83,12 @@ final class SimulatedExecutor {
     if (latestView == null || view.position() >= latestView.position()) {
       latestView = view;
       requestedIds = viewRequestedIds;
-      startOperations();
+      // The agent's catalog thread can see a view before its planner does.
+      if (cluster.movesPartitions && cluster.scheduler.drawBoolean(0.5)) {
+        shard.scheduleTimer(0, this::startOperations);
+      } else {
+        startOperations();
+      }
       Catalog catalog = view.catalog();
       if (catalog != null && operations.tryStartCatalog()) {
         applyCatalog(catalog);
