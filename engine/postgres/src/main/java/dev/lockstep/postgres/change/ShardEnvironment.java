@@ -30,12 +30,12 @@ public interface ShardEnvironment extends ConnectionSource {
   /** Returns the latencies of recent client writes. The same instance outlives every change. */
   WriteLatencyMonitor getWriteLatencyMonitor();
 
-  /**
-   * Returns, without blocking, the {@link WriteLatencyMonitor#getTotalCounts} of each primary that
-   * shares a host with a replica of this shard, by shard id. Bulk work delays all of them.
-   */
-  default Map<Integer, long[]> pollHostWrites() {
-    return Map.of(0, getWriteLatencyMonitor().getTotalCounts());
+  /** Returns the scheduler of the host on which the primary runs. */
+  HostScheduler getHostScheduler();
+
+  /** Returns the least grant of the hosts of the shard's standbys, which replay its bulk work. */
+  default BulkGrant requestStandbyGrant(HostScheduler.Demand demand) throws InterruptedException {
+    return BulkGrant.UNLIMITED;
   }
 
   /**
@@ -47,6 +47,6 @@ public interface ShardEnvironment extends ConnectionSource {
 
   /** Returns the largest number of backends that may do bulk work at once. */
   default int getMaxWorkerCount() {
-    return 8;
+    return getHostScheduler().getMaxWorkerCount();
   }
 }

@@ -1,5 +1,9 @@
 package dev.lockstep.postgres.change;
 
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import java.sql.SQLException;
@@ -13,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Admits the bulk tasks of one change: copy chunks, index builds and verification scans. It obeys
- * the operator's controls, client write latency and standby lag. Thread-safe; tasks are admitted in
+ * the operator's controls, the {@link HostScheduler} of each replica's host, and standby lag. Thread-safe; tasks are admitted in
  * arrival order.
  */
 public final class Throttle {
@@ -31,28 +35,29 @@ public final class Throttle {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(2);
 
+  /** Clients have priority for connections, so more workers than are reserved need many free ones. */
+  private static final String QUERY_HAS_FREE_CONNECTIONS =
+      "SELECT count(*) < 0.6 * current_setting('max_connections')::int FROM pg_stat_get_backend_idset()";
+
   private final ShardEnvironment environment;
   private final ChangeConnections connections;
-  private final int maxWorkerCount;
+  private final HostScheduler host;
+  private final String requesterId = UUID.randomUUID().toString();
   private final ReentrantLock admissionQueue = new ReentrantLock(true);
   private final ReentrantLock rateQueue = new ReentrantLock(true);
-  private final ReentrantLock stateLock = new ReentrantLock();
-  private final Condition taskEnded = stateLock.newCondition();
-  private final LatencyController controller;
-  private final WorkerAllowance allowance;
+  private final ReentrantLock sampleLock = new ReentrantLock();
+  private final AtomicInteger runningTaskCount = new AtomicInteger();
   private final AtomicLong unchargedRowCount = new AtomicLong();
   private volatile ChangeControls controls = ChangeControls.DEFAULT;
   private volatile @Nullable String waitReason;
+  private volatile double minBytesPerSecond;
+  private volatile long idleUntilNanos = System.nanoTime();
 
-  // Guarded by stateLock.
-  private int busyWorkerCount;
-  private long nextChunkNanos = System.nanoTime();
-  private long idleUntilNanos = System.nanoTime();
-
-  private final AtomicLong lastSampleNanos =
-      new AtomicLong(System.nanoTime() - LatencyController.SAMPLE_INTERVAL.toNanos());
-  private volatile Optional<String> replicationDelay =
-      Optional.of("the first sample of the replication lag");
+  // Written under sampleLock.
+  private volatile long nextSampleNanos = System.nanoTime();
+  private volatile BulkGrant grant = BulkGrant.SUSPENDED;
+  private volatile int workerLimit = 1;
+  private volatile Optional<String> replicationDelay = Optional.empty();
 
   // Guarded by rateQueue.
   private double rowCredit;
@@ -61,9 +66,7 @@ public final class Throttle {
   public Throttle(ShardEnvironment environment, ChangeConnections connections) {
     this.environment = environment;
     this.connections = connections;
-    this.maxWorkerCount = environment.getMaxWorkerCount();
-    this.controller = new LatencyController(environment.getWriteLatencyMonitor(), maxWorkerCount);
-    this.allowance = controller.getAllowance();
+    this.host = environment.getHostScheduler();
   }
 
   public void setControls(ChangeControls controls) {
@@ -75,7 +78,7 @@ public final class Throttle {
   }
 
   public int getMaxWorkerCount() {
-    return maxWorkerCount;
+    return host.getMaxWorkerCount();
   }
 
   /**
@@ -83,22 +86,12 @@ public final class Throttle {
    * the build ends, so latency never slows a build to near that rate.
    */
   public void recordGrowth(double bytesPerSecond) {
-    stateLock.lock();
-    try {
-      allowance.setMinimumRate(MIN_RATE_TO_GROWTH_RATIO * bytesPerSecond);
-    } finally {
-      stateLock.unlock();
-    }
+    minBytesPerSecond = MIN_RATE_TO_GROWTH_RATIO * Math.max(0, bytesPerSecond);
   }
 
-  /** Returns the number of copy chunks that may run at once. */
+  /** Returns the number of backends that may copy at once, as of the last {@link #sampleLoad}. */
   public int getStreamCount() {
-    stateLock.lock();
-    try {
-      return allowance.getStreamCount();
-    } finally {
-      stateLock.unlock();
-    }
+    return host.computeStreamShare(workerLimit);
   }
 
   /** Returns the number of rows that the rate limit permits in {@code duration}. */
@@ -178,28 +171,24 @@ public final class Throttle {
    * of {@link #runTask}.
    */
   public void awaitChunk(long byteCount) throws SQLException, InterruptedException {
-    OptionalLong delayNanos = OptionalLong.empty();
-    while (delayNanos.isEmpty()) {
-      sampleLoad();
-      delayNanos = scheduleChunk(byteCount);
-      Thread.sleep(Duration.ofNanos(delayNanos.orElse(POLL_INTERVAL.toNanos())));
-    }
+    while (!tryAwaitChunk(byteCount, MAX_IDLE_TIME)) {}
   }
 
-  private OptionalLong scheduleChunk(long byteCount) {
-    stateLock.lock();
-    try {
-      waitReason = findDelay();
-      if (waitReason != null) {
-        return OptionalLong.empty();
+  /** Like {@link #awaitChunk}, but returns false if no chunk is admitted for {@code timeout}. */
+  public boolean tryAwaitChunk(long byteCount, Duration timeout) throws SQLException, InterruptedException {
+    long startNanos = System.nanoTime();
+    do {
+      sampleLoad();
+      BulkGrant current = grant;
+      String delay = findDelay(current);
+      waitReason = delay;
+      if (delay == null) {
+        TimeUnit.NANOSECONDS.sleep(host.reserveCopyTime(current.computeCopyNanos(byteCount)));
+        return true;
       }
-      long now = System.nanoTime();
-      long delayNanos = Math.max(0, nextChunkNanos - now);
-      nextChunkNanos = now + delayNanos + allowance.getCopyNanos(byteCount);
-      return OptionalLong.of(delayNanos);
-    } finally {
-      stateLock.unlock();
-    }
+      Thread.sleep(POLL_INTERVAL);
+    } while (System.nanoTime() - startNanos < timeout.toNanos());
+    return false;
   }
 
   private double collectRowCredit() {
@@ -225,38 +214,29 @@ public final class Throttle {
   }
 
   /** Takes free workers, or else waits briefly and returns 0. */
-  @SuppressWarnings("WaitNotInLoop") // The loop is in acquireWorkers.
-  private int pollWorkers(int minCount, int requestedCount) throws InterruptedException {
-    stateLock.lock();
-    try {
-      waitReason = findDelay();
-      int freeCount = allowance.getWorkerCount() - busyWorkerCount;
-      if (waitReason != null || freeCount <= 0) {
-        taskEnded.awaitNanos(POLL_INTERVAL.toNanos());
-        return 0;
-      }
-      int workerCount =
-          Math.clamp(freeCount / (1 + admissionQueue.getQueueLength()), minCount, requestedCount);
-      busyWorkerCount += workerCount;
-      return workerCount;
-    } finally {
-      stateLock.unlock();
+  private int pollWorkers(int minCount, int usableCount) throws InterruptedException {
+    String delay = findDelay(grant);
+    waitReason = delay;
+    int workerCount =
+        delay != null
+            ? 0
+            : host.tryAcquireWorkers(
+                workerLimit, minCount, usableCount, 1 + admissionQueue.getQueueLength(), runningTaskCount.get() == 0);
+    if (workerCount == 0) {
+      host.awaitRelease(POLL_INTERVAL);
+    } else {
+      runningTaskCount.incrementAndGet();
     }
+    return workerCount;
   }
 
   private void releaseWorkers(int workerCount, long busyNanos) {
-    stateLock.lock();
-    try {
-      busyWorkerCount -= workerCount;
-      idleUntilNanos =
-          System.nanoTime() + Math.min(allowance.getIdleNanos(busyNanos), MAX_IDLE_TIME.toNanos());
-      taskEnded.signal();
-    } finally {
-      stateLock.unlock();
-    }
+    idleUntilNanos = System.nanoTime() + Math.min(grant.computeIdleNanos(busyNanos), MAX_IDLE_TIME.toNanos());
+    runningTaskCount.decrementAndGet();
+    host.releaseWorkers(workerCount);
   }
 
-  private @Nullable String findDelay() {
+  private @Nullable String findDelay(BulkGrant current) {
     if (controls.paused()) {
       return "the operator to resume the change";
     }
@@ -264,24 +244,40 @@ public final class Throttle {
     if (delay.isPresent()) {
       return delay.get();
     }
-    return controller.isMeasuringBaseline() || System.nanoTime() - idleUntilNanos < 0
+    return current.equals(BulkGrant.SUSPENDED) || System.nanoTime() - idleUntilNanos < 0
         ? "client write latency to decrease"
         : null;
   }
 
-  private void sampleLoad() throws SQLException, InterruptedException {
-    long previousNanos = lastSampleNanos.get();
-    Duration elapsed = Duration.ofNanos(System.nanoTime() - previousNanos);
-    if (elapsed.compareTo(LatencyController.SAMPLE_INTERVAL) < 0
-        || !lastSampleNanos.compareAndSet(previousNanos, previousNanos + elapsed.toNanos())) {
+  /** Renews the grant if it is due. Each admission calls this. */
+  public void sampleLoad() throws SQLException, InterruptedException {
+    if (System.nanoTime() - nextSampleNanos < 0) {
       return;
     }
-    replicationDelay = connections.callWithConnection(environment::findReplicationDelay);
-    stateLock.lock();
+    sampleLock.lockInterruptibly();
     try {
-      controller.recordSample(elapsed, environment.pollHostWrites(), controls, busyWorkerCount > 0);
+      if (System.nanoTime() - nextSampleNanos >= 0) {
+        renewGrant();
+        // The standbys can catch up within milliseconds, and would then be idle.
+        Duration interval = replicationDelay.isPresent() ? POLL_INTERVAL : LatencyController.SAMPLE_INTERVAL;
+        nextSampleNanos = System.nanoTime() + interval.toNanos();
+      }
     } finally {
-      stateLock.unlock();
+      sampleLock.unlock();
     }
+  }
+
+  private void renewGrant() throws SQLException, InterruptedException {
+    replicationDelay = connections.callWithConnection(environment::findReplicationDelay);
+    int maxWorkerCount = host.getMaxWorkerCount();
+    if (maxWorkerCount > HostScheduler.RESERVED_WORKER_COUNT
+        && !connections.callWithConnection(
+            connection -> Jdbc.queryOne(connection, QUERY_HAS_FREE_CONNECTIONS, row -> row.getBoolean(1)))) {
+      maxWorkerCount = HostScheduler.RESERVED_WORKER_COUNT;
+      connections.closeIdleConnections(maxWorkerCount);
+    }
+    var demand = new HostScheduler.Demand(requesterId, controls, minBytesPerSecond, runningTaskCount.get() > 0);
+    grant = environment.requestStandbyGrant(demand).limitTo(host.requestGrant(demand, true));
+    workerLimit = grant.computeWorkerCount(maxWorkerCount);
   }
 }

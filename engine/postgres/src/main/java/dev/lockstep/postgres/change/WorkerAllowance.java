@@ -9,21 +9,11 @@ final class WorkerAllowance {
   /** Load that is unrelated to the change slows it down but never stops it. */
   private static final double MIN_LEVEL = 0.5;
 
-  private static final double COPY_BYTES_PER_SECOND_PER_LEVEL = 20 << 20;
+  /** At this level per processor, the host is saturated and the copy rate is no longer limited. */
+  private static final double MAX_LEVEL_PER_WORKER = 1.5;
 
-  /** The processors that index and verify what one level copies. */
-  private static final double WORKERS_PER_LEVEL = 2.0 / 3;
-
-  private static final double STREAMS_PER_LEVEL = 0.5;
-
-  /**
-   * Of the 1% of the table's writes that may be slow, this part is divided among the hosts by their
-   * write rates.
-   */
-  private static final double PROPORTIONAL_SLOW_FRACTION = 0.003;
-
-  /** This part is divided equally, which frees quiet hosts. The rest is left to the cutover. */
-  private static final double EQUAL_SLOW_FRACTION = 0.002;
+  /** A running index build cannot slow down, so a busy host starts with an eighth of its workers. */
+  private static final double MIN_INITIAL_LEVEL_PER_WORKER = 1.0 / 8;
 
   /** The relative increase per interval without slow writes. */
   private static final double GAIN = 0.015;
@@ -36,12 +26,11 @@ final class WorkerAllowance {
   /** Bounds the effect of one stall, which need not come from the change. */
   private static final double MAX_DECREASE = 0.3;
 
-  /** An interval with fewer writes has a proportionally smaller effect. */
-  private static final double FULL_WEIGHT_WRITE_COUNT = 100;
+  /** An interval that allows fewer slow writes has a proportionally smaller effect. */
+  private static final double FULL_WEIGHT_ALLOWED_COUNT = 0.3;
 
   private static final double MIN_WEIGHT = 0.1;
 
-  private final int maxWorkerCount;
   private final double maxLevel;
   private double minLevel = MIN_LEVEL;
   private double level;
@@ -50,33 +39,36 @@ final class WorkerAllowance {
 
   /** Creates an allowance at {@code initialFraction} of the maximum. */
   WorkerAllowance(int maxWorkerCount, double initialFraction) {
-    this.maxWorkerCount = maxWorkerCount;
-    this.maxLevel = maxWorkerCount / WORKERS_PER_LEVEL;
-    this.level = Math.max(MIN_LEVEL, maxLevel * initialFraction);
+    this.maxLevel = maxWorkerCount * MAX_LEVEL_PER_WORKER;
+    this.level = Math.clamp(maxLevel * initialFraction, Math.max(1, maxWorkerCount * MIN_INITIAL_LEVEL_PER_WORKER), maxLevel);
   }
 
-  /**
-   * Adjusts the level to the writes of one sampling interval.
-   *
-   * @param meanWriteCount the writes of the same number of average shards in that interval
-   */
-  void recordInterval(WriteLatencyMonitor.Counts counts, double meanWriteCount) {
-    double allowedCount =
-        PROPORTIONAL_SLOW_FRACTION * counts.writeCount() + EQUAL_SLOW_FRACTION * meanWriteCount;
-    double scale = Math.max(PROPORTIONAL_SLOW_FRACTION * FULL_WEIGHT_WRITE_COUNT, allowedCount);
-    double error = Math.max(MIN_WEIGHT, allowedCount / scale) - counts.slowCount() / scale;
-    if (error < 0 && !decreasing) {
+  /** Adjusts the level to the writes of {@code intervalCount} sampling intervals. */
+  void recordInterval(double slowCount, double allowedCount, double intervalCount) {
+    double scale = Math.max(FULL_WEIGHT_ALLOWED_COUNT, allowedCount);
+    double error = Math.max(MIN_WEIGHT, allowedCount / scale) - slowCount / scale;
+    if (error < 0) {
+      decreaseLevel(Math.min(MAX_DECREASE, -GAIN * error * intervalCount));
+    } else {
+      decreasing = false;
+      scaleLevel(1 + intervalCount * (level < recoveryLevel ? RECOVERY_GAIN : GAIN * error));
+    }
+  }
+
+  /** Lowers the level after an interval in which writes waited far longer than their limit. */
+  void recordStall() {
+    decreaseLevel(MAX_DECREASE);
+  }
+
+  private void decreaseLevel(double fraction) {
+    if (!decreasing) {
       recoveryLevel = RECOVERY_FRACTION * level;
     }
-    decreasing = error < 0;
-    scaleLevel(
-        1
-            + (!decreasing && level < recoveryLevel
-                ? RECOVERY_GAIN
-                : Math.max(-MAX_DECREASE, GAIN * error)));
+    decreasing = true;
+    scaleLevel(1 - fraction);
   }
 
-  /** Raises the level after a sampling interval on a shard that has no client writes. */
+  /** Raises the level after a sampling interval on a host that has no client writes. */
   void recordIdleInterval() {
     scaleLevel(4);
   }
@@ -86,33 +78,15 @@ final class WorkerAllowance {
    */
   void setMinimumRate(double bytesPerSecond) {
     minLevel =
-        Math.clamp(bytesPerSecond / COPY_BYTES_PER_SECOND_PER_LEVEL, MIN_LEVEL, maxLevel / 2);
+        Math.clamp(bytesPerSecond / BulkGrant.COPY_BYTES_PER_SECOND_PER_LEVEL, MIN_LEVEL, maxLevel / 2);
   }
 
   boolean isMinimal() {
     return level < 2 * MIN_LEVEL;
   }
 
-  /** Returns the number of processors for index builds and verification. */
-  int getWorkerCount() {
-    return Math.clamp(Math.round(level * WORKERS_PER_LEVEL), 1, maxWorkerCount);
-  }
-
-  /** Returns the number of copy chunks that run at once. */
-  int getStreamCount() {
-    return (int) Math.ceil(level * STREAMS_PER_LEVEL);
-  }
-
-  /** Returns the least time that copying {@code byteCount} bytes may take; 0 at the maximum. */
-  long getCopyNanos(long byteCount) {
-    return level >= maxLevel
-        ? 0
-        : (long) (byteCount * 1e9 / (level * COPY_BYTES_PER_SECOND_PER_LEVEL));
-  }
-
-  /** Returns how long to stay idle after a task that took {@code busyNanos}. */
-  long getIdleNanos(long busyNanos) {
-    return level >= 1 ? 0 : (long) (busyNanos * (1 / level - 1));
+  BulkGrant getGrant() {
+    return level >= maxLevel ? BulkGrant.UNLIMITED : new BulkGrant(level);
   }
 
   private void scaleLevel(double factor) {

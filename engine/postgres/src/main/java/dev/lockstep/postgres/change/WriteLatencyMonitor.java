@@ -34,36 +34,43 @@ public final class WriteLatencyMonitor {
 
   private final AtomicLongArray totalCounts = new AtomicLongArray(BUCKET_COUNT);
 
-  /** The writes of one interval, of which {@code slowCount} exceeded a latency limit. */
-  record Counts(long writeCount, double slowCount) {}
+  /** The writes of one interval, by latency. */
+  static final class Histogram {
+    private final long[] counts = new long[BUCKET_COUNT];
+
+    /** Returns the number of writes that took longer than {@code limitMicros}. */
+    double countAbove(long limitMicros) {
+      double count = 0;
+      for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+        double upperMicros = getLowerBoundMicros(bucket + 1);
+        double width = upperMicros - getLowerBoundMicros(bucket);
+        count += counts[bucket] * Math.clamp((upperMicros - limitMicros) / width, 0, 1);
+      }
+      return count;
+    }
+  }
 
   /** Reports each write of several monitors once. Not thread-safe. */
   static final class Cursor {
     private final Map<Integer, long[]> reportedTotals = new HashMap<>();
 
-    /**
-     * Counts the writes since the previous call, from the {@link #getTotalCounts} of each shard.
-     */
-    Counts countNewWrites(Map<Integer, long[]> totals, long limitMicros) {
-      long writeCount = 0;
-      double slowCount = 0;
-      for (Map.Entry<Integer, long[]> shard : totals.entrySet()) {
-        long[] previous = reportedTotals.put(shard.getKey(), shard.getValue());
-        for (int bucket = 0; previous != null && bucket < BUCKET_COUNT; bucket++) {
-          // A new primary counts from zero.
-          long count = Math.max(0, shard.getValue()[bucket] - previous[bucket]);
-          writeCount += count;
-          double upperMicros = getLowerBoundMicros(bucket + 1);
-          double width = upperMicros - getLowerBoundMicros(bucket);
-          slowCount += count * Math.clamp((upperMicros - limitMicros) / width, 0, 1);
-        }
-      }
-      return new Counts(writeCount, slowCount);
+    /** Returns the writes of {@code monitors}, by shard id, since the previous call. */
+    Histogram readNewWrites(Map<Integer, WriteLatencyMonitor> monitors) {
+      Histogram writes = new Histogram();
+      monitors.forEach(
+          (shardId, monitor) -> {
+            long[] totals = monitor.getTotalCounts();
+            long[] previous = reportedTotals.put(shardId, totals);
+            for (int bucket = 0; previous != null && bucket < BUCKET_COUNT; bucket++) {
+              // A new primary counts from zero.
+              writes.counts[bucket] += Math.max(0, totals[bucket] - previous[bucket]);
+            }
+          });
+      return writes;
     }
   }
 
-  /** Returns the histogram of all writes so far. */
-  public long[] getTotalCounts() {
+  private long[] getTotalCounts() {
     return IntStream.range(0, BUCKET_COUNT).mapToLong(totalCounts::get).toArray();
   }
 
@@ -83,12 +90,8 @@ public final class WriteLatencyMonitor {
     totalCounts.incrementAndGet(bucket);
   }
 
-  /** Returns the 99th percentile over the last {@code window}, or 0 with too few samples. */
-  public long getP99Micros(Duration window) {
-    return LatencyBudget.computeP99Micros(getRates(window));
-  }
-
-  private NavigableMap<Long, Double> getRates(Duration window) {
+  /** Returns the writes per second by latency in microseconds; empty with too few samples. */
+  NavigableMap<Long, Double> getRates(Duration window) {
     long newest = getCurrentSlotNumber();
     long oldest = newest - Math.min(SLOT_COUNT - 1, window.toNanos() / SLOT_NANOS);
     long[] counts = new long[BUCKET_COUNT];
@@ -124,10 +127,6 @@ public final class WriteLatencyMonitor {
         .filter(rates -> !rates.isEmpty())
         .min(Comparator.comparingLong(LatencyBudget::computeP99Micros))
         .orElseGet(TreeMap::new);
-  }
-
-  long getBaselineP99Micros() {
-    return LatencyBudget.computeP99Micros(getBaselineRates());
   }
 
   private static long getCurrentSlotNumber() {

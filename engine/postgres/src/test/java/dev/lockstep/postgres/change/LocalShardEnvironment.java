@@ -10,11 +10,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public final class LocalShardEnvironment implements ShardEnvironment {
   private final ConnectionSource login;
   private final WriteLatencyMonitor latencyMonitor = new WriteLatencyMonitor();
+  private final HostScheduler hostScheduler = new HostScheduler(4, 1);
   private final List<String> restrictedSequences = new CopyOnWriteArrayList<>();
   private volatile long freeDiskBytes = Long.MAX_VALUE;
 
   public LocalShardEnvironment(ConnectionSource login) {
     this.login = login;
+    hostScheduler.addMonitor(0, latencyMonitor);
   }
 
   @Override
@@ -38,8 +40,8 @@ public final class LocalShardEnvironment implements ShardEnvironment {
   }
 
   @Override
-  public int getMaxWorkerCount() {
-    return 4;
+  public HostScheduler getHostScheduler() {
+    return hostScheduler;
   }
 
   public void setFreeDiskBytes(long freeDiskBytes) {

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.control;
 
+import dev.lockstep.postgres.change.HostScheduler;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MoveMethods;
 import dev.lockstep.client.ShardMethods;
@@ -26,17 +27,23 @@ import java.util.function.LongSupplier;
 
 /** Starts the primaries of one node, and routes {@link ShardMethods} calls to them. */
 public final class ControlService implements PrimaryLifecycle {
+  /** More workers would exceed what one WAL can take, and use too many connections. */
+  private static final int MAX_WORKER_COUNT = 32;
+
   private final NodeContext context;
   private final MetadataClient metadata;
   private final DataServer dataServer;
-  private final HostWrites hostWrites;
+  private final HostScheduler localScheduler;
+  private final StandbyGrants standbyGrants;
   private final Map<Integer, ShardPrimary> primaries = new ConcurrentHashMap<>();
 
   public ControlService(NodeContext context, MetadataClient metadata, DataServer dataServer) {
     this.context = context;
     this.metadata = metadata;
     this.dataServer = dataServer;
-    this.hostWrites = new HostWrites(context);
+    this.localScheduler =
+        new HostScheduler(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_WORKER_COUNT), context.cluster().shardCount());
+    this.standbyGrants = new StandbyGrants(context, localScheduler);
     RpcServer server = context.rpcServer();
     server.register(
         ShardMethods.APPLY_STEP,
@@ -79,12 +86,18 @@ public final class ControlService implements PrimaryLifecycle {
   @Override
   public AutoCloseable start(PrimaryContext primaryContext) throws SQLException, IOException {
     int shardId = primaryContext.shardId();
+    // An adopted server has a host of its own, whose size is unknown.
+    HostScheduler scheduler =
+        primaryContext.isExternal()
+            ? new HostScheduler(HostScheduler.RESERVED_WORKER_COUNT, context.cluster().shardCount())
+            : localScheduler;
     PrimaryEnvironment environment =
         new PrimaryEnvironment(
             primaryContext,
             new SequenceStride(shardId, context.cluster().shardCount()),
             new WriteLatencyMonitor(),
-            hostWrites,
+            scheduler,
+ standbyGrants,
             new StandbyLagMonitor(),
             createDiskSampler(primaryContext));
     StateStore store = new StateStore(environment);
@@ -97,10 +110,10 @@ public final class ControlService implements PrimaryLifecycle {
               new MovePeers(context, primaryContext, metadata),
               dataServer);
       primaries.put(shardId, primary);
-      hostWrites.addMonitor(shardId, environment.latencyMonitor());
+      scheduler.addMonitor(shardId, environment.latencyMonitor());
       return () -> {
         primaries.remove(shardId, primary);
-        hostWrites.removeMonitor(shardId, environment.latencyMonitor());
+        scheduler.removeMonitor(shardId, environment.latencyMonitor());
         primary.close();
       };
     } catch (SQLException | IOException | RuntimeException failure) {

@@ -1,5 +1,7 @@
 package dev.lockstep.shard.control;
 
+import dev.lockstep.postgres.change.HostScheduler;
+import dev.lockstep.postgres.change.BulkGrant;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.postgres.table.SequenceStride;
@@ -17,7 +19,8 @@ record PrimaryEnvironment(
     PrimaryContext primary,
     SequenceStride stride,
     WriteLatencyMonitor latencyMonitor,
-    HostWrites hostWrites,
+    HostScheduler hostScheduler,
+    StandbyGrants standbyGrants,
     StandbyLagMonitor lagMonitor,
     LongSupplier localFreeBytes)
     implements ShardEnvironment {
@@ -59,16 +62,13 @@ record PrimaryEnvironment(
   }
 
   @Override
-  public Map<Integer, long[]> pollHostWrites() {
-    return hostWrites.pollTotals(primary.shardId());
+  public HostScheduler getHostScheduler() {
+    return hostScheduler;
   }
 
   @Override
-  public int getMaxWorkerCount() {
-    int maxCount = ShardEnvironment.super.getMaxWorkerCount();
-    return primary.isExternal()
-        ? maxCount
-        : Math.clamp(Runtime.getRuntime().availableProcessors(), 2, maxCount);
+  public BulkGrant requestStandbyGrant(HostScheduler.Demand demand) throws InterruptedException {
+    return primary.isExternal() ? BulkGrant.UNLIMITED : standbyGrants.requestGrant(primary.shardId(), demand);
   }
 
   @Override

@@ -21,6 +21,16 @@ public final class StandbyLagMonitor {
       GROUP BY application_name
       """;
 
+  /**
+   * A commit waits until a standby has flushed all earlier WAL. flush_lag keeps its last value on an
+   * idle server, so it counts only with a backlog.
+   */
+  private static final String QUERY_DELAYS_COMMITS =
+      """
+      SELECT bool_and(flush_lag > interval '40 ms' AND pg_catalog.pg_current_wal_flush_lsn() - flush_lsn > 1 << 20)
+      FROM pg_catalog.pg_stat_replication WHERE sync_state <> 'async'
+      """;
+
   private final StandbyLagPolicy policy = new StandbyLagPolicy();
 
   /** Describes the lag for which bulk work must wait. {@code connection} is to the primary. */
@@ -30,6 +40,13 @@ public final class StandbyLagMonitor {
             connection,
             QUERY,
             row -> new StandbyLagPolicy.Sample(row.getString(1), row.getLong(2), row.getLong(3)));
+    Optional<String> replayDelay = findReplayDelay(samples);
+    return replayDelay.isEmpty() && Jdbc.queryOne(connection, QUERY_DELAYS_COMMITS, row -> row.getBoolean(1))
+        ? Optional.of("a standby to flush the WAL")
+        : replayDelay;
+  }
+
+  private Optional<String> findReplayDelay(List<StandbyLagPolicy.Sample> samples) {
     synchronized (policy) {
       return policy
           .findExcessiveLag(samples, TimeUnit.NANOSECONDS.toMillis(System.nanoTime()))

@@ -267,6 +267,7 @@ final class BuildScheduler {
         new ShadowMaintenance(context).repeatSkippedVacuums();
       }
       EmptyPartitions.capturePartitions(context);
+      context.throttle().sampleLoad();
       boolean predecessorsStarted = true;
       for (PartitionBuild build : listWaitingBuilds()) {
         if (!isSmall(build)) {
