@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.copy;
 
+import dev.lockstep.core.SqlState;
 import static dev.lockstep.core.Sql.joinIdentifiers;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
@@ -37,17 +38,17 @@ import org.slf4j.LoggerFactory;
 final class FrozenCopier {
   private static final Logger LOG = LoggerFactory.getLogger(FrozenCopier.class);
 
-  /** A smaller partition is copied in less time than the first update rate takes to measure. */
+  /** A smaller partition is still in shared buffers when the vacuum freezes it. */
   private static final long MIN_BLOCK_COUNT = 2_048;
 
   private static final long CHUNK_BLOCKS = 64;
   private static final long BLOCK_BYTES = 8192;
   private static final long CHUNKS_PER_WRITER_CHECK = 32;
+  private static final int BATCH_BYTES = 64 << 10;
+  private static final int MAX_CONVERTED_CHUNK_BYTES = 4 << 20;
 
   /** The longest time that the open transaction waits for the next chunk. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(2);
-
-  private static final byte[] END_OF_STREAM = {};
 
   /**
    * Binary COPY applies no assignment cast, so each value must have its column's type. The listed
@@ -69,10 +70,9 @@ final class FrozenCopier {
   private final PartitionTables partition;
   private final UpdateRate updateRate;
   private final AtomicLong copiedRowCount;
-  private final BlockingQueue<byte[]> chunks = new ArrayBlockingQueue<>(2);
-  private volatile int writerPid;
-  private volatile boolean writerEnded;
-  private volatile long committedBlockCount;
+
+  /** Whether the stream is rolled back if the first update rate is high. */
+  private boolean provisional;
 
   /** Creates a copier that reports its progress in {@code copiedRowCount}. */
   FrozenCopier(
@@ -88,24 +88,21 @@ final class FrozenCopier {
   }
 
   /**
-   * Returns whether it copied every block. A failed stream is only logged: ChunkCopier repeats its
-   * work, and reports a rejected row with its key.
+   * Returns the number of blocks that it committed. A failed stream is only logged: ChunkCopier
+   * repeats its work, and reports a rejected row with its key.
+   *
+   * @param supportsShortSnapshots whether {@link IncrementalBuild} could copy the partition instead.
+   *     The stream does not wait for the first update rate, which decides that.
    */
-  boolean tryCopyPartition() throws SQLException, InterruptedException {
+  long streamBlocks(boolean supportsShortSnapshots) throws SQLException, InterruptedException {
     if (checkpoint.blockCount() < MIN_BLOCK_COUNT || !permitsLongTransaction()) {
-      return false;
+      return 0;
     }
     try {
       if (context.connections().callWithConnection(this::supportsBinaryCopy)) {
-        ParallelTasks.runTasks(
-            2,
-            index -> {
-              if (index == 0) {
-                readChunks();
-              } else {
-                writeChunks();
-              }
-            });
+        context.throttle().awaitChunk(0);
+        provisional = supportsShortSnapshots && !updateRate.sampleRate();
+        return context.connections().callInTransaction(Durability.REPLICATED, this::importBlocks);
       }
     } catch (SQLException failure) {
       LOG.warn(
@@ -113,11 +110,11 @@ final class FrozenCopier {
           partition.getLiveTable(),
           SqlFailures.describeFailure(failure));
     }
-    return committedBlockCount == checkpoint.blockCount();
+    return 0;
   }
 
   private boolean permitsLongTransaction() throws SQLException, InterruptedException {
-    return Double.isInfinite(context.throttle().getRowBudget(IDLE_TIMEOUT)) && !updateRate.isHigh();
+    return Double.isInfinite(context.throttle().getRowBudget(IDLE_TIMEOUT)) && !updateRate.isKnownHigh();
   }
 
   /** INSERT keeps out-of-line values compressed, and out of the agent's memory. */
@@ -153,27 +150,42 @@ final class FrozenCopier {
     return Math.min(checkpoint.blockCount(), startBlock + CHUNK_BLOCKS);
   }
 
-  private void readChunks() throws SQLException, InterruptedException {
-    for (long start = 0; start < checkpoint.blockCount(); start += CHUNK_BLOCKS) {
-      context.throttle().awaitChunk(CHUNK_BLOCKS * BLOCK_BYTES);
-      if (writerEnded
-          || !permitsLongTransaction()
-          || (start % (CHUNK_BLOCKS * CHUNKS_PER_WRITER_CHECK) == 0 && hasWriterFailed())) {
+  /** Returns the number of blocks that it passed to {@code copy}. */
+  private long relayChunks(BinaryCopy copy, int writerPid) throws SQLException, InterruptedException {
+    long blockCount = 0;
+    while (blockCount < checkpoint.blockCount()
+        && context.throttle().tryAwaitChunk(CHUNK_BLOCKS * BLOCK_BYTES, IDLE_TIMEOUT)
+        && permitsLongTransaction()) {
+      String query = buildConversion(new BlockRange(blockCount, getChunkEnd(blockCount)));
+      relayRows(query, copy);
+      blockCount = getChunkEnd(blockCount);
+      copiedRowCount.set(checkpoint.rowCount() * blockCount / checkpoint.blockCount());
+      provisional = provisional && (!updateRate.sampleRate() || updateRate.isKnownHigh());
+      if (blockCount % (CHUNK_BLOCKS * CHUNKS_PER_WRITER_CHECK) == 0 && hasWriterFailed(writerPid)) {
         break;
       }
-      String query = buildConversion(new BlockRange(start, getChunkEnd(start)));
-      chunks.put(
-          context
-              .connections()
-              .callWithConnection(connection -> BinaryCopy.exportRows(connection, query)));
     }
-    chunks.put(END_OF_STREAM);
+    return blockCount;
+  }
+
+  /** Small batches keep little data live, so that many streams do not prolong garbage collections. */
+  private void relayRows(String query, BinaryCopy copy) throws SQLException, InterruptedException {
+    AtomicLong byteCount = new AtomicLong();
+    BinaryCopy.BatchConsumer consumer =
+        (file, _) -> {
+          if (byteCount.addAndGet(file.length) > MAX_CONVERTED_CHUNK_BYTES) {
+            throw new SQLException(
+                "the converted rows of one chunk exceed " + MAX_CONVERTED_CHUNK_BYTES + " bytes",
+                SqlState.PROGRAM_LIMIT_EXCEEDED);
+          }
+          copy.importRows(file);
+        };
+    context.connections().callWithConnection(source -> BinaryCopy.exportBatches(source, query, BATCH_BYTES, consumer));
   }
 
   /** After an error, the server discards the rest of the stream without closing it. */
-  private boolean hasWriterFailed() throws SQLException, InterruptedException {
-    return writerPid != 0
-        && context
+  private boolean hasWriterFailed(int writerPid) throws SQLException, InterruptedException {
+    return context
             .connections()
             .callWithConnection(
                 connection ->
@@ -185,23 +197,8 @@ final class FrozenCopier {
                         writerPid));
   }
 
-  private void writeChunks() throws SQLException, InterruptedException {
-    byte[] firstChunk = chunks.take();
-    if (firstChunk.length > 0) {
-      committedBlockCount =
-          context
-              .connections()
-              .callInTransaction(
-                  Durability.REPLICATED, connection -> importChunks(connection, firstChunk));
-    }
-    writerEnded = true;
-    // The reader adds at most one more chunk and END_OF_STREAM.
-    chunks.clear();
-  }
-
   /** Returns the number of blocks that it copied and recorded. */
-  private long importChunks(Connection connection, byte[] firstChunk)
-      throws SQLException, InterruptedException {
+  private long importBlocks(Connection connection) throws SQLException, InterruptedException {
     String table = partition.getShadowTable();
     Jdbc.execute(connection, "LOCK TABLE " + table);
     if (!context
@@ -212,18 +209,16 @@ final class FrozenCopier {
     }
     // Early writeback keeps a checkpoint's fsync from stalling client commits.
     Jdbc.execute(connection, "SET LOCAL backend_flush_after = '256kB'; TRUNCATE " + table);
-    long blockCount = 0;
+    long blockCount;
     String columns = joinIdentifiers(context.mapping().row().columns());
     try (BinaryCopy copy = new BinaryCopy(connection, table + " (" + columns + ")")) {
-      writerPid = connection.unwrap(PGConnection.class).getBackendPID();
-      for (byte[] chunk = firstChunk;
-          chunk != null && chunk.length > 0;
-          chunk = chunks.poll(IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
-        copy.importRows(chunk);
-        blockCount = getChunkEnd(blockCount);
-        copiedRowCount.set(checkpoint.rowCount() * blockCount / checkpoint.blockCount());
-      }
+      blockCount = relayChunks(copy, connection.unwrap(PGConnection.class).getBackendPID());
       copy.finishImport();
+    }
+    if (blockCount == 0 || (provisional && updateRate.isHigh())) {
+      connection.rollback();
+      copiedRowCount.set(0);
+      return 0;
     }
     context
         .checkpoints()

@@ -191,13 +191,16 @@ final class PartitionBuild {
       new ShadowIndexes(context, partition).detachPartition(PartitionPhase.COPYING);
     }
     replayer.openTail();
+    long streamedBlockCount = 0;
+    if (mayStream) {
+      mayStream = false;
+      streamedBlockCount =
+          new FrozenCopier(context, checkpoint, updateRate, copiedRowCount)
+              .streamBlocks(supportsShortSnapshots(checkpoint));
+      frozen = streamedBlockCount == checkpoint.blockCount();
+    }
     // A rewound tail leaves the rows to the phase CATCHING_UP, when the indexes exist.
-    if (!(requiresShortSnapshots(checkpoint) && replayer.rewindTail())) {
-      if (mayStream) {
-        mayStream = false;
-        frozen =
-            new FrozenCopier(context, checkpoint, updateRate, copiedRowCount).tryCopyPartition();
-      }
+    if (streamedBlockCount > 0 || !(requiresShortSnapshots(checkpoint) && replayer.rewindTail())) {
       new ChunkCopier(context, checkpoint, copiedRowCount).copyChunks();
     }
     new StaleRowRemoval(context, partition).removeStaleRows();
@@ -205,11 +208,15 @@ final class PartitionBuild {
 
   private boolean requiresShortSnapshots(PartitionCheckpoint checkpoint)
       throws SQLException, InterruptedException {
+    return supportsShortSnapshots(checkpoint) && updateRate.isHigh();
+  }
+
+  private boolean supportsShortSnapshots(PartitionCheckpoint checkpoint)
+      throws SQLException, InterruptedException {
     return checkpoint.rowCount() >= IncrementalBuild.MIN_ROW_COUNT
         && context
             .connections()
-            .callWithConnection(connection -> IncrementalBuild.supportsChange(connection, context))
-        && updateRate.isHigh();
+            .callWithConnection(connection -> IncrementalBuild.supportsChange(connection, context));
   }
 
   private void copySmallPartition(PartitionCheckpoint checkpoint)

@@ -19,7 +19,7 @@ final class UpdateRate {
   private long sampleCount;
   private long lastSampleNanos;
   private long lastUpdateCount;
-  private double updatesPerSecond;
+  private boolean high;
 
   UpdateRate(ChangeConnections connections) {
     this.connections = connections;
@@ -36,7 +36,8 @@ final class UpdateRate {
                       connection,
                       "SELECT tup_updated FROM pg_stat_database WHERE datname = current_database()",
                       row -> row.getLong(1)));
-      updatesPerSecond = (updateCount - lastUpdateCount) * 1e9 / (nowNanos - lastSampleNanos);
+      double updatesPerSecond = (updateCount - lastUpdateCount) * 1e9 / (nowNanos - lastSampleNanos);
+      high = sampleCount > 0 && updatesPerSecond >= HIGH_UPDATES_PER_SECOND;
       lastUpdateCount = updateCount;
       lastSampleNanos = nowNanos;
       sampleCount++;
@@ -49,8 +50,11 @@ final class UpdateRate {
     while (!sampleRate()) {
       Thread.sleep(POLL_INTERVAL);
     }
-    synchronized (this) {
-      return updatesPerSecond >= HIGH_UPDATES_PER_SECOND;
-    }
+    return isKnownHigh();
+  }
+
+  /** Like {@link #isHigh}, but returns false until the second sample. */
+  synchronized boolean isKnownHigh() throws SQLException, InterruptedException {
+    return sampleRate() && high;
   }
 }
