@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.copy;
 
+import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.common.Polling;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
@@ -39,6 +40,12 @@ record ShadowMaintenance(BuildContext context) {
       """
       SELECT relname FROM pg_inherits JOIN pg_class ON oid = inhrelid
       WHERE inhparent = ?::regclass AND relpages > 0 AND relallvisible = 0
+      """;
+
+  private static final String QUERY_PARTITION_LOCKS =
+      """
+      SELECT format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', inhrelid::regclass)
+      FROM pg_inherits WHERE inhparent = ?::regclass
       """;
 
   private static final String QUERY_HAS_STATISTICS =
@@ -138,16 +145,32 @@ record ShadowMaintenance(BuildContext context) {
                         .equals(Optional.of(Stage.BUILDING)));
   }
 
-  /** Requires that all partitions are attached. Before version 18 it analyzes them again. */
+  /** Requires that all partitions are attached. */
   void analyzeParent() throws SQLException, InterruptedException {
+    String parent = context.layout().getShadowTable();
     runThrottled(
-        connection ->
-            Jdbc.execute(
-                connection,
-                (connection.getMetaData().getDatabaseMajorVersion() >= 18
-                        ? "ANALYZE ONLY "
-                        : "ANALYZE ")
-                    + context.layout().getShadowTable()));
+        connection -> {
+          if (connection.getMetaData().getDatabaseMajorVersion() >= 18) {
+            Jdbc.execute(connection, "ANALYZE ONLY " + parent);
+          } else if (!tryAnalyzeOnlyParent(connection)) {
+            Jdbc.execute(connection, "ANALYZE " + parent);
+          }
+        });
+  }
+
+  /** Before version 18, ANALYZE repeats every partition, except those that another session locks. */
+  private boolean tryAnalyzeOnlyParent(Connection connection) throws SQLException, InterruptedException {
+    String parent = context.layout().getShadowTable();
+    context.connections().runInTransaction(
+        Durability.ASYNCHRONOUS,
+        lockHolder -> {
+          // Dropping a partition waits for this lock before it blocks clients.
+          Jdbc.execute(lockHolder, "LOCK TABLE ONLY " + parent + " IN ACCESS SHARE MODE");
+          VerbatimSql.executeAll(
+              lockHolder, Jdbc.queryList(lockHolder, QUERY_PARTITION_LOCKS, row -> row.getString(1), parent));
+          Jdbc.execute(connection, "ANALYZE (SKIP_LOCKED) " + parent);
+        });
+    return hasParentStatistics(connection, context.layout().shadowNamespace());
   }
 
   private boolean hasParentStatistics(Connection connection, String namespace) throws SQLException {
