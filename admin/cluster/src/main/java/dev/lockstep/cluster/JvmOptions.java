@@ -35,6 +35,7 @@ public final class JvmOptions {
     int processorCount =
         Math.min(role == NodeRole.GATEWAY ? 6 : 4, Runtime.getRuntime().availableProcessors());
     options.add("-XX:ActiveProcessorCount=" + processorCount);
+    options.add("-Dlockstep.hostProcessorCount=" + Runtime.getRuntime().availableProcessors());
     options.addAll(splitWords(System.getenv().getOrDefault("LOCKSTEP_JAVA_OPTIONS", "")));
     return options;
   }

@@ -25,7 +25,10 @@ public final class HostScheduler {
    * @param hasRunningTask whether an index build or a verification is running
    */
   public record Demand(
-      String requesterId, ChangeControls controls, double minBytesPerSecond, boolean hasRunningTask) {}
+      String requesterId,
+      ChangeControls controls,
+      double minBytesPerSecond,
+      boolean hasRunningTask) {}
 
   private record Requester(Demand demand, boolean local, long requestNanos) {}
 
@@ -88,7 +91,8 @@ public final class HostScheduler {
    */
   public synchronized BulkGrant requestGrant(Demand demand, boolean local) {
     long nowNanos = clock.getAsLong();
-    boolean isFirst = !requesters.containsKey(demand.requesterId()) && listActiveRequesters().isEmpty();
+    boolean isFirst =
+        !requesters.containsKey(demand.requesterId()) && listActiveRequesters().isEmpty();
     requesters.put(demand.requesterId(), new Requester(demand, local, nowNanos));
     if (controller == null || isFirst) {
       controller = new LatencyController(monitors, maxWorkerCount, shardCount, demand.controls());
@@ -111,12 +115,17 @@ public final class HostScheduler {
     current.setMinimumRate(demands.stream().mapToDouble(Demand::minBytesPerSecond).sum());
     current.recordSample(
         elapsed,
-        demands.stream().map(Demand::controls).min(Comparator.comparingLong(current::getLimitMicros)).orElseThrow(),
+        demands.stream()
+            .map(Demand::controls)
+            .min(Comparator.comparingLong(current::getLimitMicros))
+            .orElseThrow(),
         demands.stream().anyMatch(Demand::hasRunningTask));
   }
 
   private List<Requester> listActiveRequesters() {
-    return requesters.values().stream().filter(requester -> !isOlder(requester, ACTIVITY_TIMEOUT)).toList();
+    return requesters.values().stream()
+        .filter(requester -> !isOlder(requester, ACTIVITY_TIMEOUT))
+        .toList();
   }
 
   private boolean isOlder(Requester requester, Duration timeout) {
@@ -148,9 +157,11 @@ public final class HostScheduler {
     if (freeCount <= 0 && !isOnlyTask) {
       return 0;
     }
-    int freeParallelCount = MAX_PARALLEL_WORKER_COUNT * localChangeCount - (busyWorkerCount - runningTaskCount);
+    int freeParallelCount =
+        MAX_PARALLEL_WORKER_COUNT * localChangeCount - (busyWorkerCount - runningTaskCount);
     int workerCount =
-        Math.clamp(Math.min(freeCount / waitingTaskCount, 1 + freeParallelCount), minCount, usableCount);
+        Math.clamp(
+            Math.min(freeCount / waitingTaskCount, 1 + freeParallelCount), minCount, usableCount);
     busyWorkerCount += workerCount;
     runningTaskCount++;
     return workerCount;

@@ -1,17 +1,17 @@
 package dev.lockstep.postgres.change;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.LatencyBudget;
 import java.time.Duration;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
- * Feeds the write latency of one host's primaries into a {@link WorkerAllowance}, and maintains the baseline against
- * which a write counts as slow. Not thread-safe.
+ * Feeds the write latency of one host's primaries into a {@link WorkerAllowance}, and maintains the
+ * baseline against which a write counts as slow. Not thread-safe.
  *
  * <p>Traffic varies during a change of several hours. If the allowance stays minimal, bulk work is
  * suspended briefly and the baseline is measured again.
@@ -32,7 +32,10 @@ final class LatencyController {
   private static final Duration MAX_MINIMAL_TIME = Duration.ofSeconds(15);
   private static final Duration MEASUREMENT_TIME = Duration.ofSeconds(2);
 
-  /** Of the 1% of the table's writes that may be slow, this part is divided among the hosts by their write rates. */
+  /**
+   * Of the 1% of the table's writes that may be slow, this part is divided among the hosts by their
+   * write rates.
+   */
   private static final double PROPORTIONAL_SLOW_FRACTION = 0.003;
 
   /** This part is divided equally, which frees quiet hosts. The rest is left to the cutover. */
@@ -65,18 +68,23 @@ final class LatencyController {
 
   /** Creates a controller; {@code monitors}, by shard id, changes as primaries start and stop. */
   LatencyController(
-      Map<Integer, WriteLatencyMonitor> monitors, int maxWorkerCount, int shardCount, ChangeControls controls) {
+      Map<Integer, WriteLatencyMonitor> monitors,
+      int maxWorkerCount,
+      int shardCount,
+      ChangeControls controls) {
     this.monitors = monitors;
     this.shardCount = shardCount;
     NavigableMap<Long, Double> rates = sumRates(WriteLatencyMonitor::getBaselineRates);
     this.writesPerSecond = rates.values().stream().mapToDouble(Double::doubleValue).sum();
-    this.baselineMicros = rates.isEmpty() ? DEFAULT_BASELINE_MICROS : LatencyBudget.computeP99Micros(rates);
+    this.baselineMicros =
+        rates.isEmpty() ? DEFAULT_BASELINE_MICROS : LatencyBudget.computeP99Micros(rates);
     this.idleTime = rates.isEmpty() ? IDLE_TIME : Duration.ZERO;
     // A new primary has no baseline, and its clients are about to send their backlog.
     double initialFraction =
         rates.isEmpty()
             ? 0.25
-            : computeAllowedCount(writesPerSecond, 1, controls) / (writesPerSecond * UNLIMITED_SLOW_FRACTION);
+            : computeAllowedCount(writesPerSecond, 1, controls)
+                / (writesPerSecond * UNLIMITED_SLOW_FRACTION);
     this.allowance = new WorkerAllowance(maxWorkerCount, initialFraction);
     cursor.readNewWrites(monitors);
   }
@@ -105,10 +113,7 @@ final class LatencyController {
    * @param elapsed the time since the previous sample
    * @param hasRunningTask whether an index build or a verification is running
    */
-  void recordSample(
-      Duration elapsed,
-      ChangeControls controls,
-      boolean hasRunningTask) {
+  void recordSample(Duration elapsed, ChangeControls controls, boolean hasRunningTask) {
     WriteLatencyMonitor.Histogram writes = cursor.readNewWrites(monitors);
     double writeCount = writes.countAbove(0);
     writesPerSecond = writeCount * 1e9 / elapsed.toNanos();
@@ -127,16 +132,19 @@ final class LatencyController {
     }
   }
 
-  private void adjustLevel(WriteLatencyMonitor.Histogram writes, Duration elapsed, ChangeControls controls) {
+  private void adjustLevel(
+      WriteLatencyMonitor.Histogram writes, Duration elapsed, ChangeControls controls) {
     long limitMicros = getLimitMicros(controls);
     double writeCount = writes.countAbove(0);
-    if (writes.countAbove(Math.max(STALL_MICROS, limitMicros)) > PROPORTIONAL_SLOW_FRACTION * writeCount) {
+    if (writes.countAbove(Math.max(STALL_MICROS, limitMicros))
+        > PROPORTIONAL_SLOW_FRACTION * writeCount) {
       allowance.recordStall();
     } else {
       allowance.recordInterval(
           writes.countAbove(limitMicros),
           computeAllowedCount(writeCount, elapsed.toNanos() / 1e9, controls),
-          Math.min(MAX_INTERVALS_PER_SAMPLE, (double) elapsed.toNanos() / SAMPLE_INTERVAL.toNanos()));
+          Math.min(
+              MAX_INTERVALS_PER_SAMPLE, (double) elapsed.toNanos() / SAMPLE_INTERVAL.toNanos()));
     }
   }
 
@@ -146,16 +154,20 @@ final class LatencyController {
     double shardSeconds = monitors.size() * seconds;
     double allowedCount =
         PROPORTIONAL_SLOW_FRACTION * writeCount
-            + (budget == null ? 0 : EQUAL_SLOW_FRACTION * budget.meanWritesPerSecond() * shardSeconds);
+            + (budget == null
+                ? 0
+                : EQUAL_SLOW_FRACTION * budget.meanWritesPerSecond() * shardSeconds);
     return budget != null && budget.explicit()
         ? allowedCount
         : Math.max(allowedCount, MIN_SLOW_WRITES_PER_SECOND / shardCount * shardSeconds);
   }
 
-  private NavigableMap<Long, Double> sumRates(Function<WriteLatencyMonitor, Map<Long, Double>> getRates) {
+  private NavigableMap<Long, Double> sumRates(
+      Function<WriteLatencyMonitor, Map<Long, Double>> getRates) {
     return monitors.values().stream()
         .flatMap(monitor -> getRates.apply(monitor).entrySet().stream())
-        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Double::sum, TreeMap::new));
+        .collect(
+            Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Double::sum, TreeMap::new));
   }
 
   private long getP99Micros(Duration window) {
@@ -177,8 +189,7 @@ final class LatencyController {
   private void continueMeasurement(Duration elapsed, boolean hasRunningTask) {
     suspendedTime = hasRunningTask ? Duration.ZERO : suspendedTime.plus(elapsed);
     if (suspendedTime.compareTo(MEASUREMENT_TIME) > 0) {
-      long measuredMicros =
-          Math.min(MAX_RAISED_BASELINE_MICROS, getP99Micros(MEASUREMENT_TIME));
+      long measuredMicros = Math.min(MAX_RAISED_BASELINE_MICROS, getP99Micros(MEASUREMENT_TIME));
       baselineRaised |= measuredMicros > baselineMicros;
       baselineMicros = Math.max(baselineMicros, measuredMicros);
       minimalTime = Duration.ZERO;

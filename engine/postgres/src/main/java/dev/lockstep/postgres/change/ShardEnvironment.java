@@ -3,7 +3,6 @@ package dev.lockstep.postgres.change;
 import dev.lockstep.postgres.ConnectionSource;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Map;
 import java.util.Optional;
 
 /** What a change requires from the shard on which it runs. Implementations are thread-safe. */

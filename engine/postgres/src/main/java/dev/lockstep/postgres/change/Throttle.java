@@ -1,24 +1,22 @@
 package dev.lockstep.postgres.change;
 
-import java.util.UUID;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.postgres.Jdbc;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Admits the bulk tasks of one change: copy chunks, index builds and verification scans. It obeys
- * the operator's controls, the {@link HostScheduler} of each replica's host, and standby lag. Thread-safe; tasks are admitted in
- * arrival order.
+ * the operator's controls, the {@link HostScheduler} of each replica's host, and standby lag.
+ * Thread-safe; tasks are admitted in arrival order.
  */
 public final class Throttle {
   /** A task that may keep {@code workerCount} processors busy. */
@@ -35,9 +33,12 @@ public final class Throttle {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(2);
 
-  /** Clients have priority for connections, so more workers than are reserved need many free ones. */
+  /**
+   * Clients have priority for connections, so more workers than are reserved need many free ones.
+   */
   private static final String QUERY_HAS_FREE_CONNECTIONS =
-      "SELECT count(*) < 0.6 * current_setting('max_connections')::int FROM pg_stat_get_backend_idset()";
+      "SELECT count(*) < 0.6 * current_setting('max_connections')::int FROM"
+          + " pg_stat_get_backend_idset()";
 
   private final ShardEnvironment environment;
   private final ChangeConnections connections;
@@ -175,7 +176,8 @@ public final class Throttle {
   }
 
   /** Like {@link #awaitChunk}, but returns false if no chunk is admitted for {@code timeout}. */
-  public boolean tryAwaitChunk(long byteCount, Duration timeout) throws SQLException, InterruptedException {
+  public boolean tryAwaitChunk(long byteCount, Duration timeout)
+      throws SQLException, InterruptedException {
     long startNanos = System.nanoTime();
     do {
       sampleLoad();
@@ -221,7 +223,11 @@ public final class Throttle {
         delay != null
             ? 0
             : host.tryAcquireWorkers(
-                workerLimit, minCount, usableCount, 1 + admissionQueue.getQueueLength(), runningTaskCount.get() == 0);
+                workerLimit,
+                minCount,
+                usableCount,
+                1 + admissionQueue.getQueueLength(),
+                runningTaskCount.get() == 0);
     if (workerCount == 0) {
       host.awaitRelease(POLL_INTERVAL);
     } else {
@@ -231,7 +237,8 @@ public final class Throttle {
   }
 
   private void releaseWorkers(int workerCount, long busyNanos) {
-    idleUntilNanos = System.nanoTime() + Math.min(grant.computeIdleNanos(busyNanos), MAX_IDLE_TIME.toNanos());
+    idleUntilNanos =
+        System.nanoTime() + Math.min(grant.computeIdleNanos(busyNanos), MAX_IDLE_TIME.toNanos());
     runningTaskCount.decrementAndGet();
     host.releaseWorkers(workerCount);
   }
@@ -259,7 +266,8 @@ public final class Throttle {
       if (System.nanoTime() - nextSampleNanos >= 0) {
         renewGrant();
         // The standbys can catch up within milliseconds, and would then be idle.
-        Duration interval = replicationDelay.isPresent() ? POLL_INTERVAL : LatencyController.SAMPLE_INTERVAL;
+        Duration interval =
+            replicationDelay.isPresent() ? POLL_INTERVAL : LatencyController.SAMPLE_INTERVAL;
         nextSampleNanos = System.nanoTime() + interval.toNanos();
       }
     } finally {
@@ -272,11 +280,14 @@ public final class Throttle {
     int maxWorkerCount = host.getMaxWorkerCount();
     if (maxWorkerCount > HostScheduler.RESERVED_WORKER_COUNT
         && !connections.callWithConnection(
-            connection -> Jdbc.queryOne(connection, QUERY_HAS_FREE_CONNECTIONS, row -> row.getBoolean(1)))) {
+            connection ->
+                Jdbc.queryOne(connection, QUERY_HAS_FREE_CONNECTIONS, row -> row.getBoolean(1)))) {
       maxWorkerCount = HostScheduler.RESERVED_WORKER_COUNT;
       connections.closeIdleConnections(maxWorkerCount);
     }
-    var demand = new HostScheduler.Demand(requesterId, controls, minBytesPerSecond, runningTaskCount.get() > 0);
+    var demand =
+        new HostScheduler.Demand(
+            requesterId, controls, minBytesPerSecond, runningTaskCount.get() > 0);
     grant = environment.requestStandbyGrant(demand).limitTo(host.requestGrant(demand, true));
     workerLimit = grant.computeWorkerCount(maxWorkerCount);
   }

@@ -12,7 +12,9 @@ final class WorkerAllowance {
   /** At this level per processor, the host is saturated and the copy rate is no longer limited. */
   private static final double MAX_LEVEL_PER_WORKER = 1.5;
 
-  /** A running index build cannot slow down, so a busy host starts with an eighth of its workers. */
+  /**
+   * A running index build cannot slow down, so a busy host starts with an eighth of its workers.
+   */
   private static final double MIN_INITIAL_LEVEL_PER_WORKER = 1.0 / 8;
 
   /** The relative increase per interval without slow writes. */
@@ -40,7 +42,11 @@ final class WorkerAllowance {
   /** Creates an allowance at {@code initialFraction} of the maximum. */
   WorkerAllowance(int maxWorkerCount, double initialFraction) {
     this.maxLevel = maxWorkerCount * MAX_LEVEL_PER_WORKER;
-    this.level = Math.clamp(maxLevel * initialFraction, Math.max(1, maxWorkerCount * MIN_INITIAL_LEVEL_PER_WORKER), maxLevel);
+    this.level =
+        Math.clamp(
+            maxLevel * initialFraction,
+            Math.max(1, maxWorkerCount * MIN_INITIAL_LEVEL_PER_WORKER),
+            maxLevel);
   }
 
   /** Adjusts the level to the writes of {@code intervalCount} sampling intervals. */
@@ -78,7 +84,8 @@ final class WorkerAllowance {
    */
   void setMinimumRate(double bytesPerSecond) {
     minLevel =
-        Math.clamp(bytesPerSecond / BulkGrant.COPY_BYTES_PER_SECOND_PER_LEVEL, MIN_LEVEL, maxLevel / 2);
+        Math.clamp(
+            bytesPerSecond / BulkGrant.COPY_BYTES_PER_SECOND_PER_LEVEL, MIN_LEVEL, maxLevel / 2);
   }
 
   boolean isMinimal() {

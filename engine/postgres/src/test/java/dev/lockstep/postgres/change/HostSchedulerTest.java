@@ -70,34 +70,45 @@ class HostSchedulerTest {
   @ParameterizedTest
   @CsvSource({"40000, false, 30, 3, 8", "40000, false, 3, 90, 1", "4000, true, 5, 3, 1"})
   void grantFollowsTheBudgetOnAllPrimariesOfTheHost(
-      long limitMicros, boolean explicit, int ownMillis, int neighborMillis, int expectedWorkerCount) {
+      long limitMicros,
+      boolean explicit,
+      int ownMillis,
+      int neighborMillis,
+      int expectedWorkerCount) {
     WriteLatencyMonitor neighbor = new WriteLatencyMonitor();
     host.addMonitor(1, neighbor);
     Demand demand = createDemand(new LatencyBudget(limitMicros, explicit, 1000));
 
     BulkGrant grant =
-        runIntervals(demand, 30, () -> {
-          recordWrites(monitor, 100, ownMillis);
-          recordWrites(neighbor, 100, neighborMillis);
-        });
+        runIntervals(
+            demand,
+            30,
+            () -> {
+              recordWrites(monitor, 100, ownMillis);
+              recordWrites(neighbor, 100, neighborMillis);
+            });
 
     assertThat(grant.computeWorkerCount(8)).isEqualTo(expectedWorkerCount);
-    assertThat(host.requestGrant(new Demand("remote", demand.controls(), 0, false), false)).isEqualTo(grant);
+    assertThat(host.requestGrant(new Demand("remote", demand.controls(), 0, false), false))
+        .isEqualTo(grant);
   }
 
   @ParameterizedTest
   @CsvSource({"0, 8", "50000, 1"})
   void initialGrantDependsOnTheHostsShareOfTheWrites(int writeCount, int expectedWorkerCount) {
     recordWrites(monitor, writeCount, 3);
-    BulkGrant grant = host.requestGrant(createDemand(new LatencyBudget(40_000, false, 5_000)), true);
+    BulkGrant grant =
+        host.requestGrant(createDemand(new LatencyBudget(40_000, false, 5_000)), true);
     assertThat(grant.computeWorkerCount(8)).isEqualTo(expectedWorkerCount);
   }
 
   @Test
   void quietHostToleratesSlowWritesButNoStalls() {
     Demand demand = createDemand(new LatencyBudget(10_000, false, 15_000));
-    assertThat(runIntervals(demand, 30, () -> recordWrites(monitor, 1, 50))).isEqualTo(BulkGrant.UNLIMITED);
-    assertThat(runIntervals(demand, 30, () -> recordWrites(monitor, 1, 200))).isEqualTo(MINIMAL_GRANT);
+    assertThat(runIntervals(demand, 30, () -> recordWrites(monitor, 1, 50)))
+        .isEqualTo(BulkGrant.UNLIMITED);
+    assertThat(runIntervals(demand, 30, () -> recordWrites(monitor, 1, 200)))
+        .isEqualTo(MINIMAL_GRANT);
   }
 
   @ParameterizedTest
@@ -113,7 +124,8 @@ class HostSchedulerTest {
   void laterChangeDoesNotInheritTheGrant() {
     assertThat(runIntervals(DEFAULT_DEMAND, 30, 90)).isEqualTo(MINIMAL_GRANT);
     clockNanos.addAndGet(Duration.ofSeconds(10).toNanos());
-    assertThat(host.requestGrant(new Demand("later", ChangeControls.DEFAULT, 0, false), true).level())
+    assertThat(
+            host.requestGrant(new Demand("later", ChangeControls.DEFAULT, 0, false), true).level())
         .isGreaterThanOrEqualTo(1);
   }
 
@@ -163,6 +175,7 @@ class HostSchedulerTest {
   }
 
   private static void recordWrites(WriteLatencyMonitor target, int writeCount, int latencyMillis) {
-    IntStream.range(0, writeCount).forEach(_ -> target.recordWrite(Duration.ofMillis(latencyMillis).toNanos()));
+    IntStream.range(0, writeCount)
+        .forEach(_ -> target.recordWrite(Duration.ofMillis(latencyMillis).toNanos()));
   }
 }

@@ -1,10 +1,10 @@
 package dev.lockstep.shard.control;
 
-import dev.lockstep.postgres.change.HostScheduler;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MoveMethods;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.core.participant.BlockedOperation;
+import dev.lockstep.postgres.change.HostScheduler;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.postgres.external.ExternalDisk;
 import dev.lockstep.postgres.external.Fleet;
@@ -42,7 +42,7 @@ public final class ControlService implements PrimaryLifecycle {
     this.metadata = metadata;
     this.dataServer = dataServer;
     this.localScheduler =
-        new HostScheduler(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_WORKER_COUNT), context.cluster().shardCount());
+        new HostScheduler(computeWorkerCount(context), context.cluster().shardCount());
     this.standbyGrants = new StandbyGrants(context, localScheduler);
     RpcServer server = context.rpcServer();
     server.register(
@@ -83,6 +83,19 @@ public final class ControlService implements PrimaryLifecycle {
         ShardMethods.EXPORT_STATE, request -> getPrimary(request.shardId()).exportState());
   }
 
+  /** The launcher of a local cluster limits each JVM's processors, and passes the host's count. */
+  private static int computeWorkerCount(NodeContext context) {
+    int jvmProcessorCount = Runtime.getRuntime().availableProcessors();
+    long nodeCount =
+        context.cluster().nodes().stream()
+            .filter(node -> node.host().equals(context.node().host()) && !node.shardIds().isEmpty())
+            .count();
+    int share =
+        Integer.getInteger("lockstep.hostProcessorCount", jvmProcessorCount)
+            / Math.clamp(nodeCount, 1, context.cluster().shardCount());
+    return Math.clamp(Math.max(jvmProcessorCount, share), 2, MAX_WORKER_COUNT);
+  }
+
   @Override
   public AutoCloseable start(PrimaryContext primaryContext) throws SQLException, IOException {
     int shardId = primaryContext.shardId();
@@ -97,7 +110,7 @@ public final class ControlService implements PrimaryLifecycle {
             new SequenceStride(shardId, context.cluster().shardCount()),
             new WriteLatencyMonitor(),
             scheduler,
- standbyGrants,
+            standbyGrants,
             new StandbyLagMonitor(),
             createDiskSampler(primaryContext));
     StateStore store = new StateStore(environment);

@@ -1,7 +1,7 @@
 package dev.lockstep.shard.control;
 
-import dev.lockstep.postgres.change.HostScheduler;
 import dev.lockstep.postgres.change.BulkGrant;
+import dev.lockstep.postgres.change.HostScheduler;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.postgres.table.SequenceStride;
@@ -68,7 +68,9 @@ record PrimaryEnvironment(
 
   @Override
   public BulkGrant requestStandbyGrant(HostScheduler.Demand demand) throws InterruptedException {
-    return primary.isExternal() ? BulkGrant.UNLIMITED : standbyGrants.requestGrant(primary.shardId(), demand);
+    return primary.isExternal()
+        ? BulkGrant.UNLIMITED
+        : standbyGrants.requestGrant(primary.shardId(), demand);
   }
 
   @Override

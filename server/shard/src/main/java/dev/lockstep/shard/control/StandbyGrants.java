@@ -41,9 +41,14 @@ final class StandbyGrants {
 
   StandbyGrants(NodeContext context, HostScheduler localScheduler) {
     this.context = context;
-    context.rpcServer().register(
-        REQUEST_GRANT,
-        demand -> new Reply(localScheduler.requestGrant(demand, false), localScheduler.getWritesPerSecond()));
+    context
+        .rpcServer()
+        .register(
+            REQUEST_GRANT,
+            demand ->
+                new Reply(
+                    localScheduler.requestGrant(demand, false),
+                    localScheduler.getWritesPerSecond()));
   }
 
   /** Returns the least grant of the other nodes of {@code shardId}, and requests newer ones. */
@@ -78,8 +83,11 @@ final class StandbyGrants {
       if (!pending && System.nanoTime() - nextRequestNanos >= 0) {
         pending = true;
         requestNanos = System.nanoTime();
-        var _ = context.rpcClient().callAsync(nodeName, REQUEST_GRANT, demand, TIMEOUT)
-            .whenComplete((reply, _) -> recordReply(reply));
+        var _ =
+            context
+                .rpcClient()
+                .callAsync(nodeName, REQUEST_GRANT, demand, TIMEOUT)
+                .whenComplete((reply, _) -> recordReply(reply));
       }
     }
 

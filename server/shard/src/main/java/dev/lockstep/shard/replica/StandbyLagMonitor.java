@@ -22,8 +22,8 @@ public final class StandbyLagMonitor {
       """;
 
   /**
-   * A commit waits until a standby has flushed all earlier WAL. flush_lag keeps its last value on an
-   * idle server, so it counts only with a backlog.
+   * A commit waits until a standby has flushed all earlier WAL. flush_lag keeps its last value on
+   * an idle server, so it counts only with a backlog.
    */
   private static final String QUERY_DELAYS_COMMITS =
       """
@@ -41,7 +41,8 @@ public final class StandbyLagMonitor {
             QUERY,
             row -> new StandbyLagPolicy.Sample(row.getString(1), row.getLong(2), row.getLong(3)));
     Optional<String> replayDelay = findReplayDelay(samples);
-    return replayDelay.isEmpty() && Jdbc.queryOne(connection, QUERY_DELAYS_COMMITS, row -> row.getBoolean(1))
+    return replayDelay.isEmpty()
+            && Jdbc.queryOne(connection, QUERY_DELAYS_COMMITS, row -> row.getBoolean(1))
         ? Optional.of("a standby to flush the WAL")
         : replayDelay;
   }

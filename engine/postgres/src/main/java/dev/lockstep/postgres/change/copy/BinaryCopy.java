@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.change.copy;
 
-import dev.lockstep.core.SqlState;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -18,7 +17,6 @@ final class BinaryCopy implements AutoCloseable {
       "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.ISO_8859_1);
 
   private static final byte[] TRAILER = {-1, -1};
-  private static final int MAX_EXPORT_BYTES = 4 << 20;
 
   private final Connection connection;
   private final CopyIn input;
@@ -37,29 +35,6 @@ final class BinaryCopy implements AutoCloseable {
             .getCopyAPI()
             .copyIn("COPY " + target + " FROM STDIN (FORMAT binary, FREEZE " + freeze + ")");
     input.writeToCopy(HEADER, 0, HEADER.length);
-  }
-
-  /**
-   * Returns the rows of {@code query} as a binary COPY file.
-   *
-   * @throws SQLException with state 54000 if the file exceeds {@link #MAX_EXPORT_BYTES}
-   */
-  static byte[] exportRows(Connection connection, String query) throws SQLException {
-    CopyOut output = startExport(connection, query);
-    try {
-      ByteArrayOutputStream file = new ByteArrayOutputStream();
-      for (byte[] row = output.readFromCopy(); row != null; row = output.readFromCopy()) {
-        if (row.length > MAX_EXPORT_BYTES - file.size()) {
-          throw new SQLException(
-              "the converted rows of one chunk exceed " + MAX_EXPORT_BYTES + " bytes",
-              SqlState.PROGRAM_LIMIT_EXCEEDED);
-        }
-        file.writeBytes(row);
-      }
-      return file.toByteArray();
-    } finally {
-      abortIfActive(connection, output);
-    }
   }
 
   /** Receives a binary COPY file with {@code rowCount} rows. */
@@ -108,7 +83,7 @@ final class BinaryCopy implements AutoCloseable {
         .copyOut("COPY (" + query + ") TO STDOUT (FORMAT binary)");
   }
 
-  /** Appends the rows of {@code file}, a result of {@link #exportRows}. */
+  /** Appends the rows of {@code file}, a batch of {@link #exportBatches}. */
   void importRows(byte[] file) throws SQLException {
     input.writeToCopy(file, HEADER.length, file.length - HEADER.length - TRAILER.length);
   }

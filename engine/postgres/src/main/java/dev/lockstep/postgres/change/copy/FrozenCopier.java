@@ -1,14 +1,13 @@
 package dev.lockstep.postgres.change.copy;
 
-import dev.lockstep.core.SqlState;
 import static dev.lockstep.core.Sql.joinIdentifiers;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
-import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
@@ -19,9 +18,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.postgresql.PGConnection;
 import org.slf4j.Logger;
@@ -91,8 +87,8 @@ final class FrozenCopier {
    * Returns the number of blocks that it committed. A failed stream is only logged: ChunkCopier
    * repeats its work, and reports a rejected row with its key.
    *
-   * @param supportsShortSnapshots whether {@link IncrementalBuild} could copy the partition instead.
-   *     The stream does not wait for the first update rate, which decides that.
+   * @param supportsShortSnapshots whether {@link IncrementalBuild} could copy the partition
+   *     instead. The stream does not wait for the first update rate, which decides that.
    */
   long streamBlocks(boolean supportsShortSnapshots) throws SQLException, InterruptedException {
     if (checkpoint.blockCount() < MIN_BLOCK_COUNT || !permitsLongTransaction()) {
@@ -114,7 +110,8 @@ final class FrozenCopier {
   }
 
   private boolean permitsLongTransaction() throws SQLException, InterruptedException {
-    return Double.isInfinite(context.throttle().getRowBudget(IDLE_TIMEOUT)) && !updateRate.isKnownHigh();
+    return Double.isInfinite(context.throttle().getRowBudget(IDLE_TIMEOUT))
+        && !updateRate.isKnownHigh();
   }
 
   /** INSERT keeps out-of-line values compressed, and out of the agent's memory. */
@@ -151,7 +148,8 @@ final class FrozenCopier {
   }
 
   /** Returns the number of blocks that it passed to {@code copy}. */
-  private long relayChunks(BinaryCopy copy, int writerPid) throws SQLException, InterruptedException {
+  private long relayChunks(BinaryCopy copy, int writerPid)
+      throws SQLException, InterruptedException {
     long blockCount = 0;
     while (blockCount < checkpoint.blockCount()
         && context.throttle().tryAwaitChunk(CHUNK_BLOCKS * BLOCK_BYTES, IDLE_TIMEOUT)
@@ -161,14 +159,17 @@ final class FrozenCopier {
       blockCount = getChunkEnd(blockCount);
       copiedRowCount.set(checkpoint.rowCount() * blockCount / checkpoint.blockCount());
       provisional = provisional && (!updateRate.sampleRate() || updateRate.isKnownHigh());
-      if (blockCount % (CHUNK_BLOCKS * CHUNKS_PER_WRITER_CHECK) == 0 && hasWriterFailed(writerPid)) {
+      if (blockCount % (CHUNK_BLOCKS * CHUNKS_PER_WRITER_CHECK) == 0
+          && hasWriterFailed(writerPid)) {
         break;
       }
     }
     return blockCount;
   }
 
-  /** Small batches keep little data live, so that many streams do not prolong garbage collections. */
+  /**
+   * Small batches keep little data live, so that many streams do not prolong garbage collections.
+   */
   private void relayRows(String query, BinaryCopy copy) throws SQLException, InterruptedException {
     AtomicLong byteCount = new AtomicLong();
     BinaryCopy.BatchConsumer consumer =
@@ -180,21 +181,24 @@ final class FrozenCopier {
           }
           copy.importRows(file);
         };
-    context.connections().callWithConnection(source -> BinaryCopy.exportBatches(source, query, BATCH_BYTES, consumer));
+    context
+        .connections()
+        .callWithConnection(
+            source -> BinaryCopy.exportBatches(source, query, BATCH_BYTES, consumer));
   }
 
   /** After an error, the server discards the rest of the stream without closing it. */
   private boolean hasWriterFailed(int writerPid) throws SQLException, InterruptedException {
     return context
-            .connections()
-            .callWithConnection(
-                connection ->
-                    Jdbc.queryOne(
-                        connection,
-                        "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE pid = ? AND backend_xid"
-                            + " IS NULL)",
-                        row -> row.getBoolean(1),
-                        writerPid));
+        .connections()
+        .callWithConnection(
+            connection ->
+                Jdbc.queryOne(
+                    connection,
+                    "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE pid = ? AND backend_xid"
+                        + " IS NULL)",
+                    row -> row.getBoolean(1),
+                    writerPid));
   }
 
   /** Returns the number of blocks that it copied and recorded. */

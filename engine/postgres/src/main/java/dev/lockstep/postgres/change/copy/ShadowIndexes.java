@@ -26,7 +26,9 @@ import java.util.stream.Stream;
  */
 @SuppressWarnings("InlineFormatString") // The SQL template is too long to inline.
 final class ShadowIndexes {
-  /** Each worker sorts in 64 MiB, or in up to 256 MiB within the server's own limit for one build. */
+  /**
+   * Each worker sorts in 64 MiB, or in up to 256 MiB within the server's own limit for one build.
+   */
   private static final String SET_SORT_MEMORY =
       """
       SELECT set_config(name, greatest(%1$d << 16, least(%1$d << 18, setting::int))::text, true)

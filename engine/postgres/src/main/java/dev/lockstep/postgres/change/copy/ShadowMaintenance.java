@@ -1,11 +1,11 @@
 package dev.lockstep.postgres.change.copy;
 
-import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.common.Polling;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.copy.Checkpoints.Stage;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -158,18 +158,25 @@ record ShadowMaintenance(BuildContext context) {
         });
   }
 
-  /** Before version 18, ANALYZE repeats every partition, except those that another session locks. */
-  private boolean tryAnalyzeOnlyParent(Connection connection) throws SQLException, InterruptedException {
+  /**
+   * Before version 18, ANALYZE repeats every partition, except those that another session locks.
+   */
+  private boolean tryAnalyzeOnlyParent(Connection connection)
+      throws SQLException, InterruptedException {
     String parent = context.layout().getShadowTable();
-    context.connections().runInTransaction(
-        Durability.ASYNCHRONOUS,
-        lockHolder -> {
-          // Dropping a partition waits for this lock before it blocks clients.
-          Jdbc.execute(lockHolder, "LOCK TABLE ONLY " + parent + " IN ACCESS SHARE MODE");
-          VerbatimSql.executeAll(
-              lockHolder, Jdbc.queryList(lockHolder, QUERY_PARTITION_LOCKS, row -> row.getString(1), parent));
-          Jdbc.execute(connection, "ANALYZE (SKIP_LOCKED) " + parent);
-        });
+    context
+        .connections()
+        .runInTransaction(
+            Durability.ASYNCHRONOUS,
+            lockHolder -> {
+              // Dropping a partition waits for this lock before it blocks clients.
+              Jdbc.execute(lockHolder, "LOCK TABLE ONLY " + parent + " IN ACCESS SHARE MODE");
+              VerbatimSql.executeAll(
+                  lockHolder,
+                  Jdbc.queryList(
+                      lockHolder, QUERY_PARTITION_LOCKS, row -> row.getString(1), parent));
+              Jdbc.execute(connection, "ANALYZE (SKIP_LOCKED) " + parent);
+            });
     return hasParentStatistics(connection, context.layout().shadowNamespace());
   }
 

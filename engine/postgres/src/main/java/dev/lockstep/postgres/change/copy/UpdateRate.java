@@ -36,7 +36,8 @@ final class UpdateRate {
                       connection,
                       "SELECT tup_updated FROM pg_stat_database WHERE datname = current_database()",
                       row -> row.getLong(1)));
-      double updatesPerSecond = (updateCount - lastUpdateCount) * 1e9 / (nowNanos - lastSampleNanos);
+      double updatesPerSecond =
+          (updateCount - lastUpdateCount) * 1e9 / (nowNanos - lastSampleNanos);
       high = sampleCount > 0 && updatesPerSecond >= HIGH_UPDATES_PER_SECOND;
       lastUpdateCount = updateCount;
       lastSampleNanos = nowNanos;
