@@ -458,6 +458,38 @@ class CaptureHazardTest {
   }
 
   @Test
+  void rowThatReusesItsOwnLocationUnderAnotherNewKeyIsCopiedOnce() throws Exception {
+    table.executeOnBoth("DELETE FROM t WHERE id > 90");
+    table.buildChange("ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (day, n, id)").close();
+    Connection maintenance = table.openSession(POSTGRES.getAgentLogin());
+    // The 300 entries of some rows span two batches.
+    for (int round = 0; round < 150; round++) {
+      table.executeOnBoth("UPDATE p0 SET n = n + 1");
+      Jdbc.execute(maintenance, "VACUUM (INDEX_CLEANUP ON) p0");
+    }
+    table.commitAndCompare(table.reopenChange());
+  }
+
+  @Test
+  void exchangedValuesOfADeferredConstraintDoNotFailTheVerification() throws Exception {
+    table.executeOnBoth("ALTER TABLE t ADD UNIQUE (day, v) DEFERRABLE INITIALLY DEFERRED");
+    ConcurrentWriters writer =
+        new ConcurrentWriters(
+            table,
+            1,
+            random ->
+                "SET LOCAL synchronous_commit = off;"
+                    + table.duplicateStatement(
+                        "UPDATE t SET v = 2 * %1$d + 3 - v::int WHERE day = %1$d %% 3 AND id IN (%1$d, %1$d + 3)"
+                            .formatted(6 * random.nextInt(1, 1000) + random.nextInt(3))),
+            _ -> false);
+    ChangeExecution change = table.startThrottledChange("ALTER TABLE t ADD note text", 1000);
+    table.prepareChange(change);
+    writer.close();
+    table.swapAndCompare(change);
+  }
+
+  @Test
   void vacuumFullThatMovesLoggedRowsLosesNothing() throws Exception {
     table.buildChange(DDL).close();
     table.executeOnBoth("UPDATE t SET n = 1");

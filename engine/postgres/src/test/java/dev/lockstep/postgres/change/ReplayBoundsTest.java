@@ -9,6 +9,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,75 @@ class ReplayBoundsTest extends CutoverTestBase {
             + ";"
             + increment);
     assertThat(readShadowValueIds()).filteredOn(valueIds::contains).hasSize(2);
+    table.swapAndCompare(change);
+  }
+
+  @Test
+  void replayDoesNotReadUnchangedLargeValues() throws Exception {
+    table.executeOnBoth(ADD_LARGE_VALUES);
+    long scanCount = closeAndCountToastScans(table.buildChange(DDL));
+    Jdbc.execute(table.openClient(), table.duplicateStatement("UPDATE t SET n = 1 WHERE id < 0"));
+    ChangeExecution change = table.reopenChange();
+    table.prepareChange(change);
+    assertThat(closeAndCountToastScans(change)).isEqualTo(scanCount);
+    table.swapAndCompare(table.reopenChange());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DDL, "ALTER TABLE t ALTER id TYPE numeric"})
+  void prepareSucceedsBesideABulkLoader(String ddl) throws Exception {
+    ChangeExecution change = table.buildChange(ddl);
+    AtomicInteger batchCount = new AtomicInteger();
+    ConcurrentWriters loader =
+        new ConcurrentWriters(
+            table,
+            1,
+            _ ->
+                "INSERT INTO t SELECT 0, -i - 10001 * %d FROM generate_series(1, 10001) i; SELECT pg_sleep_until(now() + '0.3 s')"
+                    .formatted(batchCount.getAndIncrement()),
+            _ -> false);
+    loader.waitForCommits(1);
+    change.prepare(NO_HOOK);
+    loader.waitForCommits(1);
+    loader.close();
+    change.swap(NO_HOOK, SwapGate.NONE);
+    assertThat(table.queryNumber("SELECT count(*) FROM t WHERE id < 0"))
+        .isEqualTo(10_001 * loader.getCommitCount());
+  }
+
+  /** Each lock request waits for a transaction whose rows take 400 ms to convert. */
+  @Test
+  void prepareSucceedsAlthoughEveryLockedReplayTimesOut() throws Exception {
+    table.executeIn(
+        "public",
+        """
+        CREATE FUNCTION convert_slowly(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE
+        AS 'BEGIN PERFORM pg_sleep(n / 1000.0); RETURN n; END'
+        """);
+    ChangeExecution change =
+        table.buildChange("ALTER TABLE t ALTER n TYPE int USING convert_slowly(n)");
+    AtomicInteger nextId = new AtomicInteger();
+    String awaitLockRequest =
+        """
+        ; DO 'BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND relation = ''t''::regclass)
+          AND clock_timestamp() < now() + ''3 s'' LOOP PERFORM pg_sleep(0.001); END LOOP; END'
+        """;
+    ConcurrentWriters writer =
+        new ConcurrentWriters(
+            table,
+            1,
+            _ ->
+                table.duplicateStatement(
+                        "UPDATE t SET n = 200 WHERE id = %1$d; DELETE FROM t WHERE id = 300 - %1$d; INSERT INTO t VALUES (0, -%1$d, 0, 200)"
+                            .formatted(nextId.addAndGet(3)))
+                    + awaitLockRequest,
+            _ -> false);
+    waitUntil(
+        () ->
+            table.queryNumber("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+                > 0);
+    change.prepare(NO_HOOK);
+    writer.close();
     table.swapAndCompare(change);
   }
 
@@ -143,6 +213,19 @@ class ReplayBoundsTest extends CutoverTestBase {
     assertThat(table.queryNumber(functionsPerTransaction)).isLessThanOrEqualTo(64);
     table.executeOnBoth("UPDATE t SET n = n + 1; UPDATE p100 SET n = 0");
     table.compareSwappedChange(change);
+  }
+
+  /** A backend reports its statistics when it exits. */
+  private long closeAndCountToastScans(ChangeExecution change) throws SQLException {
+    change.close();
+    waitUntil(
+        () ->
+            !table
+                .queryValues("SELECT application_name FROM pg_stat_activity")
+                .contains(table.getLayout().workNamespace()));
+    return table.queryNumber(
+        "SELECT idx_scan FROM pg_stat_all_tables JOIN pg_class c ON relid = reltoastrelid WHERE"
+            + " c.oid = 'p0'::regclass");
   }
 
   private List<Long> readShadowValueIds() throws SQLException {

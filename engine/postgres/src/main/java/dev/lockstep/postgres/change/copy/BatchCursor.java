@@ -7,9 +7,7 @@ import java.sql.SQLException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Hands out the rows of a one-column query, one at a time, until its transaction ends. Thread-safe.
- */
+/** Hands out the rows of a one-column query until its transaction ends. Thread-safe. */
 final class BatchCursor {
   private final Connection connection;
 
@@ -24,10 +22,15 @@ final class BatchCursor {
     return new BatchCursor(connection);
   }
 
+  /** Returns at most {@code maxCount} values, and none after the last one. */
+  synchronized List<String> fetchValues(long maxCount) throws SQLException {
+    return VerbatimSql.queryList(
+        connection, "FETCH " + maxCount + " batches", row -> row.getString(1));
+  }
+
   /** Returns the next value, or null after the last one. */
-  synchronized @Nullable String fetchBatch() throws SQLException {
-    List<String> values =
-        VerbatimSql.queryList(connection, "FETCH batches", row -> row.getString(1));
+  @Nullable String fetchBatch() throws SQLException {
+    List<String> values = fetchValues(1);
     return values.isEmpty() ? null : values.getFirst();
   }
 }

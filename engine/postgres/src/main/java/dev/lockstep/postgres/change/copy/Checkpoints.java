@@ -362,13 +362,23 @@ final class Checkpoints {
             row -> row.getLong(1)));
   }
 
+  boolean isMirrored(Connection connection, PartitionTables partition) throws SQLException {
+    return readMirroredFlag(connection, partition, "");
+  }
+
   /** Returns whether {@code partition} is mirrored, and keeps that from changing. */
   boolean lockMirroredFlag(Connection connection, PartitionTables partition) throws SQLException {
+    return readMirroredFlag(connection, partition, " FOR SHARE");
+  }
+
+  private boolean readMirroredFlag(
+      Connection connection, PartitionTables partition, String lockClause) throws SQLException {
     return Jdbc.queryOne(
         connection,
         "SELECT mirror_order IS NOT NULL FROM "
             + partitionTable
-            + " WHERE partition_oid = ? FOR SHARE",
+            + " WHERE partition_oid = ?"
+            + lockClause,
         row -> row.getBoolean(1),
         partition.oid());
   }

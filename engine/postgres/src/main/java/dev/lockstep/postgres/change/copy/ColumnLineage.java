@@ -129,30 +129,45 @@ record ColumnLineage(RowMapping mapping, List<Column> columns, List<String> vari
    * Returns an UPDATE that overwrites rows of {@code shadowTable}, aliased shadow, without storing
    * their unchanged large values again. It skips a row whose GENERATED ALWAYS identity differs.
    *
-   * @param from supplies the new values under the alias converted
+   * @param from must not have a subquery with large values, because the UPDATE would read them
+   * @param sourceQuery selects the live row
    * @param toastUnchanged a condition that no out-of-line value of the live row has changed
    */
-  String buildUpdate(String shadowTable, String from, String condition, String toastUnchanged) {
-    String assignments =
-        columns.stream()
-            .filter(column -> !column.isAlwaysIdentity())
-            .map(column -> buildAssignment(column, toastUnchanged))
-            .collect(joining(", "));
+  String buildUpdate(
+      String shadowTable,
+      String from,
+      String condition,
+      String sourceQuery,
+      String toastUnchanged) {
+    List<Column> assigned = columns.stream().filter(column -> !column.isAlwaysIdentity()).toList();
+    String assignment =
+        "(%s) = (SELECT %s FROM (%s) converted)"
+            .formatted(
+                assigned.stream()
+                    .map(column -> quoteIdentifier(column.name()))
+                    .collect(joining(", ")),
+                assigned.stream()
+                    .map(column -> buildValue(column, toastUnchanged))
+                    .collect(joining(", ")),
+                mapping.row().applyTo(sourceQuery));
     String identityMatch =
         columns.stream()
             .filter(Column::isAlwaysIdentity)
             .map(Column::name)
             .filter(mapping.verified().columns()::contains)
-            .map(name -> " AND shadow.%1$s = converted.%1$s".formatted(quoteIdentifier(name)))
+            .map(
+                name ->
+                    " AND shadow.%1$s = (SELECT %1$s FROM (%2$s) converted)"
+                        .formatted(quoteIdentifier(name), mapping.verified().applyTo(sourceQuery)))
             .collect(joining());
     return "UPDATE %s shadow SET %s FROM %s WHERE %s"
         .formatted(
             shadowTable,
-            assignments.isEmpty()
+            assigned.isEmpty()
                 ? quoteIdentifier(columns.getFirst().name()) + " = DEFAULT"
-                : assignments,
+                : assignment,
             from,
-            assignments.isEmpty() ? "false" : condition + identityMatch);
+            assigned.isEmpty() ? "false" : condition + identityMatch);
   }
 
   /** Returns an expression for the stored bytes of the variable-length values of a live row. */
@@ -180,12 +195,10 @@ record ColumnLineage(RowMapping mapping, List<Column> columns, List<String> vari
         .collect(joining("", "(0::bigint", ")"));
   }
 
-  private static String buildAssignment(Column column, String toastUnchanged) {
+  private static String buildValue(Column column, String toastUnchanged) {
     String name = quoteIdentifier(column.name());
-    return name
-        + " = "
-        + (column.isVariableLength()
-            ? KEEP_EQUAL_VALUE.formatted(name, column.source() == null ? "false" : toastUnchanged)
-            : "converted." + name);
+    return column.isVariableLength()
+        ? KEEP_EQUAL_VALUE.formatted(name, column.source() == null ? "false" : toastUnchanged)
+        : "converted." + name;
   }
 }

@@ -220,13 +220,13 @@ final class HeapTail {
 
   /**
    * Ends the tail when the caller's transaction commits, which must block writers and have copied
-   * {@link #findFinalRange}. After that commit the fence of this instance is outdated.
+   * or logged {@link #findFinalRange}. After that commit the fence of this instance is outdated.
    */
   void removeTail(Connection connection) throws SQLException {
     if (isActive()) {
       watermark.resetTransactionally(connection);
-      fence.storeStartBlock(connection, null);
     }
+    fence.storeStartBlock(connection, null);
   }
 
   private BlockRange getUncopiedRange() {

@@ -188,6 +188,8 @@ final class IncrementalBuild {
           .recordSize(connection, partition, checkpoint.blockCount(), verifiedRowCount);
       return true;
     }
+    // The change's own setting can round a float, which would not read back as the same key.
+    Jdbc.execute(connection, "SET LOCAL extra_float_digits = 3");
     String literals =
         readKeyColumns(connection, partition.getLiveTable()).stream()
             .map(name -> "format('%L', " + quoteIdentifier(name) + ")")

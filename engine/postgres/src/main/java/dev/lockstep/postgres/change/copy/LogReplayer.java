@@ -216,6 +216,24 @@ final class LogReplayer {
    */
   void removeTail(Connection connection) throws SQLException {
     requireNonNull(tail).removeTail(connection);
+    tail = null;
+  }
+
+  /**
+   * Leaves the backlog to the {@link MirrorBackfill}: deletes the outdated shadow rows, and turns
+   * the tail into log entries. The caller's transaction must block the writers and start the
+   * mirror.
+   */
+  void deferBacklog(Connection connection) throws SQLException, InterruptedException {
+    Optional<BlockRange> range = findTailRange(connection);
+    removeTail(connection);
+    Jdbc.execute(
+        connection,
+        ReplayStatements.USE_INDEX_LOOKUPS
+            + getStatements(connection).buildEviction(ReplayStatements.UPDATES_AND_DELETES));
+    if (range.isPresent()) {
+      Jdbc.execute(connection, getCopier(connection).buildLogInsert(range.get().buildCondition()));
+    }
   }
 
   /** Returns a failure of {@link #replayAll} with the key of the row that caused it. */
@@ -238,7 +256,7 @@ final class LogReplayer {
             context
                 .connections()
                 .callWithConnection(this::getCopier)
-                .buildMissingRows("ctid >= '(" + startBlock + ",0)'"));
+                .buildMissingRows("*", "ctid >= '(" + startBlock + ",0)'"));
   }
 
   /** Removes {@code tail} until the caller stores it again, so that any exception discards it. */
@@ -270,6 +288,10 @@ final class LogReplayer {
       throws SQLException, InterruptedException {
     backlog = Backlog.measureBacklog(leader, getStatements(leader));
     long batchCount = Math.ceilDiv(backlog.weight(), ReplayStatements.BATCH_WEIGHT);
+    if (batchCount > 0 && context.checkpoints().isMirrored(leader, partition)) {
+      new MirrorBackfill(getCopier(leader)).copyMissingRows(leader, shouldYield);
+      return !shouldYield.getAsBoolean();
+    }
     if (batchCount > 1) {
       return createRound(leader, fence)
           .replayInBatches(backlog, (int) Math.min(batchCount, workerLimit), shouldYield);

@@ -65,15 +65,18 @@ record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
       """;
 
   /**
-   * A writer whose snapshot predates the mirror may not see the shadow copy of a row that it sees.
-   * For any other writer, the row is missing because the trigger of its insert has not fired yet.
+   * A writer whose snapshot predates the mirror or the end of the {@link MirrorBackfill} may not
+   * see the shadow copy of a row that it sees. For any other writer, the row awaits the backfill or
+   * the trigger of its insert.
    */
   private static final String RECORD_MISSING_ROW =
       """
-      IF lockstep_row_count > 1 OR NOT pg_visible_in_snapshot('%s', pg_current_snapshot()) THEN
+      IF lockstep_row_count > 1 OR NOT pg_visible_in_snapshot('%s', pg_current_snapshot())
+          OR current_setting('transaction_isolation') IN ('repeatable read', 'serializable')
+            AND EXISTS (SELECT FROM %s) THEN
         %s
       END IF;
-      PERFORM %s;
+      PERFORM %s WHERE age(OLD.xmin) <= 0;
       """;
 
   /** If the nested trigger did not miss the row, it has modified another one with that locator. */
@@ -170,12 +173,14 @@ record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
             new CaptureTriggers(lineage.mapping().loggedColumns()).buildSameKeyCondition(),
             lineage.buildUpdate(
                 shadow,
-                locator + ", (" + mapping.row().applyTo("SELECT NEW.*") + ") converted",
+                locator,
                 keyMatch,
+                "SELECT NEW.*",
                 CaptureTriggers.buildToastUnchangedCondition(connection, partition)),
             "DELETE FROM %s shadow USING %s WHERE %s".formatted(shadow, locator, keyMatch),
             RECORD_MISSING_ROW.formatted(
                 transactionId,
+                partition.getLogTable(),
                 CaptureTriggers.RAISE_SERIALIZATION_FAILURE,
                 ADD_TO_MISSING_COUNT.formatted(1)),
             SKIP_INSERT.formatted(ADD_TO_MISSING_COUNT.formatted(-1)),

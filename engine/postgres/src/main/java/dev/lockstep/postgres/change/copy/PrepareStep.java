@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
+import dev.lockstep.postgres.change.ChangeConnections.Action;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.LockPolicy;
 import dev.lockstep.postgres.change.SqlFailures;
@@ -18,14 +19,16 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Switches a finished build from logging to mirroring. Writers wait only while the last few log
- * entries of a bounded number of partitions are replayed; everything else happens earlier. Used
- * once, while the scheduler is excluded.
+ * entries of a bounded number of partitions are replayed; everything else happens earlier. If that
+ * backlog is too large and the key is preserved, the mirror starts first and the {@link
+ * MirrorBackfill} follows. Used once, while the scheduler is excluded.
  */
 final class PrepareStep {
   private static final Duration BLOCKER_GRACE = Duration.ofSeconds(3);
@@ -36,8 +39,11 @@ final class PrepareStep {
   /** Limits each statement that runs while writers wait. */
   private static final Duration LOCKED_STATEMENT_TIMEOUT = Duration.ofMillis(300);
 
-  /** The largest backlog that is replayed while writers wait. */
+  /** The largest backlog that is replayed while writers wait, unless it cannot be deferred. */
   private static final long MAX_LOCKED_WEIGHT = 10_000;
+
+  /** A larger backlog would always exceed LOCKED_STATEMENT_TIMEOUT. */
+  private static final long MAX_UNDEFERRABLE_WEIGHT = 50_000;
 
   /** The number of partitions that one lock switches. */
   private static final int GROUP_SIZE = 64;
@@ -60,7 +66,9 @@ final class PrepareStep {
   private final BuildContext context;
   private final ShadowHierarchy hierarchy;
   private final BuildFailures failures;
-  private final long deadlineNanos = System.nanoTime() + CATCH_UP_TIMEOUT.toNanos();
+  private final long startNanos = System.nanoTime();
+  private boolean canDeferBacklog;
+  private @Nullable Long graceEndNanos;
   private @Nullable LogReplayer activeReplayer;
 
   PrepareStep(BuildScheduler scheduler, ShadowHierarchy hierarchy, BuildFailures failures) {
@@ -77,21 +85,15 @@ final class PrepareStep {
    */
   void prepareChange(TransactionHook hook) throws SQLException, InterruptedException {
     try {
+      canDeferBacklog =
+          context.connections().callWithConnection(context::getLineage).preservesKey();
       List<LogReplayer> remaining = mirrorQuietPartitions();
-      LockedTransaction transaction =
-          new LockedTransaction(
-              context.layout().getLiveTable(),
-              "SHARE ROW EXCLUSIVE",
-              Durability.LOCAL,
-              hook,
-              connection -> {
-                recordVote(connection);
-                switchToMirroring(connection, remaining);
-              },
-              connection -> replayRemainingEntries(connection, remaining));
-      while (true) {
+      for (int attempt = 1; ; attempt++) {
         try {
-          context.locks().runTransaction(transaction, LockPolicy.terminateAfter(BLOCKER_GRACE));
+          if (attempt > 1 && canDeferBacklog) {
+            remaining = mirrorAndBackfill(remaining);
+          }
+          mirrorAndVote(remaining, hook);
           return;
         } catch (BacklogTooLargeException failure) {
           if (isExpired()) {
@@ -110,12 +112,66 @@ final class PrepareStep {
     }
   }
 
+  private void mirrorAndVote(List<LogReplayer> replayers, TransactionHook hook)
+      throws SQLException, InterruptedException {
+    if (replayers.isEmpty()) {
+      context
+          .locks()
+          .runUnlocked(
+              hook,
+              connection -> {
+                WriterLocks.lockDefinition(connection, context.layout().getLiveTable());
+                recordVote(connection);
+              });
+      return;
+    }
+    runWithoutWriters(
+        hook,
+        connection -> {
+          recordVote(connection);
+          switchToMirroring(connection, replayers, getMaxLockedWeight());
+        },
+        connection -> replayRemainingEntries(connection, replayers));
+  }
+
+  /** Mirrors {@code replayers} whatever their backlog, and returns those that still have one. */
+  private List<LogReplayer> mirrorAndBackfill(List<LogReplayer> replayers)
+      throws SQLException, InterruptedException {
+    runWithoutWriters(
+        connection -> context.checkpoints().lockStage(connection, Set.of(Stage.BUILDING)),
+        connection -> switchToMirroring(connection, replayers, Long.MAX_VALUE),
+        connection -> deferRemainingEntries(connection, replayers));
+    catchUp(replayers, 0, Long.MAX_VALUE);
+    return context
+        .connections()
+        .callWithConnection(connection -> LogReplayer.findPendingReplayers(connection, replayers));
+  }
+
+  /** All attempts share one grace period. */
+  private void runWithoutWriters(TransactionHook hook, Action beforeLock, Action underLock)
+      throws SQLException, InterruptedException {
+    if (graceEndNanos == null) {
+      graceEndNanos = System.nanoTime() + BLOCKER_GRACE.toNanos();
+    }
+    context
+        .locks()
+        .runTransaction(
+            new LockedTransaction(
+                context.layout().getLiveTable(),
+                "SHARE ROW EXCLUSIVE",
+                Durability.LOCAL,
+                hook,
+                beforeLock,
+                underLock),
+            LockPolicy.terminateAfter(Duration.ofNanos(graceEndNanos - System.nanoTime())));
+  }
+
   /**
    * Switches all but the busiest group of partitions, each group under its own lock. Returns the
    * partitions that still log, which include the groups that a writer held.
    */
   private List<LogReplayer> mirrorQuietPartitions() throws SQLException, InterruptedException {
-    Set<Long> mirroredOids =
+    List<LogReplayer> logging =
         context
             .connections()
             .callInTransaction(
@@ -123,12 +179,8 @@ final class PrepareStep {
                 connection -> {
                   new CaptureLifecycle(context.layout(), context.checkpoints())
                       .initializeCapture(connection);
-                  return context.checkpoints().readMirroredOids(connection);
+                  return listUnfinishedReplayers(connection);
                 });
-    List<LogReplayer> logging =
-        scheduler.listReplayersByWriteRate().stream()
-            .filter(replayer -> !mirroredOids.contains(replayer.getTables().oid()))
-            .toList();
     int quietCount = Math.max(0, logging.size() - GROUP_SIZE);
     Queue<List<LogReplayer>> groups =
         new ArrayDeque<>(
@@ -145,6 +197,18 @@ final class PrepareStep {
     }
     return Stream.concat(groups.stream().flatMap(List::stream), logging.stream().skip(quietCount))
         .toList();
+  }
+
+  /** Returns the partitions that are not mirrored or await a backfill, least written first. */
+  private List<LogReplayer> listUnfinishedReplayers(Connection connection) throws SQLException {
+    List<LogReplayer> replayers = scheduler.listReplayersByWriteRate();
+    Set<Long> mirroredOids = context.checkpoints().readMirroredOids(connection);
+    Predicate<LogReplayer> isMirrored =
+        replayer -> mirroredOids.contains(replayer.getTables().oid());
+    List<LogReplayer> pending =
+        LogReplayer.findPendingReplayers(
+            connection, replayers.stream().filter(isMirrored).toList());
+    return replayers.stream().filter(isMirrored.negate().or(pending::contains)).toList();
   }
 
   /** The vote commits later, which makes this transaction durable. */
@@ -164,7 +228,7 @@ final class PrepareStep {
                     connection,
                     WriterLocks.SET_LONG_LOCK_TIMEOUT + ";" + lock + "SHARE UPDATE EXCLUSIVE MODE");
                 context.checkpoints().lockStage(connection, Set.of(Stage.BUILDING));
-                switchToMirroring(connection, group);
+                switchToMirroring(connection, group, getMaxLockedWeight());
                 Jdbc.execute(
                     connection,
                     "SET LOCAL statement_timeout = '40ms';" + lock + "SHARE ROW EXCLUSIVE MODE");
@@ -198,25 +262,39 @@ final class PrepareStep {
   }
 
   /** Replaces the trigger functions, and then replays until the backlog is small. */
-  private void switchToMirroring(Connection connection, List<LogReplayer> replayers)
+  private void switchToMirroring(Connection connection, List<LogReplayer> replayers, long maxWeight)
       throws SQLException, InterruptedException {
-    long weight = Long.MAX_VALUE;
-    boolean caughtUp;
     try {
       new MirrorFunctions(context.layout(), context.getLineage(connection))
           .startMirroring(connection, replayers.stream().map(LogReplayer::getTables).toList());
-      do {
-        long previousWeight = weight;
-        weight = scheduler.replayPartitions(replayers, this::isExpired);
-        caughtUp =
-            weight <= LogReplayer.CAUGHT_UP_WEIGHT
-                || ((weight >= previousWeight || isExpired()) && weight <= MAX_LOCKED_WEIGHT);
-      } while (!caughtUp && !isExpired());
     } catch (SQLException failure) {
       throw failures.recordIfPermanent(failure);
     }
-    if (!caughtUp) {
-      throw createWeightFailure(weight);
+    catchUp(replayers, LogReplayer.CAUGHT_UP_WEIGHT, maxWeight);
+  }
+
+  /**
+   * Replays until the backlog reaches {@code targetWeight}, or stops shrinking below {@code
+   * maxWeight}.
+   */
+  private void catchUp(List<LogReplayer> replayers, long targetWeight, long maxWeight)
+      throws SQLException, InterruptedException {
+    long weight = Long.MAX_VALUE;
+    while (weight > targetWeight) {
+      long previousWeight = weight;
+      try {
+        weight = scheduler.replayPartitions(replayers, this::isExpired);
+      } catch (SQLException failure) {
+        throw failures.recordIfPermanent(failure);
+      }
+      if (weight >= previousWeight || isExpired()) {
+        if (weight <= maxWeight) {
+          return;
+        }
+        if (hasElapsed(BLOCKER_GRACE)) {
+          throw createWeightFailure(weight);
+        }
+      }
     }
   }
 
@@ -226,27 +304,48 @@ final class PrepareStep {
    */
   private void replayRemainingEntries(Connection connection, List<LogReplayer> replayers)
       throws SQLException, InterruptedException {
+    runWithStatementTimeout(
+        connection,
+        () -> {
+          List<LogReplayer> pending = LogReplayer.findPendingReplayers(connection, replayers);
+          long weight = 0;
+          for (LogReplayer replayer : pending) {
+            weight += replayer.measureWeight(connection);
+            if (weight > getMaxLockedWeight()) {
+              throw createWeightFailure(weight);
+            }
+          }
+          for (LogReplayer replayer : pending) {
+            activeReplayer = replayer;
+            replayer.replayAll(connection);
+            replayer.removeTail(connection);
+          }
+          activeReplayer = null;
+          if (!LogReplayer.findPendingReplayers(connection, pending).isEmpty()) {
+            throw new SQLException(
+                "a log has entries although writers are locked out",
+                SqlState.SERIALIZATION_FAILURE);
+          }
+        });
+  }
+
+  private void deferRemainingEntries(Connection connection, List<LogReplayer> replayers)
+      throws SQLException, InterruptedException {
+    runWithStatementTimeout(
+        connection,
+        () -> {
+          for (LogReplayer replayer : LogReplayer.findPendingReplayers(connection, replayers)) {
+            replayer.deferBacklog(connection);
+          }
+        });
+  }
+
+  private void runWithStatementTimeout(Connection connection, BuildFailures.ResumableWork work)
+      throws SQLException, InterruptedException {
     Jdbc.execute(
         connection, "SET LOCAL statement_timeout = " + LOCKED_STATEMENT_TIMEOUT.toMillis());
     try {
-      List<LogReplayer> pending = LogReplayer.findPendingReplayers(connection, replayers);
-      long weight = 0;
-      for (LogReplayer replayer : pending) {
-        weight += replayer.measureWeight(connection);
-        if (weight > MAX_LOCKED_WEIGHT) {
-          throw createWeightFailure(weight);
-        }
-      }
-      for (LogReplayer replayer : pending) {
-        activeReplayer = replayer;
-        replayer.replayAll(connection);
-        replayer.removeTail(connection);
-      }
-      activeReplayer = null;
-      if (!LogReplayer.findPendingReplayers(connection, pending).isEmpty()) {
-        throw new SQLException(
-            "a log has entries although writers are locked out", SqlState.SERIALIZATION_FAILURE);
-      }
+      work.run();
     } catch (SQLException failure) {
       if (!isCancellation(failure)) {
         throw failure;
@@ -258,16 +357,24 @@ final class PrepareStep {
     Jdbc.execute(connection, "SET LOCAL statement_timeout = 0");
   }
 
+  private long getMaxLockedWeight() {
+    return canDeferBacklog ? MAX_LOCKED_WEIGHT : MAX_UNDEFERRABLE_WEIGHT;
+  }
+
   private boolean isExpired() {
-    return System.nanoTime() - deadlineNanos >= 0;
+    return hasElapsed(CATCH_UP_TIMEOUT);
+  }
+
+  private boolean hasElapsed(Duration duration) {
+    return System.nanoTime() - startNanos >= duration.toNanos();
   }
 
   private static boolean isCancellation(SQLException failure) {
     return SqlState.QUERY_CANCELED.equals(failure.getSQLState());
   }
 
-  private static SQLException createWeightFailure(long weight) {
+  private SQLException createWeightFailure(long weight) {
     return new BacklogTooLargeException(
-        "it equals %d writes, and the limit is %d".formatted(weight, MAX_LOCKED_WEIGHT));
+        "it equals %d writes, and the limit is %d".formatted(weight, getMaxLockedWeight()));
   }
 }

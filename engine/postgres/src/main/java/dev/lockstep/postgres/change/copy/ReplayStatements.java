@@ -29,17 +29,25 @@ record ReplayStatements(PartitionTables partition, ColumnLineage lineage) {
 
   static final String ALL_ENTRIES = "true";
 
+  /** Selects the entries that can have an outdated shadow row. */
+  static final String UPDATES_AND_DELETES = "coalesce(" + DELTA + ", 0) <= 0";
+
   /** The statistics of a new or fast-growing partition would select a sequential scan per key. */
   static final String USE_INDEX_LOOKUPS =
       "SET LOCAL enable_seqscan = off; SET LOCAL enable_hashjoin = off;"
           + " SET LOCAL enable_mergejoin = off; SET LOCAL enable_memoize = off;";
 
-  /** Each data-modifying step refers to its predecessor, which fixes their order. */
+  /**
+   * Each data-modifying step refers to its predecessor, which fixes their order. An UPDATE would
+   * read every large value of a CTE that it joins, so it gets only the locations of the live rows.
+   */
   private static final String REPLAY =
       """
       WITH entries AS (DELETE FROM %s WHERE %s RETURNING *),
         live_rows AS MATERIALIZED (%s),
-        updated AS (%s RETURNING live.lockstep_row_number, matched.ctid AS location),
+        updatable AS MATERIALIZED (
+          SELECT lockstep_location, lockstep_toast_unchanged FROM live_rows WHERE lockstep_only_updated),
+        updated AS (%s RETURNING lockstep_location, matched.ctid AS location),
         removed AS (DELETE FROM %s WHERE ctid = ANY (ARRAY(%s EXCEPT SELECT location FROM updated)) RETURNING 1)
       %s
       """;
@@ -47,7 +55,7 @@ record ReplayStatements(PartitionTables partition, ColumnLineage lineage) {
   private static final String UNMATCHED_ROWS =
       """
       SELECT * FROM live_rows WHERE (SELECT count(*) FROM removed) >= 0
-        AND lockstep_row_number NOT IN (SELECT lockstep_row_number FROM updated)
+        AND lockstep_location NOT IN (SELECT lockstep_location FROM updated)
       """;
 
   /** Returns the weight of the log. */
@@ -71,13 +79,14 @@ record ReplayStatements(PartitionTables partition, ColumnLineage lineage) {
     String update =
         lineage.buildUpdate(
             shadow,
-            "live_rows live, LATERAL (%s) locator, %s, LATERAL (%s) converted"
+            "updatable JOIN %s live ON live.ctid = lockstep_location, LATERAL (%s) locator, %s"
                 .formatted(
+                    partition.getLiveTable(),
                     getMapping().locator().applyTo("SELECT live.*"),
-                    buildShadowLookup(),
-                    getMapping().row().applyTo("SELECT live.*")),
-            "live.lockstep_only_updated AND shadow.ctid = matched.ctid",
-            "live.lockstep_toast_unchanged");
+                    buildShadowLookup()),
+            "shadow.ctid = matched.ctid",
+            "SELECT live.*",
+            "lockstep_toast_unchanged");
     return REPLAY.formatted(
         partition.getLogTable(),
         filter,
@@ -146,26 +155,32 @@ record ReplayStatements(PartitionTables partition, ColumnLineage lineage) {
             BYTES_PER_WEIGHT,
             joinIdentifiers(getMapping().locator().columns()),
             partition.getShadowTable(),
-            getMapping().locator().applyTo(buildEntries("coalesce(" + DELTA + ", 0) <= 0")),
+            getMapping().locator().applyTo(buildEntries(UPDATES_AND_DELETES)),
             getMapping().buildLocatorMatch("shadow", "locator"),
             minCopyCount);
   }
 
   /**
    * Selects the visible live rows of the relation {@code entries}. If the locator of a row can
-   * change, only the versions that these entries created belong to them; the key comparison
-   * excludes another row that has since reused a ctid.
+   * change, only the versions that these entries created belong to them. Comparing the logged
+   * columns excludes a version with another locator that has since reused a ctid.
    */
   String buildLoggedRows(String entries) {
-    String keyMatch = getMapping().buildSourceKeyMatch("live", "logged");
     boolean usesIndex = lineage.preservesKey();
+    String hasLoggedValues =
+        "EXISTS (SELECT FROM %s live WHERE live.ctid = entry.%s AND record_image_eq(ROW(%s), ROW(%s)) OFFSET 0)"
+            .formatted(
+                partition.getLiveTable(),
+                LOCATION,
+                qualifyColumns("live", getMapping().loggedColumns()),
+                qualifyColumns("entry", getMapping().loggedColumns()));
     return """
-    SELECT live.*, row_number() OVER () AS lockstep_row_number, lockstep_only_updated, lockstep_toast_unchanged
-    FROM (SELECT %1$s, array_agg(%2$s) AS %2$s, bool_and(coalesce(%3$s, 0) = 0) AS lockstep_only_updated,
+    SELECT live.*, lockstep_only_updated, lockstep_toast_unchanged
+    FROM (SELECT %1$s, array_agg(%2$s) FILTER (WHERE %7$s) AS %2$s,
+            bool_and(coalesce(%3$s, 0) = 0) AS lockstep_only_updated,
             bool_and(%3$s IS NULL) AS lockstep_toast_unchanged
-          FROM %4$s GROUP BY %1$s ORDER BY %1$s) logged,
-      LATERAL (SELECT * FROM %5$s live WHERE %6$s OFFSET 0) live
-    WHERE %7$s
+          FROM %4$s entry GROUP BY %1$s ORDER BY %1$s) logged,
+      LATERAL (SELECT *, ctid AS lockstep_location FROM %5$s live WHERE %6$s OFFSET 0) live
     """
         .formatted(
             joinIdentifiers(getMapping().sourceKey()),
@@ -173,8 +188,10 @@ record ReplayStatements(PartitionTables partition, ColumnLineage lineage) {
             DELTA,
             entries,
             partition.getLiveTable(),
-            usesIndex ? keyMatch : "ctid = ANY (logged." + LOCATION + ")",
-            usesIndex ? "true" : keyMatch);
+            usesIndex
+                ? getMapping().buildSourceKeyMatch("live", "logged")
+                : "ctid = ANY (logged." + LOCATION + ")",
+            usesIndex ? "false" : hasLoggedValues);
   }
 
   /** The window frame includes the peers of a row, so equal locators share a batch. */

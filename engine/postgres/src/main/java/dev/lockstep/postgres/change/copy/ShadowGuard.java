@@ -86,6 +86,8 @@ record ShadowGuard(TableLayout layout) {
   /** Guards {@code partitions}, whose checkpoints must exist. */
   void guardPartitions(Connection connection, List<PartitionTables> partitions)
       throws SQLException {
+    // ALTER TABLE refuses a table on which the caller's writes have left deferred checks.
+    Jdbc.execute(connection, "SET CONSTRAINTS ALL IMMEDIATE");
     VerbatimSql.executeAll(
         connection,
         partitions.stream().map(partition -> buildTrigger(partition.getShadowTable())).toList());

@@ -107,10 +107,13 @@ record TailCopier(ChangeConnections connections, PartitionTables partition, Colu
     return Math.min(range.end(), nextBlock.get());
   }
 
-  /** Selects the live rows that satisfy {@code condition} and have no shadow row. */
-  String buildMissingRows(String condition) {
-    return "SELECT * FROM %s live WHERE %s AND NOT EXISTS (SELECT FROM %s shadow WHERE %s OFFSET 0)"
+  /**
+   * Selects {@code columns} of the live rows that satisfy {@code condition} and have no shadow row.
+   */
+  String buildMissingRows(String columns, String condition) {
+    return "SELECT %s FROM %s live WHERE %s AND NOT EXISTS (SELECT FROM %s shadow WHERE %s OFFSET 0)"
         .formatted(
+            columns,
             partition.getLiveTable(),
             condition,
             partition.getShadowTable(),
@@ -129,15 +132,18 @@ record TailCopier(ChangeConnections connections, PartitionTables partition, Colu
       if (!ReplayRound.isRejection(failure)) {
         throw failure;
       }
-      runFenced(
-          fence,
-          "INSERT INTO %s SELECT %s, 1, ctid FROM %s WHERE %s"
-              .formatted(
-                  partition.getLogTable(),
-                  Sql.joinIdentifiers(lineage.mapping().loggedColumns()),
-                  partition.getLiveTable(),
-                  condition));
+      runFenced(fence, buildLogInsert(condition));
     }
+  }
+
+  /** Logs the live rows that satisfy {@code condition} as inserts. */
+  String buildLogInsert(String condition) {
+    return "INSERT INTO %s SELECT %s, 1, ctid FROM %s WHERE %s"
+        .formatted(
+            partition.getLogTable(),
+            Sql.joinIdentifiers(lineage.mapping().loggedColumns()),
+            partition.getLiveTable(),
+            condition);
   }
 
   private void runFenced(ReplayFence fence, String statement)
@@ -163,8 +169,11 @@ record TailCopier(ChangeConnections connections, PartitionTables partition, Colu
             VerbatimSql.queryList(connection, USE_INDEX_LOOKUPS + query, row -> row.getString(1)));
   }
 
-  private String buildInsert(String condition) {
-    return lineage.mapping().buildInsert(partition.getShadowTable(), buildMissingRows(condition));
+  /** Copies the live rows that satisfy {@code condition} and have no shadow row. */
+  String buildInsert(String condition) {
+    return lineage
+        .mapping()
+        .buildInsert(partition.getShadowTable(), buildMissingRows("*", condition));
   }
 
   private String buildRowWeight() {
