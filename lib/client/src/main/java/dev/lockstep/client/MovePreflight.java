@@ -45,6 +45,7 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
     if (relocation == Relocation.NEVER
         || (relocation == Relocation.AUTO
             && (table.isAdopted()
+                || local.estimates().stream().allMatch(estimate -> estimate.extraBytes() == 0)
                 || writeRates.values().stream()
                     .allMatch(rate -> rate < MovePlanner.BUSY_WRITES_PER_PROCESSOR)))) {
       return local;
