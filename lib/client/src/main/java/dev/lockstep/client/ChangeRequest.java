@@ -62,6 +62,8 @@ public record ChangeRequest(
     List<SequenceDdl> sequenceStatements = new ArrayList<>();
     for (String sql : statements) {
       switch (Analyzer.analyzeStatement(sql)) {
+        case Statement.Comment comment when comment.onIndex() -> indexes.add(comment.relation());
+        case Statement.Comment comment -> tables.add(getTable(catalog, comment.relation()));
         case Statement.AlterTable alter -> tables.add(getTable(catalog, alter.table()));
         case Statement.CreateIndex create -> tables.add(getTable(catalog, create.table()));
         case Statement.AlterIndex alter -> indexes.add(alter.index());
@@ -72,8 +74,8 @@ public record ChangeRequest(
         default ->
             throw SqlException.createUnsupported(
                 "statement \"%.60s\" cannot be part of a schema change".formatted(sql),
-                "A change consists of ALTER TABLE, CREATE INDEX, ALTER INDEX, DROP INDEX and"
-                    + " sequence DDL.");
+                "A change consists of ALTER TABLE, COMMENT, CREATE INDEX, ALTER INDEX, DROP INDEX"
+                    + " and sequence DDL.");
       }
     }
     // An unknown index may be created by an earlier statement; PostgreSQL checks that.

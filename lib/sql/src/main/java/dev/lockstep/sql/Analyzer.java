@@ -59,10 +59,9 @@ public final class Analyzer {
           throw SqlException.createUnsupported(
               "PREPARE and EXECUTE statements are not supported",
               "Use the driver's prepared statements (the extended query protocol).");
-      case "declare", "fetch", "move" ->
-          throw SqlException.createUnsupported(
-              "SQL cursors are not supported",
-              "Results are streamed; set the driver's fetch size to read them in batches.");
+      case "declare" -> CursorAnalyzer.analyzeDeclare(sql, cursor);
+      case "fetch", "move" -> CursorAnalyzer.analyzeFetch(sql, first.isWord("move"), cursor);
+      case "close" -> CursorAnalyzer.analyzeClose(sql, cursor);
       case "listen", "notify" ->
           throw SqlException.createUnsupported(
               "LISTEN and NOTIFY are not supported",

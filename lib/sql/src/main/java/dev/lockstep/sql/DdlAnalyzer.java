@@ -30,6 +30,8 @@ final class DdlAnalyzer {
     } else if (cursor.acceptWords("drop", "table")) {
       boolean ifExists = cursor.acceptWords("if", "exists");
       return new Statement.DropTable(sql, cursor.readNames(), ifExists, readCascade(cursor));
+    } else if (cursor.acceptWords("comment", "on")) {
+      return analyzeComment(sql, tokens, cursor);
     } else if (cursor.acceptWords("truncate")) {
       return analyzeTruncate(sql, cursor);
     } else if (cursor.acceptWords("create")) {
@@ -162,6 +164,27 @@ final class DdlAnalyzer {
     }
     return new Statement.AlterTable(
         sql, table, ifExists, only, List.copyOf(cursor.getRemainder().splitAtCommas()));
+  }
+
+  private static Statement analyzeComment(String sql, TokenRange tokens, TokenCursor cursor) {
+    int nameEndIndex = tokens.findKeywords("is");
+    if (cursor.acceptWords("index")) {
+      return new Statement.Comment(sql, cursor.readName(), true);
+    } else if (cursor.acceptWords("table")) {
+      return new Statement.Comment(sql, cursor.readName(), false);
+    } else if (cursor.acceptWords("column") && tokens.get(nameEndIndex - 2).isSymbol(".")) {
+      TokenRange table = tokens.slice(cursor.getIndex(), nameEndIndex - 2);
+      return new Statement.Comment(sql, new TokenCursor(table).readName(), false);
+    } else if (cursor.acceptWords("constraint")) {
+      cursor.readIdentifier();
+      cursor.expectWords("on");
+      QualifiedName table = cursor.readName();
+      // ON DOMAIN has one more name.
+      if (cursor.getIndex() == nameEndIndex) {
+        return new Statement.Comment(sql, table, false);
+      }
+    }
+    return new Statement.Utility(sql, tokens);
   }
 
   private static Statement analyzeTruncate(String sql, TokenCursor cursor) {

@@ -93,6 +93,15 @@ public sealed interface Statement {
   /** DISCARD. {@code target} is {@code all}, {@code plans}, {@code sequences} or {@code temp}. */
   record Discard(String sql, String target) implements Statement {}
 
+  /** DECLARE of a forward-only cursor. */
+  record DeclareCursor(String sql, String name, boolean hold, String query) implements Statement {}
+
+  /** FETCH or MOVE forward. {@code rowCount} is positive, and {@link Long#MAX_VALUE} for ALL. */
+  record FetchCursor(String sql, String name, long rowCount, boolean move) implements Statement {}
+
+  /** CLOSE. {@code name} is null for ALL. */
+  record CloseCursor(String sql, @Nullable String name) implements Statement {}
+
   /** DEALLOCATE. {@code name} is null for ALL. */
   record Deallocate(String sql, @Nullable String name) implements Statement {}
 
@@ -136,6 +145,11 @@ public sealed interface Statement {
   /** ALTER INDEX. */
   record AlterIndex(String sql, QualifiedName index, boolean ifExists, TokenRange action)
       implements Statement {}
+
+  /**
+   * COMMENT on the index {@code relation}, or on that table or one of its columns or constraints.
+   */
+  record Comment(String sql, QualifiedName relation, boolean onIndex) implements Statement {}
 
   /** DROP INDEX. */
   record DropIndex(

@@ -19,6 +19,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -103,14 +104,39 @@ public final class AlterCommand extends SubmitCommand {
 
   private ChangeRequest createRequest() throws IOException {
     List<String> statements =
-        StatementSplitter.splitStatements(
-            script.file == null ? script.sql : readScript(script.file));
+        omitTimeoutSettings(
+            StatementSplitter.splitStatements(
+                script.file == null ? script.sql : readScript(script.file)));
     if (statements.size() >= 2
         && Analyzer.analyzeStatement(statements.getFirst()) instanceof Statement.Begin
         && Analyzer.analyzeStatement(statements.getLast()) instanceof Statement.Commit) {
       statements = statements.subList(1, statements.size() - 1);
     }
     return new ChangeRequest(changeId, statements, Map.of(), createOptions(strategy), relocation);
+  }
+
+  /** A change bounds its own lock waits, and does not belong to a session. */
+  private static List<String> omitTimeoutSettings(List<String> statements) {
+    List<String> remaining = new ArrayList<>();
+    for (String sql : statements) {
+      String setting =
+          switch (Analyzer.analyzeStatement(sql)) {
+            case Statement.SetSetting set ->
+                set.assignments().stream().map(Statement.Assignment::name).findFirst().orElse(null);
+            case Statement.ResetSetting reset -> reset.name();
+            default -> null;
+          };
+      if (setting != null
+          && setting.matches("(lock|statement|transaction|idle_in_transaction_session)_timeout")) {
+        System.err.println(
+            "lockstep: ignoring "
+                + setting
+                + ": a change limits its own lock waits, and has no time limit");
+      } else {
+        remaining.add(sql);
+      }
+    }
+    return remaining;
   }
 
   /** Reads UTF-8, or UTF-16 with a byte order mark, and converts CRLF to LF. */

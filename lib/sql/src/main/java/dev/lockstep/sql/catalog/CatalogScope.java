@@ -10,6 +10,8 @@ import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.NameResolver;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.query.RelationReference;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -50,11 +52,23 @@ record CatalogScope(
         if (value != null
             && (operator.isSymbol("=") || operator.isWord("like"))
             && "relname".equals(Expressions.findColumnName(column, reference.getExposedName()))) {
-          return hasOneCatalogBlock() ? names.findOwningPartition(value) : null;
+          return (hasOneCatalogBlock() && !isOidLookup()) ? names.findOwningPartition(value) : null;
         }
       }
     }
     return null;
+  }
+
+  /** A client passes the result to its next query, which only a virtual OID can route. */
+  private boolean isOidLookup() {
+    List<Node> outputs =
+        query.tree().getClauseItems(NodeKind.OUTPUTS).stream()
+            .map(output -> output.getChild(0))
+            .toList();
+    return query.relations().stream()
+            .allMatch(reference -> reference.name().name().matches("pg_class|pg_namespace"))
+        && outputs.stream().allMatch(output -> output.hasKind(NodeKind.COLUMN))
+        && outputs.stream().anyMatch(output -> output.getName().equals("oid"));
   }
 
   private boolean hasOneCatalogBlock() {
@@ -171,7 +185,7 @@ record CatalogScope(
       return context.evaluateQuery(sql, List.of(), true).contains("I");
     }
     return condition.values().stream()
-        .map(value -> value.substring(value.lastIndexOf('.') + 1).replace("\"", ""))
+        .map(NameCondition::removeQualifiers)
         .anyMatch(name -> catalog.findTableByIndex(name).isPresent());
   }
 

@@ -63,7 +63,9 @@ final class ComputedNames {
           name,
           """
           COALESCE(pg_catalog.regclassin(pg_catalog.textout((SELECT pg_catalog.jsonb_object(%s))
-            ->> pg_catalog.array_to_string(pg_catalog.parse_ident(%2$s), '.'))), (%2$s)::regclass)
+            ->> pg_catalog.array_to_string(
+              (pg_catalog.parse_ident(%2$s))[pg_catalog.cardinality(pg_catalog.parse_ident(%2$s)) - 1:], '.'))),
+            (%2$s)::regclass)
           """
               .formatted(nameArray, name));
     }

@@ -32,6 +32,11 @@ record NameCondition(TokenRange column, List<String> values) {
     return conditions;
   }
 
+  /** Returns the relation name in a regclass input. */
+  static String removeQualifiers(String value) {
+    return value.substring(value.lastIndexOf('.') + 1).replace("\"", "");
+  }
+
   String getColumnName() {
     return column.get(column.size() - 1).value();
   }

@@ -62,8 +62,8 @@ public final class ReadPlanner {
     }
     if (locksRows) {
       throw SqlException.createUnsupported(
-          "a cross-shard query with a locking clause cannot have LIMIT, OFFSET, joins or"
-              + " subqueries",
+          "a cross-shard query with a locking clause cannot have ORDER BY with a row limit, joins"
+              + " or subqueries",
           "Restrict the query to one partition key value.");
     }
     checkSystemColumns(tree);
@@ -87,9 +87,9 @@ public final class ReadPlanner {
     return new ReadPlan.Stream(new ShardQuery(tree.toString(), RowLimit.NONE), List.of());
   }
 
-  /** With a row limit, the shards would lock rows that the client does not receive. */
+  /** A sorted merge reads a row of every shard, and so could lock rows beyond a limit. */
   private static boolean isLockable(SimpleSelect select) {
-    return select.rowLimit().equals(RowLimit.NONE);
+    return select.rowLimit().equals(RowLimit.NONE) || select.getSortItems().isEmpty();
   }
 
   private static void checkSystemColumns(Node node) {

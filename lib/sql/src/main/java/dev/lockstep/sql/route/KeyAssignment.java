@@ -31,6 +31,15 @@ record KeyAssignment(Table table, KeyExpression value) {
         : new KeyAssignment(table, new KeyExpression(value));
   }
 
+  /**
+   * Returns whether the UPDATE can run on all {@code shardIds}, as when an object-relational mapper
+   * assigns a row's own key. PostgreSQL fails it on a shard that has a matching row but not the
+   * destination, unless a partition that the catalog lacks accepts the row.
+   */
+  boolean isCheckedByShards(BitSet shardIds) {
+    return value.isConstant() && shardIds.cardinality() > 1 && table.rejectedPartitions().isEmpty();
+  }
+
   /** Refuses the UPDATE if a row on one of {@code shardIds} could move to another shard. */
   void checkDestination(BitSet shardIds, KeyEvaluator evaluator) {
     List<Partition> destinations = table.partitions();

@@ -24,6 +24,7 @@ public final class QueryPlan {
   private final Command command;
   private final boolean write;
   private final boolean userRelationReferenced;
+  private final boolean catalogOnly;
   private final int parameterCount;
   private final List<Table> tables;
   private final RouteResolver resolver;
@@ -44,6 +45,7 @@ public final class QueryPlan {
                 relation ->
                     query.sources().stream()
                         .noneMatch(source -> source.reference().name().equals(relation.name())));
+    this.catalogOnly = query.sources().isEmpty() && !tables.isEmpty();
     this.tables = tables;
     this.resolver = resolver;
     this.describeStatement = describeStatement;
@@ -56,6 +58,11 @@ public final class QueryPlan {
   /** Returns whether the query references a relation of shard 0 that may be a client's view. */
   public boolean hasUserRelation() {
     return userRelationReferenced;
+  }
+
+  /** Returns whether the query reads the definitions of {@link #getTables}, but not their rows. */
+  public boolean readsOnlyCatalog() {
+    return catalogOnly;
   }
 
   /** Returns the main command; SELECT for EXPLAIN. */

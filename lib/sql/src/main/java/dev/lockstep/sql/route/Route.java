@@ -4,6 +4,7 @@ import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.key.KeyEvaluator;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.query.ResolvedQuery;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,20 @@ public sealed interface Route {
       List<Integer> rowIndexes,
       @Nullable FilteredWrite filteredWrite)
       implements Route {
+    /** After a shard has found no partition for a row, throws 0A000 if another shard has it. */
+    public void checkKeyAssignment(RoutingContext context) {
+      KeyAssignment assignment =
+          filteredWrite == null
+              ? null
+              : KeyAssignment.findAssignment(filteredWrite.query().sources().getFirst());
+      if (filteredWrite != null && assignment != null) {
+        BitSet shardIds = new BitSet();
+        statements.forEach(statement -> shardIds.set(statement.shardId()));
+        assignment.checkDestination(
+            shardIds, new KeyEvaluator(filteredWrite.parameters(), context));
+      }
+    }
+
     /** Puts the concatenated RETURNING rows in the client's order, if each VALUES row has one. */
     public <T> void restoreRowOrder(List<T> rows) {
       if (rows.size() == rowIndexes.size()) {

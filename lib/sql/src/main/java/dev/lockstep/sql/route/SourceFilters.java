@@ -70,7 +70,7 @@ final class SourceFilters {
     KeyAssignment assignment = KeyAssignment.findAssignment(source);
     return evaluator -> {
       Selection selection = filter.selectShards(evaluator);
-      if (assignment != null) {
+      if (assignment != null && !assignment.isCheckedByShards(selection.shardIds())) {
         assignment.checkDestination(selection.shardIds(), evaluator);
       }
       return selection;

@@ -80,8 +80,9 @@ record UtilityChecker(NameResolver names) {
       throw SqlException.createUnsupported(
           "this %s statement cannot reference sharded relation \"%s\""
               .formatted(statement.get(0).value().toUpperCase(Locale.ROOT), name),
-          "Sharded tables support SELECT, INSERT, UPDATE, DELETE, COPY, TRUNCATE and table and"
-              + " index DDL, sent as separate statements.");
+          "Sharded tables support SELECT, INSERT, UPDATE, DELETE, COPY, TRUNCATE, COMMENT, table"
+              + " and index DDL, and VACUUM, ANALYZE or REINDEX of one relation, sent as separate"
+              + " statements.");
     }
   }
 }

@@ -13,11 +13,9 @@ import java.util.Set;
  * statements, but it does not know the login behind the DDL that an agent runs.
  */
 final class LoginPrivileges {
-  /**
-   * SET CONSTRAINTS is the only SET among utility statements. Connection pools send the last two.
-   */
+  /** SET CONSTRAINTS is the only SET among utility statements. Connection pools send UNLISTEN. */
   private static final Set<String> UNRESTRICTED_COMMANDS =
-      Set.of("call", "lock", "set", "close", "unlisten");
+      Set.of("call", "lock", "set", "unlisten");
 
   private LoginPrivileges() {}
 

@@ -7,6 +7,7 @@ import dev.lockstep.gateway.query.RowCursor;
 import dev.lockstep.gateway.routing.AnalyzedStatement;
 import dev.lockstep.gateway.routing.PlannedQuery;
 import dev.lockstep.gateway.routing.StatementTraits;
+import dev.lockstep.gateway.schema.SchemaExecutor;
 import dev.lockstep.gateway.session.ContendedRows;
 import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.Session;
@@ -66,16 +67,20 @@ final class QueryExecutor {
           StatementTemplate template =
               new StatementTemplate(
                   target.sql(), parameterTypes, query.versions(), Access.READ, false);
-          return describeOnShard(target.shardId(), template);
+          return describeOnShard(target.shardId(), template, !query.plan().readsOnlyCatalog());
         });
   }
 
   Response describeOnShard(int shardId, StatementTemplate template) {
+    return describeOnShard(shardId, template, true);
+  }
+
+  private Response describeOnShard(int shardId, StatementTemplate template, boolean usesRows) {
     Participants participants = session.getTransaction().getParticipants();
     if (participants.hasWritten(shardId)) {
       // The transaction may have created or altered an unpartitioned table.
       Response response = describeTemplate(participants.getSession(shardId, true), template);
-      session.getTransaction().pinVersions(template.versions());
+      session.getTransaction().pinVersions(template.versions(), usesRows);
       return response;
     }
     try (ShardSession shardSession = session.openShardSession(shardId)) {
@@ -104,6 +109,10 @@ final class QueryExecutor {
       Router router, Execution execution, boolean bindsRelativeTimes) {
     PlannedQuery query = resolveAgainst(router, () -> execution.statement().planQuery(router));
     session.getRequestTimer().markQuery(query.plan().isWrite());
+    if (query.plan().readsOnlyCatalog()) {
+      new SchemaExecutor(session)
+          .checkCatalogQuery(execution.statement().getStatement().sql(), execution.parameters());
+    }
     StatementContext context = new StatementContext(session, query.versions());
     Route route =
         resolveAgainst(router, () -> query.plan().resolveRoute(execution.parameters(), context));
@@ -148,13 +157,16 @@ final class QueryExecutor {
           && !writeDetected) {
         writeDetected = true;
         throw new LinkException(LinkException.Kind.ABORTED, "the query requires a transaction");
+      } else if (route instanceof Route.MultiShardWrite write
+          && "ExecFindPartition".equals(error.getField(PostgresException.ROUTINE_FIELD))) {
+        write.checkKeyAssignment(context);
       }
       throw isVerbatim(route, execution)
           ? error
           : error.withField(PostgresException.POSITION_FIELD, null);
     }
     if (!transaction.isSingleStatement()) {
-      transaction.pinVersions(query.versions());
+      transaction.pinVersions(query.versions(), !query.plan().readsOnlyCatalog());
     } else if (result != null
         && result.getRowDescription() == null
         && execution.getTraits().setConfigCalls().isEmpty()) {

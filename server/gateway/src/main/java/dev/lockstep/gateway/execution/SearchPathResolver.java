@@ -108,6 +108,7 @@ record SearchPathResolver(Session session) {
       case Statement.AlterTable alter -> List.of(alter.table());
       case Statement.CreateIndex create -> List.of(create.table());
       case Statement.AlterIndex alter -> List.of(alter.index());
+      case Statement.Comment comment -> List.of(comment.relation());
       case Statement.DropIndex drop -> drop.indexes();
       case Statement.DropTable drop -> drop.tables();
       case Statement.Truncate truncate -> truncate.tables();

@@ -7,6 +7,9 @@ import dev.lockstep.gateway.schema.SchemaExecutor;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.wire.Field;
+import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.StatementTemplate;
@@ -19,10 +22,16 @@ import org.jspecify.annotations.Nullable;
 public final class StatementExecutor {
   private final Session session;
   private final QueryExecutor queries;
+  private final CursorExecutor cursors;
 
   public StatementExecutor(Session session) {
     this.session = session;
     this.queries = new QueryExecutor(session);
+    this.cursors = new CursorExecutor(session);
+  }
+
+  public CursorExecutor getCursors() {
+    return cursors;
   }
 
   /** Throws 25P02 unless {@code statement} is valid in the state of the transaction. */
@@ -57,6 +66,10 @@ public final class StatementExecutor {
     }
     session.getTransaction().getParticipants().completeDeferredWrites();
     return switch (statement) {
+      case Statement.DeclareCursor declare ->
+          cursors.declareCursor(declare, execution.parameters(), this);
+      case Statement.FetchCursor fetch -> cursors.fetchRows(fetch, execution.resultFormats());
+      case Statement.CloseCursor close -> cursors.closeCursor(close.name());
       case Statement.ShowSetting show -> new SettingExecutor(session).executeShow(show, execution);
       case Statement _ when isTableDdl(statement) ->
           new SchemaExecutor(session)
@@ -101,12 +114,23 @@ public final class StatementExecutor {
       }
       session.setSessionSettings(session.getSessionSettings().withStartupValues());
       session.closePinnedSession();
+      cursors.close();
     }
     return "DISCARD " + discard.target().toUpperCase(Locale.ROOT);
   }
 
   public Description describeStatement(AnalyzedStatement analyzed, List<Integer> parameterTypes) {
     Statement statement = analyzed.getStatement();
+    if (statement instanceof Statement.FetchCursor fetch && !fetch.move()) {
+      Message columns = cursors.findRowDescription(fetch.name());
+      return new Description(
+          parameterTypes, columns == null ? null : Field.decodeRowDescription(columns));
+    } else if (statement instanceof Statement.DeclareCursor declare && parameterTypes.contains(0)) {
+      AnalyzedStatement query =
+          new AnalyzedStatement(
+              new Statement.Query(declare.query(), TokenRange.tokenize(declare.query())));
+      return new Description(describeStatement(query, parameterTypes).parameterTypes(), null);
+    }
     boolean isCall =
         statement instanceof Statement.Utility utility && utility.tokens().get(0).isWord("call");
     if (!(statement instanceof Statement.Query
@@ -163,6 +187,7 @@ public final class StatementExecutor {
           Statement.CreateIndex _,
           Statement.AlterIndex _,
           Statement.DropIndex _,
+          Statement.Comment _,
           Statement.DropTable _ ->
           true;
       default -> false;

@@ -7,6 +7,7 @@ import dev.lockstep.gateway.schema.SchemaExecutor;
 import dev.lockstep.gateway.session.ClientErrors;
 import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.Session;
+import dev.lockstep.sql.MaintenanceStatement;
 import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
@@ -24,6 +25,7 @@ import dev.lockstep.wire.link.Versions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -39,6 +41,14 @@ record UtilityExecutor(Session session) {
     Statement statement = execution.statement().getStatement();
 
     new SchemaExecutor(session).prepareForDataAccess(statement);
+    if (statement instanceof Statement.Utility utility) {
+      Optional<Result> result =
+          MaintenanceStatement.parseStatement(utility.tokens())
+              .flatMap(new MaintenanceExecutor(session)::executeIfManaged);
+      if (result.isPresent()) {
+        return result.get();
+      }
+    }
     return session.runWithRetry(
         router -> {
           if (statement instanceof Statement.Truncate truncate
@@ -123,7 +133,7 @@ record UtilityExecutor(Session session) {
     return BufferedResult.ofTag("TRUNCATE TABLE");
   }
 
-  private IntStream getShardIds(@Nullable ManagedRelation relation) {
+  IntStream getShardIds(@Nullable ManagedRelation relation) {
     if (relation == null) {
       return IntStream.of(Session.HOME_SHARD_ID);
     }

@@ -141,10 +141,16 @@ final class ExtendedProtocol {
                 description.parameterTypes().forEach(output::writeInt);
               }));
       sendRowDescription(prepared, description.encodeRowDescription(Formats.TEXT), catalogVersion);
+      return;
+    }
+    String name = payload.readString();
+    Message cursorColumns = executor.getCursors().findRowDescription(name);
+    if (cursorColumns != null) {
+      channel.sendMessage(cursorColumns);
     } else if (channel.peekType() == FrontendType.EXECUTE) {
-      portalToDescribe = getPortal(payload.readString());
+      portalToDescribe = getPortal(name);
     } else {
-      describePortal(getPortal(payload.readString()));
+      describePortal(getPortal(name));
     }
   }
 

@@ -49,6 +49,7 @@ final class MessageLoop {
       readMessages();
     } finally {
       extended.releasePortals();
+      executor.getCursors().close();
     }
   }
 

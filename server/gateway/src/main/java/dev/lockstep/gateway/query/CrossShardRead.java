@@ -54,6 +54,16 @@ record CrossShardRead(
     List<Integer> shardIds = route.getShardIds();
     ShardAssignment assignment = assignShards(shardIds);
     scratch.synchronizeSnapshots(assignment.clientShardIds(), assignment.scratchShardIds());
+    if (route.query().syntax().locksRows() && window.end() < Long.MAX_VALUE) {
+      // A shard locks each row that it produces, so it must produce none beyond the limit.
+      List<ShardPortal> boundPortals =
+          context.getSessions(shardIds, true).stream()
+              .map(session -> ShardPortal.bindPortal(session, statement))
+              .toList();
+      RowCursor cursor = new RowCursor(getFields(), boundPortals, List.of(), window, scratch, null);
+      cursor.disablePrefetch();
+      return cursor;
+    }
     int batchSize = ShardPortal.getBatchSize(fetchSize, shardIds.size());
     List<ShardPortal> portals =
         shardIds.stream()

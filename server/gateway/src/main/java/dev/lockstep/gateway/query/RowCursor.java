@@ -20,6 +20,7 @@ public final class RowCursor implements AutoCloseable {
   private final ScratchTransactions scratch;
   private final @Nullable MergeTables mergeTables;
   private long rowIndex;
+  private boolean prefetches = true;
 
   RowCursor(
       List<Field> fields,
@@ -52,7 +53,10 @@ public final class RowCursor implements AutoCloseable {
     portals.forEach(portal -> portal.setBatchSize(batchSize));
     long rowCount = 0;
     while (maxRowCount == 0 || rowCount < maxRowCount) {
-      Message row = rowIndex < window.end() ? merger.readRow() : null;
+      Message row =
+          rowIndex < window.end()
+              ? readRow(maxRowCount == 0 ? Long.MAX_VALUE : maxRowCount - rowCount)
+              : null;
       if (row == null) {
         checkNoWrites();
         discardRows();
@@ -65,6 +69,17 @@ public final class RowCursor implements AutoCloseable {
     portals.forEach(ShardPortal::releaseSession);
     checkNoWrites();
     return rowCount;
+  }
+
+  /** Makes the portals, which must not have started, produce only the rows that are read. */
+  void disablePrefetch() {
+    prefetches = false;
+  }
+
+  private @Nullable Message readRow(long requestedRowCount) {
+    return prefetches
+        ? merger.readRow()
+        : merger.readRowOnDemand(Math.min(requestedRowCount, window.end() - rowIndex));
   }
 
   private void checkNoWrites() {

@@ -57,6 +57,18 @@ final class RowMerger {
     return sortKeys.isEmpty() ? readUnorderedRow() : readOrderedRow();
   }
 
+  /** Reads the portals in turn, and requests at most {@code maxRowCount} further rows. */
+  @Nullable Message readRowOnDemand(long maxRowCount) {
+    for (; !unreadPortals.isEmpty(); unreadPortals.remove()) {
+      unreadPortals.element().setBatchSize(ShardPortal.getBatchSize(maxRowCount, 1));
+      Message row = unreadPortals.element().readRow();
+      if (row != null) {
+        return row;
+      }
+    }
+    return null;
+  }
+
   /** Rotating after each batch lets the shards of an INSERT ... SELECT work concurrently. */
   private @Nullable Message readUnorderedRow() {
     while (!unreadPortals.isEmpty()) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.sql.ParameterMapper;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.route.QueryPlan;
 import dev.lockstep.sql.route.Router;
@@ -41,6 +42,8 @@ public final class AnalyzedStatement {
   private static int countParameters(Statement statement) {
     return switch (statement) {
       case Statement.Query query -> ParameterMapper.countParameters(query.tokens());
+      case Statement.DeclareCursor declare ->
+          ParameterMapper.countParameters(TokenRange.tokenize(declare.query()));
       case Statement.Utility utility when utility.tokens().get(0).isWord("call") ->
           ParameterMapper.countParameters(utility.tokens());
       default -> 0;

@@ -28,6 +28,7 @@ record DdlCommit(Session session, DdlTransactionId transactionId) {
     List<ShardSession> writers = participants.getWrittenSessions();
     writers.forEach(DdlCommit::checkPrepareEnabled);
     String commandId = transactionId.decisionId();
+    participants.releaseReaders();
     // A portal keeps its snapshot, for which the copy of an adopted table would wait.
     participants.broadcastSql("CLOSE ALL");
     if (writers.isEmpty()) {

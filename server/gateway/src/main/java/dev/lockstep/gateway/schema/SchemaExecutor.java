@@ -10,18 +10,23 @@ import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.Lexer;
+import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.Token;
+import dev.lockstep.sql.catalog.CatalogRead;
 import dev.lockstep.sql.query.ManagedRelation;
+import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.route.Router;
 import dev.lockstep.wire.PostgresException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -42,6 +47,10 @@ public record SchemaExecutor(Session session) {
         switch (statement) {
           case Statement.AlterTable alter -> isManagedRelation(alter.table());
           case Statement.CreateIndex create -> isManagedRelation(create.table());
+          case Statement.Comment comment ->
+              comment.onIndex()
+                  ? isManagedIndex(comment.relation())
+                  : isManagedRelation(comment.relation());
           case Statement.AlterIndex alter -> isManagedIndex(alter.index());
           case Statement.DropIndex drop ->
               areAllManaged(drop.indexes(), this::isManagedIndex, drop.ifExists());
@@ -69,6 +78,7 @@ public record SchemaExecutor(Session session) {
       case Statement.CreateIndex _ -> "CREATE INDEX";
       case Statement.AlterIndex _ -> "ALTER INDEX";
       case Statement.DropIndex _ -> "DROP INDEX";
+      case Statement.Comment _ -> "COMMENT";
       case Statement.DropTable _ -> "DROP TABLE";
       default -> "CREATE TABLE";
     };
@@ -124,6 +134,10 @@ public record SchemaExecutor(Session session) {
       case Statement.CreatePartition create ->
           Stream.of(create.parent().name(), create.partition().name());
       case Statement.AlterTable alter -> Stream.of(alter.table().name());
+      case Statement.Comment comment ->
+          comment.onIndex()
+              ? findIndexedTableName(comment.relation())
+              : Stream.of(comment.relation().name());
       case Statement.CreateIndex create -> Stream.of(create.table().name());
       case Statement.AlterIndex alter -> findIndexedTableName(alter.index());
       case Statement.DropIndex drop -> drop.indexes().stream().flatMap(this::findIndexedTableName);
@@ -157,7 +171,7 @@ public record SchemaExecutor(Session session) {
     if (transaction.getSchemaStatements().isEmpty()) {
       return;
     } else if (!transaction.isExplicit() && !isUnshardedWrite(statement)) {
-      List<List<Statement>> groups = removeQueuedGroups();
+      List<List<Statement>> groups = removeQueuedGroups(transaction::hasPinnedTable);
       applyGroups(groups, generateId(groups.getLast()));
       return;
     }
@@ -168,6 +182,38 @@ public record SchemaExecutor(Session session) {
       if (token.isIdentifier()
           && names.contains(relation == null ? token.value() : relation.table().name())) {
         throw createMixedUseError(token.value());
+      }
+    }
+  }
+
+  /**
+   * Throws 0A000 if the catalog query {@code sql} names a table whose queued DDL can affect its
+   * result. A migration tool would act on the outdated definition.
+   */
+  public void checkCatalogQuery(String sql, List<Parameter> parameters) {
+    List<Statement> queued = session.getTransaction().getSchemaStatements();
+    if (queued.isEmpty()) {
+      return;
+    }
+    CatalogRead read = new CatalogRead(ParsedQuery.parseQuery(sql), parameters);
+    Set<String> names = new HashSet<>();
+    for (String name : read.findNames()) {
+      ManagedRelation relation = getRouter().findRelation(new QualifiedName(null, name, 0, 0));
+      names.add(relation == null ? name : relation.table().name());
+    }
+    for (Statement statement : queued) {
+      for (String name : getRelationNames(statement).filter(names::contains).toList()) {
+        if (getRouter()
+            .getCatalog()
+            .findTable(name)
+            .filter(table -> read.isIndependentOf(statement, table))
+            .isEmpty()) {
+          throw SqlException.createUnsupported(
+              "the catalog does not show this transaction's DDL on sharded relation \""
+                  + name
+                  + "\"",
+              "DDL on sharded tables takes effect at COMMIT. Use separate transactions.");
+        }
       }
     }
   }
@@ -201,7 +247,7 @@ public record SchemaExecutor(Session session) {
     if (transaction.getSchemaStatements().isEmpty()) {
       return;
     }
-    List<List<Statement>> groups = removeQueuedGroups();
+    List<List<Statement>> groups = removeQueuedGroups(transaction::hasUsedTable);
     if (groups.stream().anyMatch(group -> isChange(group.getFirst()))
         && transaction.hasUsedAnyTable()
         && !transaction.getParticipants().getWrittenSessions().isEmpty()) {
@@ -220,11 +266,11 @@ public record SchemaExecutor(Session session) {
     return isChange(group.getFirst()) ? ChangeRequest.generateId() : UUID.randomUUID().toString();
   }
 
-  private List<List<Statement>> removeQueuedGroups() {
+  private List<List<Statement>> removeQueuedGroups(LongPredicate isInUse) {
     Transaction transaction = session.getTransaction();
     Set<String> names = getQueuedRelationNames();
     for (Table table : getRouter().getCatalog().tables()) {
-      if (transaction.hasUsedTable(table.tableId()) && names.contains(table.name())) {
+      if (isInUse.test(table.tableId()) && names.contains(table.name())) {
         throw createMixedUseError(table.name());
       }
     }

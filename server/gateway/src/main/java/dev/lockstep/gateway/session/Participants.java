@@ -320,6 +320,17 @@ public final class Participants {
     releaseParticipants(List.copyOf(participants.values()), TransactionAction.COMMIT);
   }
 
+  /** Ends the transaction on the shards without writes, so that no swap has to terminate it. */
+  public void releaseReaders() {
+    List<Participant> writers = getWriters();
+    commitSequenceUse(writers);
+    releaseParticipants(
+        participants.values().stream()
+            .filter(participant -> !writers.contains(participant))
+            .toList(),
+        TransactionAction.COMMIT);
+  }
+
   /** Returns the sessions that the commit will include. */
   public List<ShardSession> getWrittenSessions() {
     return getWriters().stream().map(participant -> participant.session).toList();

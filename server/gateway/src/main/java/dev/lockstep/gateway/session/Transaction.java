@@ -11,9 +11,11 @@ import dev.lockstep.wire.link.Versions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,7 @@ public final class Transaction {
   private final Participants participants;
   private final SessionSettings initialSettings;
   private final Map<Long, Long> pinnedVersions = new HashMap<>();
+  private final Set<Long> usedTableIds = new HashSet<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<Statement> schemaStatements = new ArrayList<>();
   private final List<Runnable> endListeners = new ArrayList<>();
@@ -147,15 +150,29 @@ public final class Transaction {
    * Requires the tables of {@code versions} to keep their schema for the rest of the transaction.
    */
   public void pinVersions(Versions versions) {
-    versions.tables().forEach(table -> pinnedVersions.put(table.tableId(), table.schemaVersion()));
+    pinVersions(versions, true);
+  }
+
+  /** {@code usesRows} is false for a catalog query, which does not keep the tables locked. */
+  public void pinVersions(Versions versions, boolean usesRows) {
+    for (Versions.TableVersion table : versions.tables()) {
+      pinnedVersions.put(table.tableId(), table.schemaVersion());
+      if (usesRows) {
+        usedTableIds.add(table.tableId());
+      }
+    }
+  }
+
+  public boolean hasPinnedTable(long tableId) {
+    return pinnedVersions.containsKey(tableId);
   }
 
   public boolean hasUsedAnyTable() {
-    return !pinnedVersions.isEmpty();
+    return !usedTableIds.isEmpty();
   }
 
   public boolean hasUsedTable(long tableId) {
-    return pinnedVersions.containsKey(tableId);
+    return usedTableIds.contains(tableId);
   }
 
   void checkPinnedVersions(Catalog catalog) {

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.control;
 
+import dev.lockstep.client.MaintenanceMethods;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MoveMethods;
 import dev.lockstep.client.ShardMethods;
@@ -71,6 +72,12 @@ public final class ControlService implements PrimaryLifecycle {
           getPrimary(shardId).renewLease();
           return true;
         });
+    server.register(
+        MaintenanceMethods.POLL_STATEMENT,
+        request -> getPrimary(request.shardId()).getMaintenance().pollStatement(request));
+    server.register(
+        MaintenanceMethods.RELEASE_STATEMENT,
+        request -> getPrimary(request.shardId()).getMaintenance().releaseStatement(request));
     server.register(
         ShardMethods.VALIDATE_TABLE,
         request -> getPrimary(request.shardId()).getPreflight().validateTable(request));

@@ -13,6 +13,7 @@ import dev.lockstep.postgres.change.engine.ChangeEngine;
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.postgres.state.CatalogRecords;
 import dev.lockstep.postgres.state.StateStore;
+import dev.lockstep.postgres.state.StoredState;
 import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.shard.data.DataServer;
 import dev.lockstep.shard.data.DataService;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The services that run while a replica is the primary of its shard in one term. */
@@ -40,6 +42,7 @@ final class ShardPrimary implements AutoCloseable {
   private final DataService dataService;
   private final StepHandler steps;
   private final PreflightHandler preflight;
+  private final MaintenanceRunner maintenance;
   private final PeriodicTask leaseRenewal;
   private final OperationScheduler scheduler;
   private final OperationDispatcher dispatcher;
@@ -79,6 +82,12 @@ final class ShardPrimary implements AutoCloseable {
             new CatalogReconciler(state, catalogStore, environment, dataService, scheduler));
     steps = new StepHandler(primary, state, store, views, scheduler, dispatcher);
     preflight = new PreflightHandler(environment, engine, state, views, dispatcher);
+    maintenance =
+        new MaintenanceRunner(
+            primary.agentLogin(),
+            tableId ->
+                Optional.ofNullable(state.getStored().tables().get(tableId))
+                    .map(StoredState.StoredTable::getNamespace));
     PostgresLogin superuser = primary.superuserLogin();
     canceller =
         superuser == null
@@ -101,6 +110,10 @@ final class ShardPrimary implements AutoCloseable {
 
   StepHandler getSteps() {
     return steps;
+  }
+
+  MaintenanceRunner getMaintenance() {
+    return maintenance;
   }
 
   PreflightHandler getPreflight() {
@@ -177,6 +190,7 @@ final class ShardPrimary implements AutoCloseable {
       if (canceller != null) {
         canceller.close();
       }
+      maintenance.close();
       leaseRenewal.close();
       dispatcher.close();
     } finally {

@@ -95,15 +95,29 @@ class LibpqClientTest {
 
   @Test
   void runsPsycopg() throws Exception {
+    runPythonClient("psycopg");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"django", "alembic"})
+  void runsMigrationFramework(String moduleName) throws Exception {
+    GATEWAY.createTable(moduleName).close();
+    assumePythonModule("psycopg2");
+    runPythonClient(moduleName);
+  }
+
+  private static void assumePythonModule(String moduleName) throws Exception {
     assumeTrue(
         Files.isExecutable(Path.of(PYTHON))
-            && CommandOutput.runProcess(new ProcessBuilder(PYTHON, "-c", "import psycopg"))
+            && CommandOutput.runProcess(new ProcessBuilder(PYTHON, "-c", "import " + moduleName))
                     .exitCode()
                 == 0,
-        "psycopg 3 is not installed");
-    assertThat(
-            runClient(
-                PYTHON, Path.of(getClass().getResource("psycopg_client.py").toURI()).toString()))
-        .isEqualTo("passed\n");
+        "the Python module " + moduleName + " is not installed");
+  }
+
+  private void runPythonClient(String moduleName) throws Exception {
+    assumePythonModule(moduleName);
+    Path script = Path.of(getClass().getResource(moduleName + "_client.py").toURI());
+    assertThat(runClient(PYTHON, script.toString())).isEqualTo("passed\n");
   }
 }

@@ -222,6 +222,82 @@ class SchemaStatementTest {
   }
 
   @Test
+  void commitsAMigrationThatReadsTheCatalog() throws Exception {
+    String columnQuery = "SELECT count(*) FROM information_schema.columns WHERE table_name = ";
+    String indexQuery =
+        "SELECT count(*) FROM pg_index WHERE indrelid = 'public.inspected'::regclass";
+    try (Connection connection = GATEWAY.createTable("inspected")) {
+      Jdbc.execute(connection, "CREATE TABLE inspected_version (version int)");
+      Jdbc.execute(connection, "SELECT pg_advisory_lock(17)");
+      for (String action : List.of("ALTER amount TYPE bigint", "RENAME note TO remark")) {
+        Jdbc.execute(connection, "BEGIN");
+        assertThat(queryText(connection, columnQuery + "'inspected'")).isEqualTo("3");
+        Jdbc.execute(connection, "SELECT pg_relation_size('inspected_1')");
+        Jdbc.execute(connection, "ALTER TABLE inspected " + action);
+        assertThat(
+                queryText(
+                    connection,
+                    action.startsWith("RENAME") ? indexQuery : columnQuery + "'inspected_version'"))
+            .isEqualTo("1");
+        Jdbc.execute(connection, "INSERT INTO inspected_version VALUES (1); COMMIT");
+      }
+      assertThat(queryText(connection, "SELECT count(*) FROM inspected_version")).isEqualTo("2");
+      assertThat(queryText(connection, "SELECT count(remark) FROM inspected")).isEqualTo("0");
+
+      for (String query : List.of(columnQuery + "'inspected'", indexQuery)) {
+        Jdbc.execute(
+            connection, "BEGIN; ALTER TABLE inspected ADD extra int, ADD UNIQUE (id, extra)");
+        assertSqlState("0A000", () -> Jdbc.execute(connection, query));
+        Jdbc.execute(connection, "ROLLBACK");
+      }
+    }
+  }
+
+  @Test
+  void locksOnlyTheRowsWithinALimit() throws Exception {
+    try (Connection first = GATEWAY.createTable("jobs");
+        Connection second = GATEWAY.openConnection(1)) {
+      Jdbc.execute(first, "INSERT INTO jobs SELECT generate_series(0, 2999, 250)");
+      Jdbc.execute(first, "BEGIN");
+      List<Integer> lockedIds =
+          Jdbc.queryList(first, "SELECT id FROM jobs LIMIT 5 FOR UPDATE", row -> row.getInt(1));
+      assertThat(lockedIds).hasSize(5);
+      assertThat(
+              Jdbc.queryList(
+                  second,
+                  "SELECT id FROM jobs LIMIT 20 FOR UPDATE SKIP LOCKED",
+                  row -> row.getInt(1)))
+          .hasSize(7)
+          .doesNotContainAnyElementsOf(lockedIds);
+    }
+  }
+
+  @Test
+  void reindexesEveryShardAndCancelsABlockedVacuum() throws Exception {
+    String fileQuery =
+        "SELECT relname || relfilenode FROM pg_class WHERE relname ~ '^maintained_._pkey'";
+    String waiterQuery = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+    try (Connection operator = GATEWAY.createTable("maintained");
+        Connection shard = GATEWAY.getCluster().connectToShard(1);
+        var statement = operator.createStatement()) {
+      List<String> oldFiles = Jdbc.queryList(operator, fileQuery, row -> row.getString(1));
+      statement.execute("REINDEX TABLE maintained");
+      assertThat(Jdbc.queryList(operator, fileQuery, row -> row.getString(1)))
+          .hasSize(3)
+          .doesNotContainAnyElementsOf(oldFiles);
+
+      Jdbc.execute(shard, "BEGIN; LOCK " + findShardName(shard, "maintained") + " IN SHARE MODE");
+      var vacuum =
+          CompletableFuture.runAsync(
+              () -> assertSqlState("57014", () -> statement.execute("VACUUM maintained")));
+      await().atMost(Duration.ofMinutes(1)).until(() -> queryText(shard, waiterQuery), "1"::equals);
+      statement.cancel();
+      vacuum.join();
+      await().atMost(Duration.ofMinutes(1)).until(() -> queryText(shard, waiterQuery), "0"::equals);
+    }
+  }
+
+  @Test
   void reportsNoRollbackAfterDdlHasTakenEffect() throws Exception {
     try (Connection connection = GATEWAY.createTable("partial")) {
       assertSqlState(

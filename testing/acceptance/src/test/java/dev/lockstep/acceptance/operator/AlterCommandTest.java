@@ -45,6 +45,27 @@ class AlterCommandTest {
   }
 
   @Test
+  void acceptsAMigrationFileWithTimeoutsAndAComment(@TempDir Path directory) throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("migration.sql"),
+            """
+            SET lock_timeout = '2s';
+            BEGIN;
+            SET LOCAL statement_timeout TO 1;
+            ALTER TABLE events ADD documented int;
+            COMMENT ON COLUMN events.documented IS 'in grams';
+            COMMIT;
+            RESET lock_timeout;
+            """);
+
+    CommandOutput output = fixture.runCli(0, "alter", "-f", file.toString());
+
+    assertThat(output.stdout()).contains("COMMITTED");
+    assertThat(output.stderr()).contains("ignoring lock_timeout", "ignoring statement_timeout");
+  }
+
+  @Test
   void lineFeedInAnIdCannotPrintAnOutcome() throws Exception {
     CommandOutput output =
         fixture.runCli(2, "alter", "--id", "a\nCOMMITTED", "-c", "ALTER TABLE events ADD x int");
@@ -74,6 +95,7 @@ class AlterCommandTest {
           ALTER TABLE events DROP missing                           | 42703
           ALTER TABLE events ADD x int; ALTER TABLE other ADD x int | 0A000
           ALTER TABLE events ADD x int; DELETE FROM events          | 0A000
+          SET search_path = a; ALTER TABLE events ADD x int         | 0A000
           BEGIN; ALTER TABLE events ADD x int; ROLLBACK             | 0A000
           /* no statement */                                        | 42601
           """)

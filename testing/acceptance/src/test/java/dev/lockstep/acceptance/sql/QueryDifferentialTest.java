@@ -50,6 +50,7 @@ class QueryDifferentialTest {
         "writes.sql",
         "evaluation.sql",
         "syntax.sql",
+        "frameworks.sql",
         "statement-values.sql"
       })
   void runsScript(String resourceName) throws Exception {

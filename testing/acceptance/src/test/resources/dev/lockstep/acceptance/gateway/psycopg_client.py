@@ -39,6 +39,11 @@ with psycopg.connect() as connection:
         pass
     connection.commit()
 
+    with connection.cursor("server_side") as named_cursor:
+        named_cursor.execute("SELECT id FROM events WHERE id >= %s ORDER BY id", (50,))
+        assert [row[0] for row in named_cursor] == list(range(50, 600))
+    connection.commit()
+
     connection.autocommit = True
     assert count_rows(connection) == 600
     select = "SELECT * FROM events WHERE day = %s AND id = %s"

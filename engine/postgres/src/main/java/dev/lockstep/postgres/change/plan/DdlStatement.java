@@ -4,9 +4,11 @@ import static dev.lockstep.core.Sql.qualifyName;
 
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.sql.Analyzer;
 import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SequenceDdl;
 import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.StatementSplitter;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenCursor;
@@ -28,6 +30,8 @@ public record DdlStatement(
   /** The statements that a change can contain. */
   public enum Kind {
     ALTER_TABLE,
+    TABLE_COMMENT,
+    INDEX_COMMENT,
     CREATE_INDEX,
     DROP_INDEX,
     ALTER_INDEX,
@@ -105,6 +109,11 @@ public record DdlStatement(
           readTableName(new TokenCursor(tokens.sliceFrom(tokens.findKeywords("on") + 1)));
       return new DdlStatement(Kind.CREATE_INDEX, text, List.of(table), List.of());
     }
+    if (cursor.peekToken().isWord("comment")
+        && Analyzer.analyzeStatement(text) instanceof Statement.Comment comment) {
+      Kind kind = comment.onIndex() ? Kind.INDEX_COMMENT : Kind.TABLE_COMMENT;
+      return new DdlStatement(kind, text, List.of(comment.relation()), List.of());
+    }
     if (cursor.acceptWords("drop", "index")) {
       cursor.acceptWords("if", "exists");
       return new DdlStatement(Kind.DROP_INDEX, text, cursor.readNames(), List.of());
@@ -126,8 +135,8 @@ public record DdlStatement(
           List.of());
     }
     throw SqlFailures.createRefusal(
-        "a change consists of ALTER TABLE, CREATE INDEX, DROP INDEX, ALTER SEQUENCE, DROP SEQUENCE"
-            + " and ALTER INDEX ... RENAME statements, but one starts with: "
+        "a change consists of ALTER TABLE, COMMENT, CREATE INDEX, DROP INDEX, ALTER SEQUENCE, DROP"
+            + " SEQUENCE and ALTER INDEX ... RENAME statements, but one starts with: "
             + tokens.slice(0, 4).getText());
   }
 
@@ -141,7 +150,8 @@ public record DdlStatement(
   }
 
   private void checkTargets(TableLayout layout) throws SQLException {
-    boolean namesTable = kind == Kind.ALTER_TABLE || kind == Kind.CREATE_INDEX;
+    boolean namesTable =
+        kind == Kind.ALTER_TABLE || kind == Kind.CREATE_INDEX || kind == Kind.TABLE_COMMENT;
     for (QualifiedName target : targets) {
       boolean inNamespace =
           target.isInPublicSchema() || layout.liveNamespace().equals(target.schema());
