@@ -1,7 +1,6 @@
 package dev.lockstep.cluster;
 
 import dev.lockstep.common.NodeConfig;
-import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Polling;
 import dev.lockstep.postgres.server.SharedMemory;
 import java.io.File;
@@ -20,13 +19,6 @@ import java.util.stream.Stream;
 public record LocalNode(Path clusterDirectory, NodeConfig config) {
   private static final Duration EXEC_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(30);
-
-  /**
-   * Linux can share the processors equally among sessions, and each PostgreSQL backend is one.
-   * Hundreds of them would starve the holders of leases. Without CAP_SYS_NICE this has no effect.
-   */
-  private static final String RAISE_SESSION_PRIORITY =
-      "echo -12 2>/dev/null >/proc/self/autogroup; exec \"$@\"";
 
   public Path getDataDirectory() {
     return clusterDirectory.resolve("data").resolve(config.name());
@@ -64,9 +56,6 @@ public record LocalNode(Path clusterDirectory, NodeConfig config) {
         .redirectInput(new File("/dev/null"))
         .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
         .redirectErrorStream(true);
-    if (config.role() == NodeRole.METADATA || config.role() == NodeRole.COORDINATOR) {
-      builder.command().addAll(0, List.of("sh", "-c", RAISE_SESSION_PRIORITY, "sh"));
-    }
     builder.command().addFirst("setsid");
     Process process = builder.start();
     long startNanos = System.nanoTime();

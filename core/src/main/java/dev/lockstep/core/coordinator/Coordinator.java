@@ -30,14 +30,14 @@ public final class Coordinator {
   private @Nullable CoordinatorView view;
   private @Nullable LeaseHolder holder;
   private long lastHeldEpoch;
-  private LeaseMonitor leaseMonitor;
+  private final LeaseMonitor leaseMonitor;
 
   /** Creates a candidate; {@code incarnationId} must differ between starts of the same node. */
   public Coordinator(String nodeName, long incarnationId, CoordinatorEnvironment environment) {
     this.nodeName = nodeName;
     this.incarnationId = incarnationId;
     this.environment = environment;
-    this.leaseMonitor = new LeaseMonitor(CoordinatorLease.NONE, environment);
+    this.leaseMonitor = new LeaseMonitor(environment);
   }
 
   /**
@@ -100,7 +100,7 @@ public final class Coordinator {
       return;
     }
     CoordinatorLease lease = reply.get().lease();
-    leaseMonitor = leaseMonitor.observeLease(lease);
+    leaseMonitor.observeLease(lease);
     view = reply.get();
     if (!lease.isHeldBy(nodeName, incarnationId)) {
       holder = null;

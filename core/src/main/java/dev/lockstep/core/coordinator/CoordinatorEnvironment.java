@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * empty reply means a failure or timeout, after which the request may still take effect.
  */
 public interface CoordinatorEnvironment {
-  /** The time after which a metadata call yields an empty reply. */
+  /** The time after which a metadata call other than a renewal yields an empty reply. */
   long METADATA_TIMEOUT_MILLIS = 2_000;
 
   /** The time after which a shard call yields an empty reply. */

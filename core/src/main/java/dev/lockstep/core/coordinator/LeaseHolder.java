@@ -5,6 +5,7 @@ import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.CoordinatorView;
 import dev.lockstep.core.metadata.LeaseCommand;
+import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.model.Step;
 import dev.lockstep.core.model.StepResult;
 import java.util.ArrayList;
@@ -23,9 +24,6 @@ import java.util.TreeSet;
 final class LeaseHolder {
   private static final long RENEWAL_INTERVAL_MILLIS = 300;
   private static final long FENCE_RETRY_MILLIS = 1_000;
-
-  /** Without a renewal for this long, the holder gives the epoch up and competes for a new one. */
-  private static final long RESIGNATION_TIMEOUT_MILLIS = 5_000;
 
   private final long epoch;
   private final CoordinatorEnvironment environment;
@@ -48,7 +46,8 @@ final class LeaseHolder {
   }
 
   boolean hasLostLease() {
-    return environment.getMonotonicMillis() - renewedAtMillis > RESIGNATION_TIMEOUT_MILLIS;
+    return environment.getMonotonicMillis() - renewedAtMillis
+        > ProtocolTimeouts.COORDINATOR_TIMEOUT_MILLIS;
   }
 
   Optional<ChangeDriver> findDriver(String changeId) {

@@ -1,67 +1,87 @@
 package dev.lockstep.core.coordinator;
 
+import static dev.lockstep.core.model.ProtocolTimeouts.MAX_TAKEOVER_TIMEOUT_MILLIS;
+
+import dev.lockstep.core.DecayingPeak;
 import dev.lockstep.core.model.CoordinatorLease;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Watches one value of the lease, and decides when its holder has stopped renewing it. A wrong
- * decision costs a takeover and never affects safety. Not thread-safe.
+ * Decides when the holder has stopped renewing the lease. A wrong decision costs a takeover and
+ * never affects safety. Not thread-safe.
+ *
+ * <p>An overload that delays one holder delays its successor too. So the timeout of a holder that
+ * does not answer is a multiple of the longest recent wait for a renewal or a takeover.
  */
 final class LeaseMonitor {
   /** The time without a renewal after which the holder is probed. */
   private static final long SUSPICION_MILLIS = 500;
 
-  private static final long UNRESPONSIVE_HOLDER_TIMEOUT_MILLIS = 2_000;
-
-  /** An active holder is usually waiting for slow metadata writes, as its successor would. */
-  private static final long ACTIVE_HOLDER_TIMEOUT_MILLIS = 6_000;
+  private static final long MIN_UNRESPONSIVE_TIMEOUT_MILLIS = 2_000;
+  private static final long TIMEOUT_PER_DELAY = 4;
+  private static final long DELAY_WINDOW_MILLIS = 120_000;
 
   /** A longer gap between views is a metadata outage, during which the holder could not renew. */
   private static final long MAX_OBSERVATION_GAP_MILLIS = 400;
 
-  private final CoordinatorLease lease;
   private final CoordinatorEnvironment environment;
-  private final CallSchedule probeSchedule = new CallSchedule();
+  private final DecayingPeak renewalDelay =
+      new DecayingPeak(MAX_TAKEOVER_TIMEOUT_MILLIS / TIMEOUT_PER_DELAY, DELAY_WINDOW_MILLIS);
+  private CallSchedule probeSchedule = new CallSchedule();
+  private CoordinatorLease lease = CoordinatorLease.NONE;
   private long observedAtMillis;
   private long unchangedMillis;
-  private long timeoutMillis = UNRESPONSIVE_HOLDER_TIMEOUT_MILLIS;
 
-  LeaseMonitor(CoordinatorLease lease, CoordinatorEnvironment environment) {
-    this.lease = lease;
+  /** The holder's last answer since it renewed the lease. */
+  private @Nullable HolderStatus holderStatus;
+
+  LeaseMonitor(CoordinatorEnvironment environment) {
     this.environment = environment;
     this.observedAtMillis = environment.getMonotonicMillis();
   }
 
   boolean hasExpired() {
-    return lease.holder() == null || unchangedMillis >= timeoutMillis;
+    return lease.holder() == null || unchangedMillis >= getTimeoutMillis();
   }
 
-  /** Returns this monitor if {@code current} is the lease that it watches, or else a new one. */
-  LeaseMonitor observeLease(CoordinatorLease current) {
-    if (!current.equals(lease)) {
-      return new LeaseMonitor(current, environment);
-    }
+  void observeLease(CoordinatorLease current) {
     long nowMillis = environment.getMonotonicMillis();
-    unchangedMillis += Math.min(nowMillis - observedAtMillis, MAX_OBSERVATION_GAP_MILLIS);
+    long gapMillis = Math.min(nowMillis - observedAtMillis, MAX_OBSERVATION_GAP_MILLIS);
     observedAtMillis = nowMillis;
+    if (!current.equals(lease)) {
+      renewalDelay.recordSample(unchangedMillis, nowMillis);
+      lease = current;
+      unchangedMillis = 0;
+      holderStatus = null;
+      probeSchedule = new CallSchedule();
+      return;
+    }
+    unchangedMillis += gapMillis;
     String holder = lease.holder();
     // Before its first renewal, a holder may not know yet that it was granted the lease.
     if (holder != null
         && lease.renewalCount() > 0
         && unchangedMillis >= SUSPICION_MILLIS
         && probeSchedule.tryStartCall(nowMillis)) {
-      environment.probeHolder(holder, this::receiveStatus);
+      environment.probeHolder(
+          holder,
+          reply -> {
+            if (current.equals(lease)) {
+              probeSchedule.completeCall(environment.getMonotonicMillis());
+              reply.ifPresent(status -> holderStatus = status);
+            }
+          });
     }
-    return this;
   }
 
-  private void receiveStatus(Optional<HolderStatus> reply) {
-    probeSchedule.completeCall(environment.getMonotonicMillis());
-    timeoutMillis =
-        reply
-            .map(
-                status ->
-                    status == HolderStatus.ACTIVE ? ACTIVE_HOLDER_TIMEOUT_MILLIS : SUSPICION_MILLIS)
-            .orElse(UNRESPONSIVE_HOLDER_TIMEOUT_MILLIS);
+  private long getTimeoutMillis() {
+    if (holderStatus == null) {
+      return Math.clamp(
+          TIMEOUT_PER_DELAY * renewalDelay.getValue(observedAtMillis),
+          MIN_UNRESPONSIVE_TIMEOUT_MILLIS,
+          MAX_TAKEOVER_TIMEOUT_MILLIS);
+    }
+    // An active holder is usually waiting for slow metadata writes, as its successor would.
+    return holderStatus == HolderStatus.ACTIVE ? MAX_TAKEOVER_TIMEOUT_MILLIS : SUSPICION_MILLIS;
   }
 }

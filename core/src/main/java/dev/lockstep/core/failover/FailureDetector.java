@@ -1,5 +1,6 @@
 package dev.lockstep.core.failover;
 
+import dev.lockstep.core.DecayingPeak;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,26 +21,8 @@ final class FailureDetector {
   private static final long WARM_UP_MILLIS = 20_000;
   private static final long NEVER = Long.MAX_VALUE;
 
-  /** The highest recent sample, which decays linearly to zero over the latency window. */
-  private static final class DecayingPeak {
-    private long peakMillis;
-    private long recordedAtMillis;
-
-    void recordSample(long sampleMillis, long nowMillis) {
-      if (sampleMillis >= getValue(nowMillis)) {
-        peakMillis = Math.min(sampleMillis, MAX_TIMEOUT_MILLIS / TIMEOUT_PER_LATENCY);
-        recordedAtMillis = nowMillis;
-      }
-    }
-
-    long getValue(long nowMillis) {
-      long remainingMillis = Math.max(0, LATENCY_WINDOW_MILLIS - (nowMillis - recordedAtMillis));
-      return peakMillis * remainingMillis / LATENCY_WINDOW_MILLIS;
-    }
-  }
-
   private static final class NodeHistory {
-    final DecayingPeak latency = new DecayingPeak();
+    final DecayingPeak latency = createPeak();
     long unansweredSinceMillis = NEVER;
     long refusedSinceMillis = NEVER;
     long warmUpEndMillis = Long.MIN_VALUE;
@@ -47,7 +30,7 @@ final class FailureDetector {
   }
 
   private final Map<String, NodeHistory> nodes = new HashMap<>();
-  private final DecayingPeak schedulingDelay = new DecayingPeak();
+  private final DecayingPeak schedulingDelay = createPeak();
   private long lastUpdateMillis = NEVER;
   private long timeoutMillis = MIN_TIMEOUT_MILLIS;
 
@@ -109,6 +92,10 @@ final class FailureDetector {
     NodeHistory node = getHistory(nodeName);
     return node.unansweredSinceMillis <= nowMillis - silenceTimeoutMillis
         || node.refusedSinceMillis <= nowMillis - timeoutMillis / REFUSAL_TIMEOUT_DIVISOR;
+  }
+
+  private static DecayingPeak createPeak() {
+    return new DecayingPeak(MAX_TIMEOUT_MILLIS / TIMEOUT_PER_LATENCY, LATENCY_WINDOW_MILLIS);
   }
 
   private NodeHistory getHistory(String nodeName) {

@@ -15,6 +15,7 @@ import java.util.List;
  * @param voteAttempt the number of votes that were closed without a decision
  * @param handoffEpoch the epoch that counted every yes of this attempt of a change with moves, or 0
  * @param handedOffShardIds the sources that have sent their handoff vote in this attempt
+ * @param decisionDeadlineMillis the quorum clock at which an undecided change aborts, or 0
  */
 public record ActiveChange(
     Change change,
@@ -23,7 +24,8 @@ public record ActiveChange(
     long voteOpenedAtMillis,
     @OptionalField int voteAttempt,
     @OptionalField long handoffEpoch,
-    @OptionalField List<Integer> handedOffShardIds) {
+    @OptionalField List<Integer> handedOffShardIds,
+    @OptionalField long decisionDeadlineMillis) {
   /** Creates the state before any handoff. */
   public ActiveChange(
       Change change,
@@ -31,7 +33,7 @@ public record ActiveChange(
       long startEpoch,
       long voteOpenedAtMillis,
       int voteAttempt) {
-    this(change, intentShardIds, startEpoch, voteOpenedAtMillis, voteAttempt, 0, List.of());
+    this(change, intentShardIds, startEpoch, voteOpenedAtMillis, voteAttempt, 0, List.of(), 0);
   }
 
   /** Returns whether the handoff votes of the sources would commit the change in {@code epoch}. */
@@ -51,7 +53,8 @@ public record ActiveChange(
         voteOpenedAtMillis,
         voteAttempt,
         handoffEpoch,
-        handedOffShardIds);
+        handedOffShardIds,
+        decisionDeadlineMillis);
   }
 
   ActiveChange withVote(long openedAtMillis, int attempt) {
@@ -62,11 +65,31 @@ public record ActiveChange(
         openedAtMillis,
         attempt,
         handoffEpoch,
-        handedOffShardIds);
+        handedOffShardIds,
+        decisionDeadlineMillis);
   }
 
   ActiveChange withHandoff(long epoch, List<Integer> shardIds) {
     return new ActiveChange(
-        change, intentShardIds, startEpoch, voteOpenedAtMillis, voteAttempt, epoch, shardIds);
+        change,
+        intentShardIds,
+        startEpoch,
+        voteOpenedAtMillis,
+        voteAttempt,
+        epoch,
+        shardIds,
+        decisionDeadlineMillis);
+  }
+
+  ActiveChange withDecisionDeadline(long deadlineMillis) {
+    return new ActiveChange(
+        change,
+        intentShardIds,
+        startEpoch,
+        voteOpenedAtMillis,
+        voteAttempt,
+        handoffEpoch,
+        handedOffShardIds,
+        deadlineMillis);
   }
 }

@@ -1,5 +1,6 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.CoordinatorLease;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,8 @@ public record CoordinatorView(
     int shardCount,
     long quorumClockMillis,
     Map<Integer, Long> unreachableSinceMillis,
-    List<ActiveChange> changes) {
+    List<ActiveChange> changes,
+    @OptionalField int formatVersion) {
   public List<ActiveChange> listUndecidedChanges() {
     return changes.stream().filter(active -> active.change().decision() == null).toList();
   }

@@ -35,7 +35,8 @@ final class QueryHandler {
               state.placements.size(),
               state.quorumClockMillis,
               state.copyShardTimers(),
-              List.copyOf(state.activeChanges.values()));
+              List.copyOf(state.activeChanges.values()),
+              state.formatVersion);
       case Query.GetChange(String changeId) ->
           new ChangeList(Stream.ofNullable(state.changes.get(changeId)).toList());
       case Query.ListChanges(int limit) ->

@@ -19,12 +19,10 @@ public final class TickPlanner {
   /** The age after which the holder's report is ignored, and all shards are probed. */
   private static final long RENEWAL_TIMEOUT_MILLIS = 2_000;
 
-  /** Longer than any takeover. */
-  private static final long COORDINATOR_TIMEOUT_MILLIS = 10_000;
-
   /** Covers a round and its successor. An older result could clear the timer of a later loss. */
   private static final long MAX_ROUND_AGE_MILLIS = 5_000;
 
+  private final QuorumLossDetector quorumLoss = new QuorumLossDetector();
   private long clockMillis = -1;
   private long clockObservedAtMillis;
   private @Nullable CoordinatorLease lease;
@@ -54,6 +52,7 @@ public final class TickPlanner {
 
   /** Records the replica's applied state, which may be stale. */
   public synchronized void observeView(CoordinatorView view, long nowMillis) {
+    quorumLoss.observeView(view, nowMillis);
     if (view.quorumClockMillis() != clockMillis) {
       clockMillis = view.quorumClockMillis();
       clockObservedAtMillis = nowMillis;
@@ -81,7 +80,7 @@ public final class TickPlanner {
   /**
    * Returns the tick that follows {@code view}, if one is required. A failed tick needs no retry.
    */
-  public synchronized Optional<TimerCommand.Tick> planTick(
+  public synchronized Optional<TimerCommand.QuorumTick> planTick(
       CoordinatorView view, long nowMillis, long timestampMillis) {
     observeView(view, nowMillis);
     if (round != null && nowMillis - round.startMillis() > MAX_ROUND_AGE_MILLIS) {
@@ -100,18 +99,21 @@ public final class TickPlanner {
                     !reachability.getOrDefault(
                         shardId, !renewed && !view.unreachableSinceMillis().containsKey(shardId)))
             .toList();
-    return Optional.of(
+    TimerCommand.Tick tick =
         new TimerCommand.Tick(
             clockMillis,
             Math.clamp(nowMillis - clockObservedAtMillis, 1, ProtocolTimeouts.MAX_TICK_MILLIS),
             unreachableShardIds,
-            nowMillis - leaseObservedAtMillis < COORDINATOR_TIMEOUT_MILLIS,
-            timestampMillis));
+            nowMillis - leaseObservedAtMillis < ProtocolTimeouts.COORDINATOR_TIMEOUT_MILLIS,
+            timestampMillis);
+    return Optional.of(new TimerCommand.QuorumTick(tick, quorumLoss.listInterruptedChangeIds()));
   }
 
-  /** Records that {@code tick} was accepted, so that the next one includes its commit latency. */
-  public synchronized void recordAcceptance(TimerCommand.Tick tick, long plannedAtMillis) {
-    clockMillis = tick.observedClockMillis() + tick.elapsedMillis();
+  /**
+   * Records that {@code command} was accepted, so that the next one includes its commit latency.
+   */
+  public synchronized void recordAcceptance(TimerCommand.QuorumTick command, long plannedAtMillis) {
+    clockMillis = command.tick().observedClockMillis() + command.tick().elapsedMillis();
     clockObservedAtMillis = plannedAtMillis;
   }
 

@@ -18,6 +18,15 @@ public sealed interface TimerCommand extends Command {
       long timestampMillis)
       implements TimerCommand {}
 
+  /**
+   * The tick of format version 3. A replica of version 2 would decide differently, so the type is
+   * one that it cannot read.
+   *
+   * @param interruptedChangeIds the changes whose vote was open during a recent quorum loss
+   */
+  @TypeName("QuorumTick")
+  record QuorumTick(Tick tick, List<String> interruptedChangeIds) implements TimerCommand {}
+
   /** Reports shards that did not answer while a restarted majority waited for its witnesses. */
   @TypeName("ReportUnreachable")
   record ReportUnreachable(List<Integer> shardIds, long durationMillis) implements TimerCommand {}

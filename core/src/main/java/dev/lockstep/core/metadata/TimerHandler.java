@@ -9,6 +9,7 @@ import dev.lockstep.core.model.TimelineEvent;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Owns the quorum clock, the shard timeout and the vote timeout. Runs on the state machine's
@@ -34,13 +35,17 @@ final class TimerHandler {
 
   CommandResult apply(TimerCommand command) {
     return switch (command) {
-      case TimerCommand.Tick tick -> applyTick(tick);
+      case TimerCommand.Tick tick -> applyTick(tick, null);
+      case TimerCommand.QuorumTick(TimerCommand.Tick tick, List<String> changeIds) ->
+          applyTick(tick, changeIds);
       case TimerCommand.ReportUnreachable report -> backdateShardTimers(report);
       case TimerCommand.AdvanceClock _ -> state.acceptCommand();
     };
   }
 
-  private CommandResult applyTick(TimerCommand.Tick tick) {
+  /** {@code interruptedChangeIds} is null in an entry of format version 2. */
+  private CommandResult applyTick(
+      TimerCommand.Tick tick, @Nullable List<String> interruptedChangeIds) {
     if (tick.observedClockMillis() != state.quorumClockMillis) {
       return new CommandResult.Rejected(
           RejectionCode.INVALID_STATE,
@@ -52,12 +57,25 @@ final class TimerHandler {
     for (int shardId : tick.unreachableShardIds()) {
       state.unreachableSinceMillis.putIfAbsent(shardId, state.quorumClockMillis);
     }
+    if (interruptedChangeIds != null) {
+      state.formatVersion = MetadataSnapshot.FORMAT_VERSION;
+      interruptedChangeIds.forEach(this::startDecisionDeadline);
+    }
     for (ActiveChange active : List.copyOf(state.activeChanges.values())) {
       if (active.change().decision() == null) {
-        expireDeadlines(active, tick);
+        expireDeadlines(active, tick, interruptedChangeIds == null);
       }
     }
     return state.acceptCommand();
+  }
+
+  private void startDecisionDeadline(String changeId) {
+    ActiveChange active = state.activeChanges.get(changeId);
+    if (active != null && active.decisionDeadlineMillis() == 0) {
+      state.putActiveChange(
+          active.withDecisionDeadline(
+              state.quorumClockMillis + ProtocolTimeouts.INTERRUPTED_VOTE_TIMEOUT_MILLIS));
+    }
   }
 
   private CommandResult backdateShardTimers(TimerCommand.ReportUnreachable report) {
@@ -77,7 +95,7 @@ final class TimerHandler {
     state.quorumClockMillis += Math.clamp(elapsedMillis, 1, ProtocolTimeouts.MAX_TICK_MILLIS);
   }
 
-  private void expireDeadlines(ActiveChange active, TimerCommand.Tick tick) {
+  private void expireDeadlines(ActiveChange active, TimerCommand.Tick tick, boolean isVersion2) {
     long timeoutMillis = active.change().options().shardTimeoutMillis();
     List<Integer> lostShardIds = findUnreachableShards(timeoutMillis);
     if (!lostShardIds.isEmpty()) {
@@ -86,13 +104,20 @@ final class TimerHandler {
           "shard %d had no reachable primary for %d ms"
               .formatted(lostShardIds.getFirst(), timeoutMillis),
           tick);
+    } else if (active.decisionDeadlineMillis() != 0
+        && state.quorumClockMillis >= active.decisionDeadlineMillis()) {
+      abortChange(
+          active,
+          "no vote succeeded within %d ms of the quorum's return"
+              .formatted(ProtocolTimeouts.INTERRUPTED_VOTE_TIMEOUT_MILLIS),
+          tick);
     } else if (active.change().phase() == ChangePhase.VOTING) {
       long startMillis =
           Math.min(
               active.voteOpenedAtMillis(),
               state.quorumClockMillis + ProtocolTimeouts.TICK_INTERVAL_MILLIS);
       if (state.quorumClockMillis - startMillis >= ProtocolTimeouts.VOTE_TIMEOUT_MILLIS) {
-        endVote(active, tick);
+        endVote(active, tick, isVersion2);
       } else {
         state.putActiveChange(active.withVote(startMillis, active.voteAttempt()));
       }
@@ -100,7 +125,7 @@ final class TimerHandler {
   }
 
   /** A vote that only slow shards have missed is closed, which keeps their copies for another. */
-  private void endVote(ActiveChange active, TimerCommand.Tick tick) {
+  private void endVote(ActiveChange active, TimerCommand.Tick tick, boolean isVersion2) {
     String cause = " did not vote within " + ProtocolTimeouts.VOTE_TIMEOUT_MILLIS + " ms";
     List<Integer> unreachableShardIds = findUnreachableShards(MIN_OUTAGE_MILLIS);
 
@@ -108,17 +133,14 @@ final class TimerHandler {
       abortChange(active, "no coordinator was running, or the shards" + cause, tick);
     } else if (!unreachableShardIds.isEmpty()) {
       abortChange(active, AbortReasons.formatShardIds(unreachableShardIds) + cause, tick);
-    } else if (hasLostQuorumDuringVote(active.change(), tick)) {
+    } else if (isVersion2 && hasLostQuorumDuringVote(active.change(), tick)) {
       abortChange(active, "a shard" + cause + ", and the quorum was lost meanwhile", tick);
     } else {
       VoteAttempts.closeAttempt(state, active, "a shard" + cause, tick.timestampMillis());
     }
   }
 
-  /**
-   * Clients may have received UNKNOWN then, so the answer must not wait for further attempts. The
-   * quorum clock stands still without a quorum, and the wall clock does not.
-   */
+  /** The rule of format version 2, whose entries must replay to the same decisions. */
   private static boolean hasLostQuorumDuringVote(Change change, TimerCommand.Tick tick) {
     return change.events().reversed().stream()
         .filter(event -> event.kind() == TimelineEvent.Kind.VOTE_OPENED)

@@ -8,6 +8,18 @@ public final class ProtocolTimeouts {
   /** The wait after which another node's serving lease has expired, allowing 10% clock drift. */
   public static final long SERVING_LEASE_EXPIRY_MILLIS = 2_200;
 
+  /** The longest time for which a candidate waits for a renewal of the coordinator lease. */
+  public static final long MAX_TAKEOVER_TIMEOUT_MILLIS = 15_000;
+
+  /** Without a renewal for this long, the holder resigns, and no coordinator counts as running. */
+  public static final long COORDINATOR_TIMEOUT_MILLIS = MAX_TAKEOVER_TIMEOUT_MILLIS + 5_000;
+
+  /**
+   * The time on the quorum clock that remains for a change after a quorum loss in its vote. Clients
+   * may have received UNKNOWN, and must get a final status within 60 s.
+   */
+  public static final long INTERRUPTED_VOTE_TIMEOUT_MILLIS = 40_000;
+
   /** The time on the quorum clock after which an open vote ends. */
   public static final long VOTE_TIMEOUT_MILLIS = 30_000;
 

@@ -7,6 +7,7 @@ import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.CoordinatorCommand;
 import dev.lockstep.core.metadata.CoordinatorView;
+import dev.lockstep.core.metadata.MetadataSnapshot;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangeOptions;
@@ -47,7 +48,13 @@ class ChangeDriverTest implements CoordinatorEnvironment {
           0);
   private static final CoordinatorView VIEW =
       new CoordinatorView(
-          1, new CoordinatorLease(1, "coordinator-0", 1, 1), 2, 0, Map.of(), List.of(ACTIVE));
+          1,
+          new CoordinatorLease(1, "coordinator-0", 1, 1),
+          2,
+          0,
+          Map.of(),
+          List.of(ACTIVE),
+          MetadataSnapshot.FORMAT_VERSION);
 
   private final ChangeDriver driver =
       new ChangeDriver(1, "change", 2, this, new TreeSet<>(), () -> {});

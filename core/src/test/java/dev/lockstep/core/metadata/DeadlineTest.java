@@ -14,6 +14,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs a leader's tick planner against the state machine, on a virtual clock. */
 class DeadlineTest {
@@ -97,6 +99,7 @@ class DeadlineTest {
             planner
                 .planTick(metadata.getView(), nowMillis + 30_000, 0)
                 .orElseThrow()
+                .tick()
                 .unreachableShardIds())
         .containsExactly(1);
   }
@@ -144,15 +147,48 @@ class DeadlineTest {
     assertThat(expireVote(List.of()).reason()).endsWith("in 100 attempts");
   }
 
-  @Test
-  void voteThatSpansALostQuorumIsNotRepeated() {
+  @ParameterizedTest
+  @CsvSource({"1000, false", "6000, false", "20000, false", "0, true", "20000, true"})
+  void votesRepeatForFortySecondsAfterAQuorumLossInAVote(long outageMillis, boolean restarts) {
     suspectedShardIds = List.of();
+    runLeader(10, List.of());
     metadata.apply(new CoordinatorCommand.OpenVote(1, "change", nowMillis));
     runLeader(1, List.of());
-    nowMillis += 20_000;
-    planner = new TickPlanner();
+    nowMillis += outageMillis;
+    if (restarts) {
+      planner = new TickPlanner();
+    }
+    assertThat(runLeader(35, List.of()).phase()).isEqualTo(ChangePhase.COPYING);
 
-    assertThat(runLeader(35, List.of()).reason()).endsWith("the quorum was lost meanwhile");
+    // The deadline is replicated state, and expires between two votes too.
+    planner = new TickPlanner();
+    metadata.machine.restoreSnapshot(metadata.machine.takeSnapshot());
+
+    assertThat(runLeader(5, List.of()).state()).isEqualTo(ChangeState.RUNNING);
+    assertThat(runLeader(2, List.of()).reason())
+        .isEqualTo("no vote succeeded within 40000 ms of the quorum's return");
+  }
+
+  @Test
+  void neitherClockSkewNorAQuorumLossDuringTheCopyLimitsTheVotes() {
+    suspectedShardIds = List.of();
+    runLeader(10, List.of());
+    nowMillis += 20_000;
+    runLeader(10, List.of());
+    metadata.apply(new CoordinatorCommand.OpenVote(1, "change", nowMillis - 30_000));
+
+    assertThat(runLeader(100, List.of()).state()).isEqualTo(ChangeState.RUNNING);
+  }
+
+  @Test
+  void tickOfFormatVersion2ReplaysToTheSameDecision() {
+    metadata.apply(new CoordinatorCommand.OpenVote(1, "change", 0));
+    for (long clockMillis = 0; clockMillis < 40_000; clockMillis += 5_000) {
+      metadata.apply(new TimerCommand.Tick(clockMillis, 5_000, List.of(), true, 60_000));
+    }
+
+    assertThat(metadata.getChange("change").reason()).endsWith("the quorum was lost meanwhile");
+    assertThat(metadata.getView().formatVersion()).isEqualTo(2);
   }
 
   private static Command createCommit(int voteAttempt) {
@@ -162,8 +198,13 @@ class DeadlineTest {
 
   /** The vote opens at the end of a long tick, none of which may count. */
   private Change expireVote(List<Integer> unreachableShardIds) {
-    runLeader(1, List.of());
-    nowMillis += 4_000;
+    runLeader(10, List.of());
+    // Other entries commit during that tick, so the quorum is not lost.
+    for (int second = 0; second < 4; second++) {
+      nowMillis += 1_000;
+      metadata.apply(new TimerCommand.AdvanceClock(List.of()));
+      planner.observeView(metadata.getView(), nowMillis);
+    }
     metadata.apply(new CoordinatorCommand.OpenVote(1, "change", nowMillis));
     assertThat(runLeader(30, unreachableShardIds).phase()).isEqualTo(ChangePhase.VOTING);
     return runLeader(2, unreachableShardIds);

@@ -11,6 +11,7 @@ import dev.lockstep.core.coordinator.HolderStatus;
 import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.CoordinatorView;
+import dev.lockstep.core.metadata.LeaseCommand;
 import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Change;
@@ -81,7 +82,13 @@ public final class RpcTransport implements CoordinatorTransport {
 
   @Override
   public CommandResult executeCommand(Command command) {
-    CommandResult result = metadata.execute(command, METADATA_TIMEOUT);
+    // The attempts of a call lengthen as it ages, and a lease must outlast an overload.
+    CommandResult result =
+        metadata.execute(
+            command,
+            command instanceof LeaseCommand.RenewLease
+                ? MetadataClient.DEFAULT_TIMEOUT
+                : METADATA_TIMEOUT);
     if (result instanceof CommandResult.ChangeResult(Change change)) {
       LOG.info(
           "change={} epoch={} command={} phase={} decision={}",

@@ -54,7 +54,7 @@ final class DiskVerifier implements AutoCloseable {
   private final AtomicReference<TimerCommand.@Nullable ReportUnreachable> startupReport =
       new AtomicReference<>();
   private final Set<String> answeredNodeNames = new HashSet<>();
-  private long witnessWaitMillis;
+  private boolean askedWitnesses;
   private long majoritySinceNanos = System.nanoTime();
   private volatile @Nullable IOException writeFailure;
   private boolean requiresWitnesses;
@@ -95,11 +95,15 @@ final class DiskVerifier implements AutoCloseable {
             .filter(shardId -> !hasMajorityAnswered(context.cluster().getReplicas(shardId)))
             .boxed()
             .toList();
-    if (witnessWaitMillis > 0 && !shardIds.isEmpty()) {
+    if (askedWitnesses && !shardIds.isEmpty()) {
       startupReport.set(
           new TimerCommand.ReportUnreachable(
-              shardIds, Math.min(witnessWaitMillis, ReplicaSurvey.WITNESS_TIMEOUT_MILLIS)));
+              shardIds, Math.min(getWaitedMillis(), ReplicaSurvey.WITNESS_TIMEOUT_MILLIS)));
     }
+  }
+
+  private long getWaitedMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - majoritySinceNanos);
   }
 
   private boolean hasMajorityAnswered(List<NodeConfig> nodes) {
@@ -146,7 +150,6 @@ final class DiskVerifier implements AutoCloseable {
     if (peers.size() < replicas.size() / 2) {
       majoritySinceNanos = System.nanoTime();
     }
-    long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - majoritySinceNanos);
     ReplicaSurvey survey =
         new ReplicaSurvey(
             replicas.size(),
@@ -155,7 +158,7 @@ final class DiskVerifier implements AutoCloseable {
             peers,
             witnesses.size(),
             positions,
-            waitedMillis);
+            getWaitedMillis());
     requiresWitnesses = survey.requiresWitnesses();
     if (requiresWitnesses && !asksWitnesses) {
       return runSurvey();
@@ -163,7 +166,7 @@ final class DiskVerifier implements AutoCloseable {
     if (survey.permitsBootstrap()) {
       disk.markAsCurrent();
     }
-    witnessWaitMillis = asksWitnesses ? waitedMillis : witnessWaitMillis;
+    askedWitnesses |= asksWitnesses;
     gate.applySurvey(survey);
     String reason = survey.findWaitReason();
     if (reason != null && !reason.equals(loggedReason)) {

@@ -26,7 +26,7 @@ record ReplicaSurvey(
   /** How long a bare majority waits for another replica before it relies on the witnesses. */
   static final long PEER_TIMEOUT_MILLIS = 3_000;
 
-  /** How long replicas with data wait for a majority of the witnesses. */
+  /** How long replicas with data wait for half of the witnesses. */
   static final long WITNESS_TIMEOUT_MILLIS = 30_000;
 
   /**
@@ -86,8 +86,8 @@ record ReplicaSurvey(
       return "the files of this replica were replaced, so it does not count toward a majority;"
           + " start another replica";
     }
-    if (!hasWitnessMajority() && waitedMillis < WITNESS_TIMEOUT_MILLIS) {
-      return "a majority of the shard nodes has not answered";
+    if (!hasEnoughWitnesses() && waitedMillis < WITNESS_TIMEOUT_MILLIS) {
+      return "fewer than half of the shard nodes have answered";
     }
     if (!hasEnoughPeers() && !hasAllPeers() && waitedMillis < PEER_TIMEOUT_MILLIS) {
       return "too few replicas have answered";
@@ -121,6 +121,11 @@ record ReplicaSurvey(
 
   private boolean hasAllPeers() {
     return peers.size() == replicaCount - 1;
+  }
+
+  /** Returns whether the witnesses that answered intersect every majority of them. */
+  private boolean hasEnoughWitnesses() {
+    return 2 * witnessedPositions.size() >= witnessCount;
   }
 
   private boolean hasWitnessMajority() {

@@ -3,6 +3,7 @@ package dev.lockstep.metadata;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.ReplicaMethods;
 import dev.lockstep.client.ShardMethods;
+import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.common.PeriodicTask;
@@ -53,8 +54,10 @@ final class TickDriver implements AutoCloseable {
   private final List<PeriodicTask> tasks =
       List.of(
           new PeriodicTask("tick", INTERVAL, this::sendTick),
+          new PeriodicTask("format survey", INTERVAL, this::surveyFormatVersions),
           new PeriodicTask("shard probe", INTERVAL, this::probeShards));
   private final Map<Integer, Long> recoveringSinceMillis = new ConcurrentHashMap<>();
+  private final Map<String, Integer> formatVersions = new ConcurrentHashMap<>();
   private volatile long lastQueryMillis = Long.MIN_VALUE;
 
   TickDriver(NodeContext context, Supplier<RaftReplica> replica) {
@@ -100,9 +103,11 @@ final class TickDriver implements AutoCloseable {
       return;
     }
     long nowMillis = getMonotonicMillis();
-    TimerCommand.Tick tick =
+    TimerCommand.QuorumTick tick =
         planner.planTick(view, nowMillis, System.currentTimeMillis()).orElse(null);
-    if (tick != null && local.executeCommand(tick) instanceof CommandResult.Accepted) {
+    if (tick != null
+        && local.executeCommand(isUpgraded(view) ? tick : tick.tick())
+            instanceof CommandResult.Accepted) {
       planner.recordAcceptance(tick, nowMillis);
     }
   }
@@ -119,6 +124,26 @@ final class TickDriver implements AutoCloseable {
                 CALL_TIMEOUT)
             .stream()
             .allMatch(status -> status.formatVersion() >= MetadataSnapshot.TICK_FORMAT_VERSION);
+  }
+
+  /** Returns whether the log has the current format, or every replica can apply it. */
+  private boolean isUpgraded(CoordinatorView view) {
+    return view.formatVersion() >= MetadataSnapshot.FORMAT_VERSION || listOlderReplicas().isEmpty();
+  }
+
+  private List<NodeConfig> listOlderReplicas() {
+    return context.cluster().getNodes(NodeRole.METADATA).stream()
+        .filter(
+            node -> formatVersions.getOrDefault(node.name(), 0) < MetadataSnapshot.FORMAT_VERSION)
+        .toList();
+  }
+
+  private void surveyFormatVersions() {
+    context
+        .rpcClient()
+        .collectRepliesByNode(
+            listOlderReplicas(), DiskVerifier.GET_STATUS, context.node().name(), CALL_TIMEOUT)
+        .forEach((name, status) -> formatVersions.put(name, status.formatVersion()));
   }
 
   private void probeShards() throws IOException, InterruptedException {

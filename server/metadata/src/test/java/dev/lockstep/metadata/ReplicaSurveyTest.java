@@ -100,6 +100,18 @@ class ReplicaSurveyTest {
   }
 
   @Test
+  void halfOfTheWitnessesIntersectsEveryMajority() {
+    List<WitnessedPosition> answers = Collections.nCopies(3, WitnessedPosition.ofIndex(100));
+
+    assertThat(
+            new ReplicaSurvey(5, OLD, false, List.of(OLD, OLD), 6, answers, 3_000).findWaitReason())
+        .isNull();
+    assertThat(
+            new ReplicaSurvey(5, OLD, false, List.of(OLD, OLD), 7, answers, 3_000).findWaitReason())
+        .contains("shard nodes");
+  }
+
+  @Test
   void bareMajorityStartsUnlessItIsBehindAWitness() {
     List<Status> peers = List.of(OLD, OLD);
     assertThat(createSurvey(OLD, peers, List.of(90L, 100L), 0).findWaitReason())

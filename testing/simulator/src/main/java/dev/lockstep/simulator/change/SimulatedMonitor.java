@@ -62,7 +62,7 @@ final class SimulatedMonitor extends SimulatedNode {
     view = current;
     long nowMillis = getMonotonicMillis();
     planner.observeView(current, nowMillis);
-    TimerCommand.Tick tick =
+    TimerCommand.QuorumTick tick =
         isLeader() ? planner.planTick(current, nowMillis, 0).orElse(null) : null;
     if (tick == null) {
       scheduleRead();

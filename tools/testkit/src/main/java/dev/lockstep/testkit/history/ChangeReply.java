@@ -59,6 +59,10 @@ public record ChangeReply(
     return state == State.ABORTED && reason.contains("did not vote within");
   }
 
+  public boolean isInterruptedVoteTimeout() {
+    return state == State.ABORTED && reason.contains("no vote succeeded within");
+  }
+
   public boolean isFinal() {
     return state != State.RUNNING && state != State.UNKNOWN;
   }

@@ -12,10 +12,14 @@ import java.util.regex.Pattern;
 record DecisionCheck(History history, List<Violation> violations) {
   static final long ANSWER_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
 
+  /** A shorter loss is indistinguishable from an election. */
+  private static final long MIN_QUORUM_LOSS_NANOS = Duration.ofSeconds(2).toNanos();
+
   /** The documented ways in which a fault ends a valid change. */
   private static final Pattern FAULT_REASON =
       Pattern.compile(
-          "^never submitted$|^57P03|had no reachable primary for|did not vote within|intent");
+          "^never submitted$|^57P03|had no reachable primary for|did not vote within|no vote"
+              + " succeeded within|intent");
 
   void checkDecisions() {
     history
@@ -43,10 +47,14 @@ record DecisionCheck(History history, List<Violation> violations) {
         .ifPresent(reply -> violations.add(new Violation("P3", reply + " contradicts " + outcome)));
   }
 
-  /** UNKNOWN requires any answer, and a change that is voting or decided requires a final one. */
+  /**
+   * UNKNOWN requires any answer, and an open vote or a decision must end. After a quorum loss in a
+   * vote, only a final answer counts.
+   */
   private void checkAnswerTime(List<ChangeReply> replies) {
     ChangeReply pending = null;
-    boolean voting = false;
+    ChangeReply lastVoting = null;
+    boolean interrupted = false;
     for (ChangeReply reply : replies) {
       if (pending != null
           && history.getLongestQuorumNanos(
@@ -55,14 +63,28 @@ record DecisionCheck(History history, List<Violation> violations) {
         violations.add(new Violation("P4", "no answer in 60 s with a quorum after " + pending));
         return;
       }
-      voting |= reply.voting();
-      if (reply.isFinal() || (reply.state() == State.RUNNING && !voting)) {
+      if (reply.voting()) {
+        interrupted |= lastVoting != null && hasQuorumLossBetween(lastVoting, reply);
+        lastVoting = reply;
+      }
+      if (reply.isFinal() || (reply.state() == State.RUNNING && !reply.voting() && !interrupted)) {
         pending = null;
-        voting = false;
+        lastVoting = null;
       } else if (pending == null) {
         pending = reply;
       }
     }
+  }
+
+  private boolean hasQuorumLossBetween(ChangeReply earlier, ChangeReply later) {
+    return history.faults().stream()
+        .filter(Fault::removesQuorum)
+        .map(Fault::interval)
+        .anyMatch(
+            loss ->
+                Math.min(loss.endNanos(), later.interval().endNanos())
+                        - Math.max(loss.startNanos(), earlier.interval().endNanos())
+                    >= MIN_QUORUM_LOSS_NANOS);
   }
 
   private void checkOutcomeHasCause(ChangeReply outcome) {

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 record TimeoutCheck(History history, List<Violation> violations) {
   private static final long SHARD_TIMEOUT_NANOS = Duration.ofSeconds(45).toNanos();
   private static final long VOTE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long INTERRUPTED_VOTE_TIMEOUT_NANOS = Duration.ofSeconds(40).toNanos();
 
   void checkTimeouts() {
     for (List<ChangeReply> replies : history.groupReplies().values()) {
@@ -24,6 +25,8 @@ record TimeoutCheck(History history, List<Violation> violations) {
     long endNanos = outcome.interval().endNanos();
     if ((outcome.isShardTimeout()
             && endNanos - findEarliestLossNanos(submitNanos, outcome) < SHARD_TIMEOUT_NANOS)
+        || (outcome.isInterruptedVoteTimeout()
+            && endNanos - submitNanos < INTERRUPTED_VOTE_TIMEOUT_NANOS)
         || (outcome.isVoteTimeout()
             && endNanos - findEarliestVoteNanos(submitNanos, replies) < VOTE_TIMEOUT_NANOS)) {
       violations.add(new Violation("P9", "a timeout expired early: " + outcome));

@@ -133,9 +133,23 @@ class HistoryCheckerTest {
   void detectsAVoteThatStaysOpen() {
     history
         .addReply(3, 40, State.RUNNING, Scenario.CANCELLED, true)
-        .addReply(3, 70, State.RUNNING)
+        .addReply(3, 70, State.RUNNING, Scenario.CANCELLED, true)
         .addReply(3, 101, State.ABORTED);
     assertViolatedPromises("P4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"41, 105, P4", "41, 104,", "36, 200,", "71, 200,"})
+  void boundsRepeatedVotesOnlyAfterAQuorumLossInAVote(
+      int lossSecond, int endSecond, String promise) {
+    history
+        .addQuorumLoss(lossSecond, lossSecond + 3)
+        .addReply(3, 35, State.RUNNING)
+        .addReply(3, 40, State.RUNNING, Scenario.CANCELLED, true)
+        .addReply(3, 45, State.RUNNING, Scenario.CANCELLED, true)
+        .addReply(3, 70, State.RUNNING)
+        .addReply(3, endSecond, State.ABORTED);
+    assertViolatedPromises(Stream.ofNullable(promise).toArray(String[]::new));
   }
 
   @ParameterizedTest
@@ -144,6 +158,8 @@ class HistoryCheckerTest {
     "95, shard 0 had no reachable primary for 45000 ms,",
     "110, shard 0 had no reachable primary for 45000 ms,",
     "111, shard 0 had no reachable primary for 45000 ms, P4",
+    "78, no vote succeeded within 40000 ms, P9",
+    "79, no vote succeeded within 40000 ms,",
     "80, shard 0 did not vote within 30000 ms, P9",
     "81, shard 0 did not vote within 30000 ms,"
   })
