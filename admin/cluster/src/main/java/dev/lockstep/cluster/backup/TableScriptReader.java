@@ -103,7 +103,7 @@ final class TableScriptReader {
             .add(check.buildAddStatements("public").getFirst());
       }
     }
-    addProperties();
+    addProperties(finalStatements);
     return new TableScript(
         "CREATE TABLE %s (%s) PARTITION BY %s"
             .formatted(
@@ -185,13 +185,20 @@ final class TableScriptReader {
         column.number());
   }
 
-  /** Adds the defaults, storage settings, statistics targets and replica identity. */
-  private void addProperties() throws SQLException {
+  /**
+   * Adds the defaults, storage settings, statistics targets and replica identity. Comments go to
+   * {@code finalStatements}, after the NOT VALID constraints.
+   */
+  private void addProperties(List<String> finalStatements) throws SQLException {
     String prefix = "ALTER TABLE ONLY ";
     for (TableProperty property : TableProperty.readProperties(shard, qualifiedName)) {
-      // The owner, comments and privileges have no such reset statement.
-      if (property.tableName().equals(table.name())
-          && property.resetStatement().startsWith(prefix)
+      if (!property.tableName().equals(table.name())) {
+        continue;
+      }
+      // The owner and privileges have neither kind of reset statement.
+      if (property.resetStatement().startsWith("COMMENT ON ")) {
+        finalStatements.add(property.setStatement());
+      } else if (property.resetStatement().startsWith(prefix)
           && !property.resetStatement().endsWith(" DROP NOT NULL")) {
         changeStatements.add("ALTER TABLE " + property.setStatement().substring(prefix.length()));
       }

@@ -47,7 +47,10 @@ record ObjectReferences(CatalogScope scope) {
         && node.containsNode(column -> column.getName().equals("reltype"));
   }
 
-  /** Returns the conditions of the WHERE clause, and of the join that adds {@code reference}. */
+  /**
+   * Returns the conditions of the enclosing WHERE clauses, and of the join that adds {@code
+   * reference}.
+   */
   private Stream<NameCondition> streamConditions(RelationReference reference) {
     Stream<TokenRange> joinConditions =
         reference.block().node().findNodes(NodeKind.JOIN).stream()
@@ -58,7 +61,11 @@ record ObjectReferences(CatalogScope scope) {
                         && join.getName().matches("inner|left")
                         && join.getChild(1).getTokens().containsToken(reference.tokens().get(0)))
             .map(join -> join.getChild(2).getTokens());
-    return Stream.concat(Stream.of(reference.getFilter()), joinConditions)
+    Stream<TokenRange> filters =
+        scope.query().relations().stream()
+            .filter(other -> other.block().tokens().containsToken(reference.tokens().get(0)))
+            .map(RelationReference::getFilter);
+    return Stream.concat(filters, joinConditions)
         .flatMap(condition -> NameCondition.findConditions(condition, scope.parameters()).stream());
   }
 

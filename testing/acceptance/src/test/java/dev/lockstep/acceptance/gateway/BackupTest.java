@@ -88,6 +88,10 @@ class BackupTest {
           ALTER TABLE "Odd ""name" DROP obsolete, ADD doubled int GENERATED ALWAYS AS (id * 2) STORED,
             ADD CONSTRAINT positive CHECK (ratio > 0) NOT VALID;
           CREATE INDEX odd_ratio ON "Odd ""name" (ratio);
+          COMMENT ON TABLE "Odd ""name" IS 'it''s a table';
+          COMMENT ON COLUMN "Odd ""name".ratio IS 'column';
+          COMMENT ON INDEX odd_ratio IS 'index';
+          COMMENT ON CONSTRAINT positive ON "Odd ""name" IS 'constraint';
           COMMIT
           """,
           "SET TimeZone = 'UTC'",
@@ -183,6 +187,12 @@ class BackupTest {
       throws SQLException {
     assertThat(queryText(restored, "INSERT INTO carrier DEFAULT VALUES RETURNING id"))
         .isEqualTo("3");
+    assertThat(
+            queryText(
+                restored,
+                "SELECT obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conname ="
+                    + " 'positive' AND coninhcount = 0"))
+        .isEqualTo("constraint");
     Jdbc.execute(restored, "ALTER TABLE converted ALTER id TYPE bigint");
     Jdbc.execute(restored, "INSERT INTO converted (day) VALUES (1)");
     assertThat(queryText(restored, "SELECT count(*) FROM converted WHERE id >= 1000"))

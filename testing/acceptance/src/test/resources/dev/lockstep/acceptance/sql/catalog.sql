@@ -59,3 +59,4 @@ SELECT typarray FROM pg_class JOIN pg_type t ON t.oid = reltype -- unsupported
 SELECT relname, deptype FROM pg_class c LEFT JOIN pg_depend ON objid = c.oid WHERE relname LIKE 'tickets%' -- unsupported
 SELECT relname FROM pg_class c LEFT JOIN pg_depend d ON d.objid = c.oid AND d.deptype = 'e' WHERE relname LIKE 'tickets%' AND d.objid IS NULL
 SELECT s.relname, t.relname FROM pg_class s JOIN pg_depend ON objid = s.oid JOIN pg_class t ON t.oid = refobjid WHERE s.relkind = 'S'
+SELECT relname FROM pg_class c WHERE relkind = 'S' AND c.oid IN (SELECT objid FROM pg_depend WHERE refobjsubid > 0)
