@@ -21,3 +21,18 @@ that was attached after the lock is locked late, and its `relfilenode` proves th
 
 Every shard still stores each catalog version once, because a recovery of the metadata reads it. No client waits
 for that write.
+
+## Thousands of new partitions
+
+A shard serves a catalog version only after it has created all of the table's partitions, at about 15 ms each. With
+10,000 partitions on 3 shards, `CREATE` returned after its 10 s timeout, and a writer of an old partition waited 33 s
+and got 40001.
+
+| Option | Against it |
+|---|---|
+| Submit the partitions in small commands | A failure would leave a part of the transaction |
+| Serve the new version early, and repeat a statement that misses its partition | `COPY` cannot be repeated, and a backend with a stale partition list would omit rows |
+| The gateway first tries its previous catalog | Chosen. Shards already serve gateways that have not read the new one. |
+
+A catalog query carried the schema versions of all tables, so one BLOCKED swap stopped it. A query that restricts its views
+by table name now carries only those tables. One on the OID-based system tables still needs all.

@@ -28,12 +28,13 @@ public final class GatewayNode implements AutoCloseable {
     MetadataClient metadata = new MetadataClient(context.cluster(), context.rpcClient());
     CatalogCache catalogs = new CatalogCache(metadata);
     shards = new ShardDirectory(context, catalogs);
+    ShardClient shardClient = new ShardClient(context.rpcClient(), catalogs);
     GatewayServices services =
         new GatewayServices(
             metadata,
-            new ShardClient(context.rpcClient(), catalogs),
+            shardClient,
             new ChangeClient(metadata, context.rpcClient(), catalogs),
-            new StatementCache(catalogs),
+            new StatementCache(catalogs, shardClient),
             shards,
             new CrossShardExecutor(),
             new EmptyCopyCache(),

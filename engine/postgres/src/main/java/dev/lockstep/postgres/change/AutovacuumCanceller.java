@@ -12,9 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Cancels the autovacuum workers for which a session of the agent waits. PostgreSQL does so itself
- * except for a worker that prevents wraparound, which can hold its lock for hours. Autovacuum
- * starts a cancelled vacuum again, and skips the pages that it has frozen. Thread-safe.
+ * Cancels the autovacuum workers for which a session of the agent or a TRUNCATE waits. PostgreSQL
+ * does so itself except for a worker that prevents wraparound, which can hold its lock for hours.
+ * Autovacuum starts a cancelled vacuum again, and skips the pages that it has frozen. Thread-safe.
  */
 public final class AutovacuumCanceller implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -29,7 +29,8 @@ public final class AutovacuumCanceller implements AutoCloseable {
         SELECT pid FROM pg_stat_activity
         WHERE backend_type = 'autovacuum worker'
           AND pid = ANY (ARRAY(SELECT unnest(pg_blocking_pids(pid)) FROM pg_stat_activity
-            WHERE wait_event_type = 'Lock' AND usename = ? AND starts_with(application_name, 'lockstep')))
+            WHERE wait_event_type = 'Lock' AND (starts_with(query, 'TRUNCATE ')
+              OR usename = ? AND starts_with(application_name, 'lockstep'))))
           AND (SELECT age(datfrozenxid) < current_setting('vacuum_failsafe_age')::int
                  AND mxid_age(datminmxid) < current_setting('vacuum_multixact_failsafe_age')::int
                FROM pg_database WHERE datname = current_database()))
@@ -44,7 +45,8 @@ public final class AutovacuumCanceller implements AutoCloseable {
    * Starts the polling.
    *
    * @param superuser only a superuser may signal a worker in every supported PostgreSQL release
-   * @param isActive whether the agent may request table locks; no connection is open otherwise
+   * @param isActive whether the agent or a TRUNCATE may request table locks; no connection is open
+   *     otherwise
    */
   public AutovacuumCanceller(
       ConnectionSource superuser, String agentRole, BooleanSupplier isActive) {

@@ -38,21 +38,24 @@ final class CatalogView {
     QualifiedName name = reference.name();
     this.sequences = sequences;
     this.relationName = name.name();
-    String column = findTableColumn(name);
     this.viewName =
         Sql.qualifyName(name.schema() == null ? "pg_catalog" : name.schema(), name.name());
-    this.tableColumn = column;
-    this.tableNames =
-        NameCondition.findConditions(reference.getFilter(), parameters).stream()
-            .filter(
-                condition ->
-                    column != null
-                        && column.equals(
-                            Expressions.findColumnName(
-                                condition.column(), reference.getExposedName())))
-            .map(NameCondition::values)
-            .findFirst()
-            .orElse(List.of());
+    this.tableColumn = findTableColumn(name);
+    this.tableNames = findTableNames(reference, parameters);
+  }
+
+  /** Returns the tables to which the query restricts a view; empty if it has no such condition. */
+  static List<String> findTableNames(RelationReference reference, List<Parameter> parameters) {
+    String column = findTableColumn(reference.name());
+    return NameCondition.findConditions(reference.getFilter(), parameters).stream()
+        .filter(
+            condition ->
+                column != null
+                    && column.equals(
+                        Expressions.findColumnName(condition.column(), reference.getExposedName())))
+        .map(NameCondition::values)
+        .findFirst()
+        .orElse(List.of());
   }
 
   static boolean isCatalogView(QualifiedName name) {

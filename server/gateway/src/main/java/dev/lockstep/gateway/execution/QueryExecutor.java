@@ -25,6 +25,7 @@ import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.StatementTemplate;
+import dev.lockstep.wire.link.Versions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,8 +55,17 @@ final class QueryExecutor {
   @Nullable Result executeQuery(Execution execution) {
     writeDetected = false;
     return session
-        .runWithRetry(router -> Optional.ofNullable(attemptQuery(router, execution, true)))
+        .runWithRetry(
+            router ->
+                Optional.ofNullable(attemptQuery(selectRouter(router, execution), execution, true)))
         .orElse(null);
+  }
+
+  /** A query that needs a partition of the newest catalog fails its first attempt with STALE. */
+  private Router selectRouter(Router newest, Execution execution) {
+    return session.getRetryCount() > 0
+        ? newest
+        : session.getServices().statements().selectRouter(execution.statement(), newest);
   }
 
   Response describeQuery(AnalyzedStatement statement, List<Integer> parameterTypes) {
@@ -64,9 +74,12 @@ final class QueryExecutor {
           PlannedQuery query = resolveAgainst(router, () -> statement.planQuery(router));
           ShardStatement target =
               query.plan().getDescribeStatement(new StatementContext(session, query.versions()));
+          Versions versions =
+              query.plan().readsOnlyCatalog()
+                  ? PlannedQuery.getVersions(router.getCatalog(), List.of())
+                  : query.versions();
           StatementTemplate template =
-              new StatementTemplate(
-                  target.sql(), parameterTypes, query.versions(), Access.READ, false);
+              new StatementTemplate(target.sql(), parameterTypes, versions, Access.READ, false);
           return describeOnShard(target.shardId(), template, !query.plan().readsOnlyCatalog());
         });
   }
@@ -107,7 +120,9 @@ final class QueryExecutor {
 
   private @Nullable Result attemptQuery(
       Router router, Execution execution, boolean bindsRelativeTimes) {
-    PlannedQuery query = resolveAgainst(router, () -> execution.statement().planQuery(router));
+    PlannedQuery query =
+        resolveAgainst(
+            router, () -> execution.statement().planExecution(router, execution.parameters()));
     session.getRequestTimer().markQuery(query.plan().isWrite());
     if (query.plan().readsOnlyCatalog()) {
       new SchemaExecutor(session)
@@ -138,6 +153,8 @@ final class QueryExecutor {
     if (route instanceof Route.CrossShard read) {
       transaction.getParticipants().joinForQuery(getReadShardIds(read));
     } else if (route instanceof Route.InsertSelect insert) {
+      // A later batch that needs a new partition could not be repeated.
+      context.checkNewestCatalog();
       transaction.getParticipants().joinForQuery(getReadShardIds(insert.source()));
     } else if (query.access() == Access.APPEND && query.batchKey() != null) {
       transaction.getParticipants().markAppendOnly();

@@ -87,15 +87,19 @@ record StatementContext(Session session, Versions versions) implements QueryCont
 
   @Override
   public boolean confirmCatalog() {
-    if (!session.refreshCatalog()) {
-      return false;
-    } else if (session.getServices().statements().getRouter().getCatalog().version()
+    boolean refreshed = session.refreshCatalog();
+    checkNewestCatalog();
+    return refreshed;
+  }
+
+  /** Throws STALE if the gateway has a newer catalog than the statement's. */
+  void checkNewestCatalog() {
+    if (session.getServices().statements().getRouter().getCatalog().version()
         != versions.catalogVersion()) {
       throw new LinkException(
           LinkException.Kind.STALE,
           "catalog version " + versions.catalogVersion() + " is outdated");
     }
-    return true;
   }
 
   @Override

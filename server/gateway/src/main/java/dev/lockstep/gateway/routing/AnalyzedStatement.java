@@ -2,15 +2,19 @@ package dev.lockstep.gateway.routing;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.core.model.Table;
+import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.ParameterMapper;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.catalog.DescribedTables;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.route.QueryPlan;
 import dev.lockstep.sql.route.Router;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A statement, with its plan for the catalog that it last ran against. Thread-safe. */
@@ -60,6 +64,22 @@ public final class AnalyzedStatement {
 
   public StatementTraits getTraits() {
     return traits;
+  }
+
+  /** Returns the plan with only those schema versions that one execution requires. */
+  public PlannedQuery planExecution(Router router, List<Parameter> parameters) {
+    PlannedQuery planned = planQuery(router);
+    if (!planned.plan().readsOnlyCatalog()) {
+      return planned;
+    }
+    List<Table> tables =
+        DescribedTables.selectTables(
+            requireNonNull(syntax), parameters, planned.plan().getTables());
+    return new PlannedQuery(
+        planned.plan(),
+        PlannedQuery.getVersions(router.getCatalog(), tables),
+        planned.access(),
+        null);
   }
 
   /** Returns the plan of this statement, which must be a query. */

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.client.CatalogCache;
 import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.client.ShardClient;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.sql.Analyzer;
 import dev.lockstep.sql.route.Router;
@@ -17,6 +18,7 @@ public final class StatementCache {
   private static final int MAX_CACHED_STATEMENT_LENGTH = 32 << 10;
 
   private final CatalogCache catalogs;
+  private final PendingPartitions pendingPartitions;
   private final Cache<String, AnalyzedStatement> statements =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -27,7 +29,8 @@ public final class StatementCache {
       new AtomicReference<>();
   private volatile Router router = new Router(Catalog.EMPTY);
 
-  public StatementCache(CatalogCache catalogs) {
+  public StatementCache(CatalogCache catalogs, ShardClient shards) {
+    this.pendingPartitions = new PendingPartitions(shards);
     this.catalogs = catalogs;
   }
 
@@ -49,6 +52,16 @@ public final class StatementCache {
     return current.getCatalog().version() == catalogs.getCatalog().version()
         ? current
         : rebuildRouter();
+  }
+
+  /** Returns the router for the first attempt of {@code query}; see {@link PendingPartitions}. */
+  public Router selectRouter(AnalyzedStatement query, Router newest) {
+    return pendingPartitions.selectRouter(query, newest);
+  }
+
+  /** Records that all shards have the partitions of a table as of {@code catalogVersion}. */
+  public void markPartitionsApplied(long tableId, long catalogVersion) {
+    pendingPartitions.markApplied(tableId, catalogVersion);
   }
 
   /** Returns the router of the newest catalog, by a linearizable read. */
@@ -85,6 +98,7 @@ public final class StatementCache {
   private synchronized Router rebuildRouter() {
     Catalog catalog = catalogs.getCatalog();
     if (router.getCatalog().version() != catalog.version()) {
+      pendingPartitions.observeCatalog(router, catalog);
       router = new Router(catalog);
       // A cached plan would keep its whole catalog reachable.
       statements.invalidateAll();

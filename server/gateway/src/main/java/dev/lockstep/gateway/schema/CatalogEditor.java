@@ -147,12 +147,18 @@ record CatalogEditor(Session session, String lastRequestId) {
             .map(Partition::shardId)
             .distinct()
             .toList();
-    if (!syncShards(
-            table.tableId(),
-            shardIds,
-            /* ignoresDrops= */ true,
-            table.isAdopted() ? Backoff.HOLD_TIMEOUT : SYNC_TIMEOUT)
-        && table.isAdopted()) {
+    CreationProgress progress = new CreationProgress(session, table);
+    Duration timeout = table.isAdopted() ? Backoff.HOLD_TIMEOUT : SYNC_TIMEOUT;
+    long catalogVersion = getRouter().getCatalog().version();
+    boolean applied;
+    do {
+      applied = syncShards(table.tableId(), shardIds, /* ignoresDrops= */ true, timeout);
+    } while (!applied
+        && !session.getCancellation().isRequested()
+        && progress.pollProgress(shardIds));
+    if (applied) {
+      session.getServices().statements().markPartitionsApplied(table.tableId(), catalogVersion);
+    } else if (table.isAdopted()) {
       throw createUnappliedError("a new partition of \"" + table.name() + "\"");
     }
   }

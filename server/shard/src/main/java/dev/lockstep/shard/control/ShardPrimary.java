@@ -97,6 +97,7 @@ final class ShardPrimary implements AutoCloseable {
                 primary.agentLogin().user(),
                 () ->
                     !state.getChanges().isEmpty()
+                        || dataService.isTruncating()
                         || views
                             .findLatest()
                             .filter(leased -> leased.view().catalog() != null)

@@ -145,6 +145,10 @@ public final class DataService implements AutoCloseable {
     resources.runMaintenance();
   }
 
+  public boolean isTruncating() {
+    return sessions.getSessions().stream().anyMatch(GatedSession::isTruncating);
+  }
+
   Collection<GatedSession> getSessions() {
     return sessions.getSessions();
   }

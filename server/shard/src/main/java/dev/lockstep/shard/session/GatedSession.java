@@ -64,6 +64,7 @@ public final class GatedSession implements AutoCloseable {
   private boolean pinned;
   private boolean requiresReset;
   private volatile long clientId;
+  private volatile boolean truncating;
   private volatile long requestStartNanos = NO_REQUEST;
   private volatile long deadlockedRequestStartNanos = NO_REQUEST;
 
@@ -88,6 +89,11 @@ public final class GatedSession implements AutoCloseable {
             holder ->
                 new Activity(
                     this, holder.getConnection().getBackendPid(), clientId, requestStartNanos));
+  }
+
+  /** Returns whether the current request may be a TRUNCATE. Thread-safe. */
+  public boolean isTruncating() {
+    return truncating && requestStartNanos != NO_REQUEST;
   }
 
   public void cancelDeadlockedRequest(long startNanos) {
@@ -190,6 +196,7 @@ public final class GatedSession implements AutoCloseable {
       refreshPartitionLists(holder.getConnection(), hasNoSnapshot);
       if (template.access() != Access.READ) {
         writtenTableIds.addAll(tableIds);
+        truncating = template.sql().startsWith("TRUNCATE ");
       } else if (!rowsReturned) {
         resources.getGate().addRestartableReader(holder, tableIds);
         restartableTableIds.addAll(tableIds);
@@ -316,6 +323,7 @@ public final class GatedSession implements AutoCloseable {
     rowsReturned = false;
     bindingTableIds.addAll(writtenTableIds);
     writtenTableIds.clear();
+    truncating = false;
     routines.endTransaction();
     swapCountAtSnapshot = NO_SNAPSHOT;
   }

@@ -82,6 +82,7 @@ class AdoptedRoutineTest {
       CREATE OPERATOR CLASS grade_order DEFAULT FOR TYPE grade USING btree AS
         OPERATOR 1 <<<, FUNCTION 1 compare_grades(grade, grade);
       SET ROLE lockstep_app;
+      CREATE FUNCTION assign_seed() RETURNS void LANGUAGE sql AS 'SELECT setseed(0.42)';
       CREATE SEQUENCE numbers;
       CREATE VIEW next_number AS SELECT nextval('numbers');
       CREATE TABLE visits (id int);
@@ -137,6 +138,7 @@ class AdoptedRoutineTest {
       strings = {
         "SELECT count_events()",
         "SELECT count_atomic()",
+        "SELECT assign_seed()",
         "SELECT transition_count(1)",
         "SELECT transition_count(id) FROM events",
         "SELECT final_count(1)",

@@ -2,6 +2,8 @@ package dev.lockstep.acceptance.operator;
 
 import static dev.lockstep.acceptance.operator.OperatorFixture.POLLING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.core.metadata.Query;
@@ -16,8 +18,14 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -49,6 +57,19 @@ class BlockedChangeTest {
       fixture.runCli(0, "wait", "failing");
 
       changeUnrelatedTable("during_swap");
+      String indexQuery = "SELECT indexname FROM pg_indexes WHERE tablename = ?";
+      assertThat(Jdbc.queryList(gateway, indexQuery, row -> row.getString(1), "unrelated"))
+          .containsExactly("unrelated_pkey");
+      String columnQuery =
+          "SELECT count(*) FROM information_schema.columns WHERE table_schema = current_schema()"
+              + " AND table_name = '%s' AND column_name = '%s'";
+      assertThat(queryNumber(gateway, columnQuery.formatted("unrelated_0", "during_swap"))).isOne();
+      try (Statement statement = gateway.createStatement()) {
+        // The blocked table's old schema must not be visible.
+        statement.setQueryTimeout(1);
+        assertThatThrownBy(() -> statement.execute(columnQuery.formatted("failing", "note")))
+            .hasMessageContaining("canceling statement");
+      }
       assertThat(Jdbc.update(gateway, "INSERT INTO unsharded VALUES (1)")).isEqualTo(1);
       for (String command : List.of("status failing", "cluster status")) {
         assertThat(fixture.runCli(0, command.split(" ", -1)).stdout())
@@ -139,12 +160,96 @@ class BlockedChangeTest {
   @Test
   void wraparoundVacuumDoesNotBlockTheSwap() throws Exception {
     createTable("vacuumed");
+    startWraparoundVacuum("vacuumed");
+
+    fixture.runCli(0, "alter", "-c", "ALTER TABLE vacuumed ADD note text");
+
+    assertThat(queryNumber(gateway, "SELECT count(*) FROM vacuumed WHERE note IS NULL"))
+        .isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void wraparoundVacuumDoesNotBlockTruncate() throws Exception {
+    createTable("truncated");
+    startWraparoundVacuum("truncated");
+
+    try (Connection client = fixture.cluster().connectToGateway()) {
+      Jdbc.execute(client, "SET lock_timeout = '15s'; TRUNCATE truncated");
+    }
+
+    assertThat(queryNumber(gateway, "SELECT count(*) FROM truncated")).isZero();
+  }
+
+  @Test
+  void slowCreationOfPartitionsIsAwaitedAndDelaysNoExistingPartition() throws Exception {
+    createTable("extended");
+    int firstDay = OperatorFixture.SHARD_COUNT;
+    int lastDay = 30 * OperatorFixture.SHARD_COUNT;
+    String ddl =
+        IntStream.rangeClosed(firstDay, lastDay)
+            .mapToObj(
+                day ->
+                    "CREATE TABLE extended_%1$d PARTITION OF extended FOR VALUES FROM (%1$d) TO (%2$d)"
+                        .formatted(day, day + 1))
+            .collect(Collectors.joining(";"));
+    String countQuery = "SELECT count(*) FROM pg_tables WHERE tablename ~ '^extended_'";
+    try (Connection shard = fixture.cluster().connectToShard(0);
+        Connection creator = fixture.cluster().connectToGateway();
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      // Shard 0 takes as long as it would for thousands of partitions.
+      Jdbc.execute(
+          shard,
+          "ALTER TABLE lockstep.managed_partition ADD CONSTRAINT delay"
+              + " CHECK (pg_sleep(0.5) IS NOT NULL) NOT VALID");
+      Future<Long> countAfterCreation =
+          executor.submit(
+              () -> {
+                Jdbc.execute(creator, ddl);
+                return queryNumber(shard, countQuery);
+              });
+      POLLING.until(() -> queryNumber(shard, countQuery) > 1);
+
+      for (int day = 0; day < firstDay; day++) {
+        Jdbc.update(gateway, "INSERT INTO extended VALUES (?, 0)", day);
+      }
+      long countAfterInserts = queryNumber(shard, countQuery);
+      Jdbc.update(gateway, "INSERT INTO extended VALUES (?, 0)", lastDay);
+      Jdbc.update(
+          gateway, "INSERT INTO extended SELECT generate_series(?, ?), 0", firstDay, lastDay - 1);
+      Jdbc.execute(shard, "ALTER TABLE lockstep.managed_partition DROP CONSTRAINT delay");
+
+      long finalCount = queryNumber(shard, countQuery);
+      assertAll(
+          () -> assertThat(countAfterCreation.get()).isEqualTo(finalCount),
+          () -> assertThat(countAfterInserts).isLessThan(finalCount));
+      assertThat(queryNumber(gateway, "SELECT count(*) FROM extended WHERE id = 0"))
+          .isEqualTo(lastDay + 1);
+    }
+  }
+
+  @Test
+  void validationIsPlannedAndReportedAsACopy() throws Exception {
+    createTable("validated");
+    Jdbc.execute(gateway, "ALTER TABLE validated ADD CONSTRAINT positive CHECK (id > 0) NOT VALID");
+    String sql = "ALTER TABLE validated VALIDATE CONSTRAINT positive";
+
+    assertThat(fixture.runCli(0, "alter", "--dry-run", "-c", sql).stdout())
+        .containsPattern("strategy +copy.*reads every row");
+    assertThat(fixture.runCli(2, "alter", "--dry-run", "--strategy=in-place", "-c", sql).stderr())
+        .contains("reads every row");
+    fixture.runCli(0, "alter", "--id=validation", "-c", sql);
+
+    assertThat(fixture.readStatus("validation").strategy()).isEqualTo(Strategy.COPY);
+  }
+
+  private static void startWraparoundVacuum(String tableName) throws SQLException {
     try (Connection shard = fixture.cluster().connectToShard(0)) {
       String partition =
           Jdbc.queryOne(
               shard,
-              "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relname ~ '^vacuumed_'",
-              row -> row.getString(1));
+              "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relname ~ ?",
+              row -> row.getString(1),
+              "^" + tableName + "_");
       Jdbc.execute(
           shard,
           """
@@ -165,29 +270,11 @@ class BlockedChangeTest {
               queryNumber(
                       shard,
                       "SELECT count(*) FROM pg_stat_activity WHERE query LIKE"
-                          + " 'autovacuum%vacuumed%wraparound)'")
+                          + " 'autovacuum%"
+                          + tableName
+                          + "%wraparound)'")
                   == 1);
     }
-
-    fixture.runCli(0, "alter", "-c", "ALTER TABLE vacuumed ADD note text");
-
-    assertThat(queryNumber(gateway, "SELECT count(*) FROM vacuumed WHERE note IS NULL"))
-        .isEqualTo(ROW_COUNT);
-  }
-
-  @Test
-  void validationIsPlannedAndReportedAsACopy() throws Exception {
-    createTable("validated");
-    Jdbc.execute(gateway, "ALTER TABLE validated ADD CONSTRAINT positive CHECK (id > 0) NOT VALID");
-    String sql = "ALTER TABLE validated VALIDATE CONSTRAINT positive";
-
-    assertThat(fixture.runCli(0, "alter", "--dry-run", "-c", sql).stdout())
-        .containsPattern("strategy +copy.*reads every row");
-    assertThat(fixture.runCli(2, "alter", "--dry-run", "--strategy=in-place", "-c", sql).stderr())
-        .contains("reads every row");
-    fixture.runCli(0, "alter", "--id=validation", "-c", sql);
-
-    assertThat(fixture.readStatus("validation").strategy()).isEqualTo(Strategy.COPY);
   }
 
   private static void createTable(String name) throws SQLException {
