@@ -45,6 +45,7 @@ public final class PostgresServer implements AutoCloseable {
     this.directory = new ServerDirectory(installation, directory);
     this.postmaster = new Postmaster(this.directory);
     this.configuration = new ServerConfiguration(this.directory, port);
+    this.directory.writeFile(ServerConfiguration.WAL_LIMIT_FILE, "");
     this.port = port;
     this.passwords = new RolePasswords(passwords);
   }
@@ -200,6 +201,12 @@ public final class PostgresServer implements AutoCloseable {
       throws IOException {
     configuration.writeSettings(settings, source);
     postmaster.sendSignal("HUP");
+  }
+
+  /** Overrides the setting max_wal_size from the next start or reload. Thread-safe. */
+  public synchronized void overrideMaxWalSize(long byteCount) throws IOException {
+    directory.writeFile(
+        ServerConfiguration.WAL_LIMIT_FILE, "max_wal_size=" + (byteCount >> 20) + "MB\n");
   }
 
   /**

@@ -17,6 +17,8 @@ final class ServerConfiguration {
   static final String CERTIFICATE_LOGIN_ADDRESS = "127.0.0.254";
 
   private static final String USER_MAP_FILE = "pg_ident.conf";
+  static final String WAL_LIMIT_FILE = "wal-limit.conf";
+
   private static final String ACCESS_RULES_FILE = "pg_hba.conf";
   private static final String AUTHORITY_FILE = "authority.pem";
   private static final String CERTIFICATE_FILE = "certificate.pem";
@@ -84,7 +86,7 @@ final class ServerConfiguration {
     }
     settings.putAll(overrides);
     directory.writeFile(ACCESS_RULES_FILE, ACCESS_RULES);
-    directory.writeFile(SETTINGS_FILE, formatAssignments(settings, "\n") + "\n");
+    directory.writeFile(SETTINGS_FILE, formatAssignments(settings, "\n") + "\ninclude_if_exists '" + WAL_LIMIT_FILE + "'\n");
   }
 
   /** Returns a libpq connection string with mutual TLS that contains no secret. */

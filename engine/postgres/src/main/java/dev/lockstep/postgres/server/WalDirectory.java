@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.server;
 
+import java.io.File;
+import java.util.stream.Stream;
 import dev.lockstep.common.DurableFiles;
 import dev.lockstep.core.model.WalPosition;
 import java.io.IOException;
@@ -84,6 +86,12 @@ public final class WalDirectory {
   public boolean hasHistoryFiles(long first, long last) {
     return LongStream.rangeClosed(first, last)
         .allMatch(timeline -> Files.exists(directory.resolvePath(formatHistoryName(timeline))));
+  }
+
+  /** Returns the total size of the files. Thread-safe. */
+  public long measureBytes() {
+    File[] files = directory.resolvePath(WAL).toFile().listFiles();
+    return files == null ? 0 : Stream.of(files).mapToLong(File::length).sum();
   }
 
   /** Returns the first LSN that is still on disk. */

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.server;
 
+import java.util.stream.LongStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -55,6 +56,32 @@ class PostgresServerTest {
     } finally {
       unrelated.destroy();
     }
+  }
+
+  @Test
+  void overrideOfMaxWalSizeOutlastsARestartWithOtherSettings() throws Exception {
+    POSTGRES.getServer().overrideMaxWalSize(200 << 20);
+    POSTGRES.getServer().start(Map.of("max_wal_size", "100MB"));
+    try (Connection connection = POSTGRES.getAdminLogin().openConnection()) {
+      assertThat(Jdbc.queryList(connection, "SHOW max_wal_size", row -> row.getString(1)))
+          .containsExactly("200MB");
+    }
+  }
+
+  @Test
+  void flushesAllButTheEndOfAnExtendedRelationInSmallParts() throws Exception {
+    long relationBytes;
+    try (Connection connection = POSTGRES.getAdminLogin().openConnection()) {
+      Jdbc.execute(
+          connection, "CREATE TABLE extended AS SELECT repeat('x', 1000) FROM generate_series(1, 16000)");
+      relationBytes = Jdbc.queryOne(connection, "SELECT pg_relation_size('extended')", row -> row.getLong(1));
+    }
+    ExtensionFlusher flusher = new ExtensionFlusher(POSTGRES.getServer().getDataDirectory());
+
+    var flushes = LongStream.generate(flusher::flushExtensions).limit(100).summaryStatistics();
+
+    assertThat(flushes.getSum()).isBetween(relationBytes - (4 << 20), relationBytes - (1 << 20));
+    assertThat(flushes.getMax()).isLessThanOrEqualTo(relationBytes / 16);
   }
 
   @Test

@@ -104,6 +104,16 @@ public final class DataServer implements AutoCloseable {
     return service;
   }
 
+  /** Returns the recent client writes per second that this node has served for {@code shardId}. */
+  public double getWriteRate(int shardId) {
+    DataService service = services.get(shardId);
+    return service == null
+        ? 0
+        : service.getResources().getLatencyMonitor().getBaselineRates().values().stream()
+            .mapToDouble(Double::doubleValue)
+            .sum();
+  }
+
   private PreparedTransactionResolver.Resolution resolveTransaction(GlobalTransactionId globalId)
       throws SQLException {
     ShardResources resources = getService(globalId.decisionShardId()).getResources();

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.replica;
 
+import java.util.function.IntToDoubleFunction;
 import com.sun.management.OperatingSystemMXBean;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.ReplicaMethods;
@@ -26,22 +27,26 @@ import java.util.TreeMap;
 /** The replicas of one shard node, each in the directory {@code shard-ID}. Thread-safe. */
 public final class HostedReplicas implements AutoCloseable {
   private final Map<Integer, ShardReplica> replicas;
+  private final CheckpointTuner tuner;
 
-  private HostedReplicas(Map<Integer, ShardReplica> replicas) {
+  private HostedReplicas(Map<Integer, ShardReplica> replicas, CheckpointTuner tuner) {
+ this.tuner = tuner;
     this.replicas = replicas;
   }
 
   /** Starts supervising every replica that the cluster file assigns to this node. */
   public static HostedReplicas start(
-      NodeContext context, MetadataClient metadata, PrimaryLifecycle lifecycle) throws IOException {
+      NodeContext context, MetadataClient metadata, PrimaryLifecycle lifecycle, IntToDoubleFunction writeRates) throws IOException {
     NodeConfig node = context.node();
     PostgresTuning tuning =
         PostgresTuning.computeTuning(
             measureMachine(context), context.cluster().shardCount(), node.listenAddress());
     ClusterAccess cluster = new RpcClusterAccess(context.rpcClient(), metadata);
     Map<Integer, ShardReplica> replicas = new TreeMap<>();
+    Map<Integer, PostgresServer> servers = new TreeMap<>();
     for (int shardId : node.shardIds()) {
       PostgresServer server = createServer(context, shardId);
+ servers.put(shardId, server);
       DiskFingerprint fingerprint =
           new DiskFingerprint(
               context.cluster().clusterId(), node.name() + "-" + shardId, server.getVersionFile());
@@ -58,7 +63,11 @@ public final class HostedReplicas implements AutoCloseable {
                   cluster,
                   lifecycle)));
     }
-    HostedReplicas hosted = new HostedReplicas(replicas);
+    CheckpointTuner tuner = new CheckpointTuner(context, servers, tuning.walShareBytes(), writeRates);
+    if (tuning.walShareBytes() > 0) {
+      tuner.start();
+    }
+    HostedReplicas hosted = new HostedReplicas(replicas, tuner);
     context.rpcServer().register(ReplicaMethods.PROBE, hosted::handleProbe);
     context
         .rpcServer()
@@ -98,6 +107,7 @@ public final class HostedReplicas implements AutoCloseable {
 
   @Override
   public void close() throws IOException, InterruptedException {
+    tuner.close();
     Parallel.forEach(List.copyOf(replicas.values()), ShardReplica::close);
   }
 

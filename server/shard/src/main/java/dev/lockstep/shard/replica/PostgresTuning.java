@@ -8,8 +8,10 @@ import java.util.Map;
  * The PostgreSQL settings of a node, derived from its share of the machine.
  *
  * @param walSegmentMegabytes applies when a shard is created; copies inherit it
+ * @param walShareBytes an equal share of the WAL space, which {@link CheckpointTuner} redistributes;
+ *     0 if the machine is too small for its servers to run that
  */
-public record PostgresTuning(Map<String, String> settings, int walSegmentMegabytes) {
+public record PostgresTuning(Map<String, String> settings, int walSegmentMegabytes, long walShareBytes) {
   private static final long MEBIBYTE = 1 << 20;
 
   /**
@@ -18,6 +20,9 @@ public record PostgresTuning(Map<String, String> settings, int walSegmentMegabyt
   private static final int MAX_BUSY_SERVERS = 6;
 
   private static final int DENSE_SERVER_COUNT = 48;
+
+  /** A quarter of it is two WAL segments, the least max_wal_size. */
+  private static final int MIN_WAL_SHARE_MEGABYTES = 128;
 
   /** The resources of a machine and the number of PostgreSQL servers that share them. */
   public record Machine(long memoryBytes, long freeDiskBytes, int serverCount) {}
@@ -52,6 +57,8 @@ public record PostgresTuning(Map<String, String> settings, int walSegmentMegabyt
     // After a checkpoint, almost every insert logs the image of an index page.
     settings.put("wal_compression", "lz4");
     settings.put("checkpoint_timeout", "15min");
+    // A checkpoint starts after max_wal_size / (1 + this value) of WAL.
+    settings.put("checkpoint_completion_target", "0.25");
     // With hundreds of servers on one disk, the additional flushes would delay each other.
     if (machine.serverCount() <= DENSE_SERVER_COUNT) {
       // Dirty pages that accumulate in the kernel delay a later WAL flush.
@@ -69,14 +76,14 @@ public record PostgresTuning(Map<String, String> settings, int walSegmentMegabyt
     settings.put(
         "min_wal_size",
         formatSize(machine.freeDiskBytes() / MEBIBYTE / machine.serverCount() / 6, 32, 4096));
-    settings.put(
-        "max_wal_size",
-        formatSize(
+    long walMegabytes =
+        Math.clamp(
             Math.max(
                 diskMegabytes / 6,
                 machine.freeDiskBytes() / MEBIBYTE / machine.serverCount() * 2 / 5),
             32,
-            16_384));
+            16_384);
+    settings.put("max_wal_size", walMegabytes + "MB");
     settings.put("max_slot_wal_keep_size", formatSize(diskMegabytes / 4, 16, 262_144));
     // A promoted standby had no slots, and its peer may be behind its last restartpoint.
     settings.put(
@@ -94,7 +101,8 @@ public record PostgresTuning(Map<String, String> settings, int walSegmentMegabyt
     // The agent decides in which role a server restarts, and who may read its unreplicated commits.
     settings.put("restart_after_crash", "off");
     settings.put("log_min_error_statement", "panic");
-    return new PostgresTuning(Map.copyOf(settings), segmentMegabytes);
+    boolean redistributesWal = machine.serverCount() <= DENSE_SERVER_COUNT && walMegabytes >= MIN_WAL_SHARE_MEGABYTES;
+    return new PostgresTuning(Map.copyOf(settings), segmentMegabytes, redistributesWal ? walMegabytes * MEBIBYTE : 0);
   }
 
   private static String formatSize(long megabytes, long minimum, long maximum) {
