@@ -1,5 +1,6 @@
 package dev.lockstep.wire.link;
 
+import dev.lockstep.wire.ConnectLimiter;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
@@ -33,6 +34,7 @@ final class SessionLinkPool implements AutoCloseable {
   private final Deque<IdleLink> idleLinks = new LinkedBlockingDeque<>();
   private final AtomicInteger capacity = new AtomicInteger(DEFAULT_CAPACITY);
   private final Semaphore admissions = new Semaphore(DEFAULT_CAPACITY, true);
+  private final ConnectLimiter connectLimiter = new ConnectLimiter();
   private volatile boolean closed;
 
   SessionLinkPool(ShardLink link, SessionLinkBudget budget, Heartbeat heartbeat) {
@@ -47,8 +49,7 @@ final class SessionLinkPool implements AutoCloseable {
       awaitAdmission();
     }
     try {
-      IdleLink idle = idleLinks.pollFirst();
-      LinkConnection connection = idle == null ? openLink() : idle.connection();
+      LinkConnection connection = takeOrOpenLink();
       heartbeat.addLink(connection.linkId());
       return new Lease(connection, requiresAdmission);
     } catch (RuntimeException failure) {
@@ -76,6 +77,17 @@ final class SessionLinkPool implements AutoCloseable {
   void raiseCapacity(int sessionCount) {
     admissions.release(
         Math.max(0, sessionCount - capacity.getAndAccumulate(sessionCount, Math::max)));
+  }
+
+  private LinkConnection takeOrOpenLink() {
+    IdleLink idle = idleLinks.pollFirst();
+    if (idle != null) {
+      return idle.connection();
+    }
+    try (var _ = connectLimiter.acquirePermit()) {
+      idle = idleLinks.pollFirst();
+      return idle == null ? openLink() : idle.connection();
+    }
   }
 
   private LinkConnection openLink() {

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.backend;
 
+import dev.lockstep.wire.ConnectLimiter;
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.wire.link.LinkException;
 import java.io.IOException;
@@ -37,6 +38,7 @@ public final class ConnectionPool implements AutoCloseable {
   private final Set<BackendConnection> connections = ConcurrentHashMap.newKeySet();
   private final Deque<IdleConnection> idleConnections = new ConcurrentLinkedDeque<>();
   private final AtomicInteger openingCount = new AtomicInteger();
+  private final ConnectLimiter connectLimiter = new ConnectLimiter();
   private volatile long retirementNanos = System.nanoTime();
   private volatile boolean closed;
 
@@ -71,43 +73,55 @@ public final class ConnectionPool implements AutoCloseable {
           "all %d sessions of shard %d have been in use for %d s"
               .formatted(capacity, shardId, timeout.toSeconds()));
     }
-    IdleConnection idle = pollIdleConnection(login.user());
-    if (idle != null) {
-      heldPermits.put(idle.connection(), permit);
-      return idle.connection();
-    }
     try {
-      BackendConnection connection = new BackendConnection(login, gate);
-      connections.add(connection);
-      if (closed) {
-        connection.close();
-      }
+      BackendConnection connection = takeOrOpenConnection(login);
       heldPermits.put(connection, permit);
       return connection;
     } catch (IOException | RuntimeException failure) {
       permits.releasePermit(permit);
       throw failure;
-    } finally {
-      openingCount.decrementAndGet();
     }
   }
 
-  /** Returns an idle connection of {@code user}, or else null and makes room for a new one. */
-  private @Nullable IdleConnection pollIdleConnection(String user) {
-    for (Iterator<IdleConnection> iterator = idleConnections.iterator(); iterator.hasNext(); ) {
-      IdleConnection idle = iterator.next();
+  private BackendConnection takeOrOpenConnection(PostgresLogin login) throws IOException {
+    BackendConnection idle = pollIdleConnection(login.user());
+    if (idle != null) {
+      return idle;
+    }
+    try (var _ = connectLimiter.acquirePermit()) {
+      idle = pollIdleConnection(login.user());
+      return idle == null ? openConnection(login) : idle;
+    }
+  }
+
+  private @Nullable BackendConnection pollIdleConnection(String user) {
+    for (IdleConnection idle : idleConnections) {
       if (idle.connection().getUser().equals(user) && idleConnections.remove(idle)) {
-        return idle;
+        return idle.connection();
       }
     }
+    return null;
+  }
+
+  /** Closes an idle connection of another user if the pool is full. */
+  private BackendConnection openConnection(PostgresLogin login) throws IOException {
     IdleConnection oldest =
         connections.size() + openingCount.incrementAndGet() > capacity
             ? idleConnections.pollLast()
             : null;
-    if (oldest != null) {
-      discardConnection(oldest.connection());
+    try {
+      if (oldest != null) {
+        discardConnection(oldest.connection());
+      }
+      BackendConnection connection = new BackendConnection(login, gate);
+      connections.add(connection);
+      if (closed) {
+        connection.close();
+      }
+      return connection;
+    } finally {
+      openingCount.decrementAndGet();
     }
-    return null;
   }
 
   public <T> T callWithConnection(ConnectionAction<T> action)

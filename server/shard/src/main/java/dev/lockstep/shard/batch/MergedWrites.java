@@ -66,7 +66,8 @@ final class MergedWrites {
       }
       results.addAll(parts);
     }
-    return responses.failure() != null && groups.get(statementCount).merger() != null
+    // Each of the merged writes would have waited for a table lock too.
+    return responses.failure() != null && !(responses.failure() instanceof WritePipeline.Failure.TableLocked) && groups.get(statementCount).merger() != null
         ? null
         : new WritePipeline.Responses(results, responses.failure());
   }

@@ -266,6 +266,9 @@ final class WriteBatch {
       case Failure.LimitExceeded _ -> returnToGateway(writeIndex);
       case Failure.TableLocked _ when tableLockTimeoutCount < MAX_TABLE_LOCK_TIMEOUTS ->
           tableLockTimeoutCount++;
+      // A write in a session makes later batches wait for its row, so a free row must stay here.
+      case Failure.RowLocked(boolean certain) when !certain && tableLockTimeoutCount == 0 ->
+          tableLockTimeoutCount++;
       case Failure.TableLocked _, Failure.RowLocked _ -> {
         rowLockTimedOut |= failure instanceof Failure.RowLocked;
         settings.put("lock_timeout", REDUCED_LOCK_TIMEOUT);

@@ -1,5 +1,10 @@
 package dev.lockstep.shard.batch;
 
+import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Objects;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.link.Versions;
 import dev.lockstep.shard.backend.ConnectionPool;
 import dev.lockstep.shard.resources.ShardResources;
 import dev.lockstep.wire.link.Access;
@@ -35,6 +40,7 @@ public final class WriteBatcher {
 
   private final WriteQueue sharedQueue = new WriteQueue();
   private final WriteQueue insertQueue = new WriteQueue();
+  private final Map<Versions, List<WriteRequest>> deferredWrites = new HashMap<>();
   private final AtomicBoolean startScheduled = new AtomicBoolean();
   private volatile long separationEndNanos = System.nanoTime();
 
@@ -59,8 +65,8 @@ public final class WriteBatcher {
     boolean separated =
         !request.locksExistingRows() && request.arrivalNanos() - separationEndNanos < 0;
     if (!(separated ? insertQueue : sharedQueue).offerWrite(request)) {
-      rejectWrite(
-          request,
+      rejectWrites(
+ List.of(request),
           new LinkException(
               LinkException.Kind.OVERLOADED,
               "the queued writes of shard %d exceed %d MiB"
@@ -110,32 +116,56 @@ public final class WriteBatcher {
       queue.endBatch(requests);
       startBatches();
     }
-    // Each flush has its own thread, so a gateway that does not read delays no other.
+    flushReplies(requests);
+  }
+
+  /**
+   * Queues a write again once the shard has caught up with its versions, or rejects it. One thread
+   * waits for all writes with equal versions, because thousands would wake one after another.
+   */
+  private void deferWrite(WriteRequest request) {
+    Versions versions = request.getVersions();
+    synchronized (deferredWrites) {
+      List<WriteRequest> waiting = deferredWrites.computeIfAbsent(versions, _ -> new ArrayList<>());
+      waiting.add(request);
+      if (waiting.size() == 1) {
+        Thread.startVirtualThread(() -> resumeWrites(versions));
+      }
+    }
+  }
+
+  private void resumeWrites(Versions versions) {
+    LinkException failure;
+    try {
+      resources.getAdmission().awaitVersions(versions);
+      removeDeferredWrites(versions).forEach(this::enqueueWrite);
+      startBatches();
+      return;
+    } catch (LinkException refusal) {
+      failure = refusal;
+    } catch (InterruptedException interruption) {
+      failure = new LinkException(LinkException.Kind.ABORTED, "the agent is stopping");
+    }
+    rejectWrites(removeDeferredWrites(versions), failure);
+  }
+
+  private List<WriteRequest> removeDeferredWrites(Versions versions) {
+    synchronized (deferredWrites) {
+      return Objects.requireNonNull(deferredWrites.remove(versions));
+    }
+  }
+
+  private static void rejectWrites(List<WriteRequest> requests, LinkException failure) {
+    List<Message> reply = List.of(failure.toMessage());
+    requests.forEach(request -> request.appendReply(reply));
+    Thread.startVirtualThread(() -> flushReplies(requests));
+  }
+
+  /** Each flush has its own thread, so a gateway that does not read delays no other. */
+  private static void flushReplies(List<WriteRequest> requests) {
     List<SharedWriter> writers =
         requests.stream().map(WriteRequest::replyWriter).distinct().toList();
     writers.stream().skip(1).forEach(writer -> Thread.startVirtualThread(writer::flush));
     writers.getFirst().flush();
-  }
-
-  /** Queues a write again once the shard has caught up with its versions, or rejects it. */
-  private void deferWrite(WriteRequest request) {
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            resources.getAdmission().awaitVersions(request.getVersions());
-            enqueueWrite(request);
-            startBatches();
-          } catch (LinkException failure) {
-            rejectWrite(request, failure);
-          } catch (InterruptedException interruption) {
-            rejectWrite(
-                request, new LinkException(LinkException.Kind.ABORTED, "the agent is stopping"));
-          }
-        });
-  }
-
-  private static void rejectWrite(WriteRequest request, LinkException failure) {
-    request.appendReply(List.of(failure.toMessage()));
-    Thread.startVirtualThread(request.replyWriter()::flush);
   }
 }

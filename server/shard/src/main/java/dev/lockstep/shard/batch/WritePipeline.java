@@ -31,8 +31,12 @@ final class WritePipeline {
     /** It timed out on a table lock, for which every other write to the table would wait too. */
     record TableLocked() implements Failure {}
 
-    /** It timed out on a row lock. */
-    record RowLocked() implements Failure {}
+    /**
+     * It timed out on a row lock.
+     *
+     * @param certain false if it may instead have waited for another backend to extend a relation
+     */
+    record RowLocked(boolean certain) implements Failure {}
 
     /** Its duration or its result exceeds a limit. */
     record LimitExceeded() implements Failure {}
@@ -112,12 +116,11 @@ final class WritePipeline {
     PostgresException error = PostgresException.decode(message);
     // Bind takes the table locks, except that an INSERT locks its partition when it executes. Its
     // wait for another transaction's row has a context, and its wait for the partition has none.
-    boolean awaitedTable =
-        !bound
-            || (access == Access.APPEND && error.getField(PostgresException.CONTEXT_FIELD) == null);
+    boolean hasContext = error.getField(PostgresException.CONTEXT_FIELD) != null;
+    boolean awaitedTable = !bound || (access == Access.APPEND && !hasContext);
     return switch (error.getSqlState()) {
       case SqlState.LOCK_NOT_AVAILABLE, SqlState.DEADLOCK_DETECTED ->
-          awaitedTable ? new Failure.TableLocked() : new Failure.RowLocked();
+          awaitedTable ? new Failure.TableLocked() : new Failure.RowLocked(hasContext);
       case SqlState.QUERY_CANCELED -> new Failure.LimitExceeded();
       default -> new Failure.Rejected(message);
     };
