@@ -43,7 +43,8 @@ public final class ShardNode {
       ExternalShard external = new ExternalShard(context, metadata, lifecycle);
       return new RunningNode(control, dataServer, external);
     }
-    HostedReplicas replicas = HostedReplicas.start(context, metadata, lifecycle, dataServer::getWriteRate);
+    HostedReplicas replicas =
+        HostedReplicas.start(context, metadata, lifecycle, dataServer::getWriteRate);
     metrics.registerGauges(replicas);
     dataServer.setProblemSource(replicas::findProblem);
     return new RunningNode(control, dataServer, replicas);

@@ -19,7 +19,9 @@ final class FileWriteback {
   private static final int SYNC_FILE_RANGE_WRITE = 2;
   private static final MethodHandle OPEN =
       linkFunction(
-          "open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
+          "open",
+          FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT),
+          Linker.Option.firstVariadicArg(2));
   private static final MethodHandle SYNC_FILE_RANGE =
       linkFunction(
           "sync_file_range",
@@ -37,7 +39,9 @@ final class FileWriteback {
         return false;
       }
       try {
-        return (int) SYNC_FILE_RANGE.invokeExact(descriptor, offset, byteCount, SYNC_FILE_RANGE_WRITE) == 0;
+        return (int)
+                SYNC_FILE_RANGE.invokeExact(descriptor, offset, byteCount, SYNC_FILE_RANGE_WRITE)
+            == 0;
       } finally {
         int _ = (int) CLOSE.invokeExact(descriptor);
       }

@@ -86,7 +86,9 @@ final class ServerConfiguration {
     }
     settings.putAll(overrides);
     directory.writeFile(ACCESS_RULES_FILE, ACCESS_RULES);
-    directory.writeFile(SETTINGS_FILE, formatAssignments(settings, "\n") + "\ninclude_if_exists '" + WAL_LIMIT_FILE + "'\n");
+    directory.writeFile(
+        SETTINGS_FILE,
+        formatAssignments(settings, "\n") + "\ninclude_if_exists '" + WAL_LIMIT_FILE + "'\n");
   }
 
   /** Returns a libpq connection string with mutual TLS that contains no secret. */

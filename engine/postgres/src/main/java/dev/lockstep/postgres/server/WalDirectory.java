@@ -1,9 +1,8 @@
 package dev.lockstep.postgres.server;
 
-import java.io.File;
-import java.util.stream.Stream;
 import dev.lockstep.common.DurableFiles;
 import dev.lockstep.core.model.WalPosition;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;

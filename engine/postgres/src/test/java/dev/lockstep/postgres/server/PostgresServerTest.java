@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.server;
 
-import java.util.stream.LongStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +9,7 @@ import java.nio.file.Files;
 import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -73,8 +73,10 @@ class PostgresServerTest {
     long relationBytes;
     try (Connection connection = POSTGRES.getAdminLogin().openConnection()) {
       Jdbc.execute(
-          connection, "CREATE TABLE extended AS SELECT repeat('x', 1000) FROM generate_series(1, 16000)");
-      relationBytes = Jdbc.queryOne(connection, "SELECT pg_relation_size('extended')", row -> row.getLong(1));
+          connection,
+          "CREATE TABLE extended AS SELECT repeat('x', 1000) FROM generate_series(1, 16000)");
+      relationBytes =
+          Jdbc.queryOne(connection, "SELECT pg_relation_size('extended')", row -> row.getLong(1));
     }
     ExtensionFlusher flusher = new ExtensionFlusher(POSTGRES.getServer().getDataDirectory());
 

@@ -1,7 +1,7 @@
 package dev.lockstep.shard.backend;
 
-import dev.lockstep.wire.ConnectLimiter;
 import dev.lockstep.postgres.server.PostgresLogin;
+import dev.lockstep.wire.ConnectLimiter;
 import dev.lockstep.wire.link.LinkException;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class ConnectionPool implements AutoCloseable {
   public static final Duration ACQUIRE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration PREPARE_TIMEOUT = Duration.ofMillis(100);
 
   private record IdleConnection(BackendConnection connection, long releaseNanos) {}
 
@@ -95,7 +96,8 @@ public final class ConnectionPool implements AutoCloseable {
   }
 
   private @Nullable BackendConnection pollIdleConnection(String user) {
-    for (IdleConnection idle : idleConnections) {
+    for (Iterator<IdleConnection> iterator = idleConnections.iterator(); iterator.hasNext(); ) {
+      IdleConnection idle = iterator.next();
       if (idle.connection().getUser().equals(user) && idleConnections.remove(idle)) {
         return idle.connection();
       }
@@ -134,6 +136,23 @@ public final class ConnectionPool implements AutoCloseable {
       throw failure;
     } finally {
       releaseConnection(connection);
+    }
+  }
+
+  /** Runs {@code script} on {@code count} connections of {@code login}, which then are idle. */
+  public void prepareConnections(PostgresLogin login, int count, String script)
+      throws IOException, InterruptedException {
+    if (count > 0) {
+      BackendConnection connection = acquireConnection(login, 0, PREPARE_TIMEOUT);
+      try {
+        connection.runScript(script);
+        prepareConnections(login, count - 1, script);
+      } catch (IOException failure) {
+        connection.close();
+        throw failure;
+      } finally {
+        releaseConnection(connection);
+      }
     }
   }
 

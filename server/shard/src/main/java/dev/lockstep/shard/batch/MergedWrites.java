@@ -67,7 +67,9 @@ final class MergedWrites {
       results.addAll(parts);
     }
     // Each of the merged writes would have waited for a table lock too.
-    return responses.failure() != null && !(responses.failure() instanceof WritePipeline.Failure.TableLocked) && groups.get(statementCount).merger() != null
+    return responses.failure() != null
+            && !(responses.failure() instanceof WritePipeline.Failure.TableLocked)
+            && groups.get(statementCount).merger() != null
         ? null
         : new WritePipeline.Responses(results, responses.failure());
   }

@@ -1,6 +1,7 @@
 package dev.lockstep.shard.batch;
 
 import dev.lockstep.core.ClientLogin;
+import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.shard.backend.ConnectionLease;
 import dev.lockstep.shard.backend.ConnectionPool;
@@ -60,6 +61,7 @@ final class WriteBatch {
 
   private final ShardResources resources;
   private final ConnectionPool pool;
+  private final WriteLatencyMonitor latencyMonitor;
   private final List<WriteRequest> unanswered;
   private final Consumer<WriteRequest> versionMismatchHandler;
   private final Map<String, String> settings;
@@ -71,10 +73,12 @@ final class WriteBatch {
   WriteBatch(
       ShardResources resources,
       ConnectionPool pool,
+      WriteLatencyMonitor latencyMonitor,
       List<WriteRequest> requests,
       Consumer<WriteRequest> versionMismatchHandler) {
     this.resources = resources;
     this.pool = pool;
+    this.latencyMonitor = latencyMonitor;
     this.unanswered = MergedWrites.sortByStatement(requests);
     this.versionMismatchHandler = versionMismatchHandler;
     settings = new HashMap<>(requests.getFirst().settings());
@@ -291,7 +295,7 @@ final class WriteBatch {
     for (int index = 0; index < replies.size(); index++) {
       WriteRequest request = unanswered.get(index);
       request.appendReply(replies.get(index));
-      resources.getLatencyMonitor().recordWrite(now - request.arrivalNanos());
+      latencyMonitor.recordWrite(now - request.arrivalNanos());
     }
     unanswered.subList(0, replies.size()).clear();
   }

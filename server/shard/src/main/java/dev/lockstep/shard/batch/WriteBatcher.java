@@ -1,19 +1,20 @@
 package dev.lockstep.shard.batch;
 
-import java.util.HashMap;
-import java.util.ArrayList;
-import java.util.Objects;
-import dev.lockstep.wire.Message;
-import dev.lockstep.wire.link.Versions;
+import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.shard.backend.ConnectionPool;
 import dev.lockstep.shard.resources.ShardResources;
+import dev.lockstep.wire.Message;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.SharedWriter;
 import dev.lockstep.wire.link.StatementTemplate;
+import dev.lockstep.wire.link.Versions;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -36,6 +37,7 @@ public final class WriteBatcher {
 
   private final ShardResources resources;
   private final ConnectionPool pool;
+  private final WriteLatencyMonitor latencyMonitor;
   private final Map<StatementTemplate, InsertMerger> mergers = new ConcurrentHashMap<>();
 
   private final WriteQueue sharedQueue = new WriteQueue();
@@ -44,9 +46,15 @@ public final class WriteBatcher {
   private final AtomicBoolean startScheduled = new AtomicBoolean();
   private volatile long separationEndNanos = System.nanoTime();
 
-  public WriteBatcher(ShardResources resources, ConnectionPool pool) {
+  public WriteBatcher(
+      ShardResources resources, ConnectionPool pool, WriteLatencyMonitor latencyMonitor) {
     this.resources = resources;
     this.pool = pool;
+    this.latencyMonitor = latencyMonitor;
+  }
+
+  boolean isIdle() {
+    return sharedQueue.isIdle() && insertQueue.isIdle();
   }
 
   /** Returns the same instance for equal templates, so that different gateways' writes merge. */
@@ -66,7 +74,7 @@ public final class WriteBatcher {
         !request.locksExistingRows() && request.arrivalNanos() - separationEndNanos < 0;
     if (!(separated ? insertQueue : sharedQueue).offerWrite(request)) {
       rejectWrites(
- List.of(request),
+          List.of(request),
           new LinkException(
               LinkException.Kind.OVERLOADED,
               "the queued writes of shard %d exceed %d MiB"
@@ -107,7 +115,8 @@ public final class WriteBatcher {
 
   private void runBatch(WriteQueue queue, List<WriteRequest> requests) {
     try {
-      WriteBatch batch = new WriteBatch(resources, pool, requests, this::deferWrite);
+      WriteBatch batch =
+          new WriteBatch(resources, pool, latencyMonitor, requests, this::deferWrite);
       batch.commitWrites();
       if (batch.hasRowLockTimedOut()) {
         separationEndNanos = System.nanoTime() + SEPARATION_PERIOD.toNanos();

@@ -47,6 +47,10 @@ final class WriteQueue {
   /** The ready writes that the last batch left behind, which wait for no further interval. */
   private int overdueWriteCount;
 
+  synchronized boolean isIdle() {
+    return runningBatchCount == 0 && readyWrites.isEmpty();
+  }
+
   /** Returns false if the queue is full. */
   synchronized boolean offerWrite(WriteRequest request) {
     if (queuedBytes >= MAX_QUEUED_BYTES) {

@@ -4,6 +4,7 @@ import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MoveMethods;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.common.PeriodicTask;
+import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.participant.BlockedOperation;
 import dev.lockstep.core.participant.OperationScheduler;
@@ -14,6 +15,7 @@ import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.postgres.state.CatalogRecords;
 import dev.lockstep.postgres.state.StateStore;
 import dev.lockstep.postgres.state.StoredState;
+import dev.lockstep.postgres.state.StoredState.StoredTable;
 import dev.lockstep.rpc.RequestDeclinedException;
 import dev.lockstep.shard.data.DataServer;
 import dev.lockstep.shard.data.DataService;
@@ -180,6 +182,17 @@ final class ShardPrimary implements AutoCloseable {
   void renewLease() {
     views.refreshView();
     dispatcher.triggerRound();
+    state.getChanges().forEach(this::warmUpTarget);
+  }
+
+  private void warmUpTarget(LocalChange change) {
+    StoredTable table = state.getStored().tables().get(change.getIntent().tableId());
+    if (table != null
+        && change.getExecution() instanceof MoveTargetChange
+        && !change.isPrepared()
+        && !change.isCommitted()) {
+      var _ = dataService.startWarmUp(Sql.qualifyName(table.getNamespace(), table.name()));
+    }
   }
 
   @Override

@@ -28,6 +28,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 
@@ -45,6 +46,7 @@ public final class DataService implements AutoCloseable {
   private final TableGate gate;
   private final SequenceHandler sequences;
   private final WriteBatcher batcher;
+  private final WarmUp warmUp;
   private final PeriodicTask maintenance;
   private final SessionRegistry sessions = new SessionRegistry();
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
@@ -66,13 +68,25 @@ public final class DataService implements AutoCloseable {
             WriteBatcher.MAX_CONCURRENT_BATCHES);
     gate = resources.getGate();
     sequences = new SequenceHandler(resources, authority);
-    batcher = new WriteBatcher(resources, resources.getBatchPool());
+    batcher = new WriteBatcher(resources, resources.getBatchPool(), latencyMonitor);
+    warmUp = new WarmUp(resources);
     maintenance =
         new PeriodicTask(
             "shard=" + primary.shardId() + " data path maintenance",
             MAINTENANCE_INTERVAL,
             this::runMaintenance);
     maintenance.start();
+  }
+
+  /**
+   * Opens pooled connections and compiles the write path in the background, without modifying
+   * {@code table}, a quoted and qualified name. The connections remain while the calls continue;
+   * any number of calls in 30 s cost as much as one.
+   *
+   * @return whether the warm-up succeeds
+   */
+  public CompletableFuture<Boolean> startWarmUp(String table) {
+    return warmUp.startIfDue(table);
   }
 
   /** Returns the gate that a swap of the table must close. */

@@ -81,7 +81,8 @@ final class CheckpointTuner implements AutoCloseable {
   private void updateLimits() throws IOException {
     servers.keySet().forEach(this::reportRate);
     Map<Integer, Long> walBytes = new HashMap<>();
-    servers.forEach((shardId, server) -> walBytes.put(shardId, server.getWalDirectory().measureBytes()));
+    servers.forEach(
+        (shardId, server) -> walBytes.put(shardId, server.getWalDirectory().measureBytes()));
     for (Map.Entry<Integer, PostgresServer> entry : servers.entrySet()) {
       int shardId = entry.getKey();
       long limitBytes =

@@ -1,6 +1,5 @@
 package dev.lockstep.shard.replica;
 
-import java.util.function.IntToDoubleFunction;
 import com.sun.management.OperatingSystemMXBean;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.ReplicaMethods;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
 
 /** The replicas of one shard node, each in the directory {@code shard-ID}. Thread-safe. */
 public final class HostedReplicas implements AutoCloseable {
@@ -30,13 +30,17 @@ public final class HostedReplicas implements AutoCloseable {
   private final CheckpointTuner tuner;
 
   private HostedReplicas(Map<Integer, ShardReplica> replicas, CheckpointTuner tuner) {
- this.tuner = tuner;
+    this.tuner = tuner;
     this.replicas = replicas;
   }
 
   /** Starts supervising every replica that the cluster file assigns to this node. */
   public static HostedReplicas start(
-      NodeContext context, MetadataClient metadata, PrimaryLifecycle lifecycle, IntToDoubleFunction writeRates) throws IOException {
+      NodeContext context,
+      MetadataClient metadata,
+      PrimaryLifecycle lifecycle,
+      IntToDoubleFunction writeRates)
+      throws IOException {
     NodeConfig node = context.node();
     PostgresTuning tuning =
         PostgresTuning.computeTuning(
@@ -46,7 +50,7 @@ public final class HostedReplicas implements AutoCloseable {
     Map<Integer, PostgresServer> servers = new TreeMap<>();
     for (int shardId : node.shardIds()) {
       PostgresServer server = createServer(context, shardId);
- servers.put(shardId, server);
+      servers.put(shardId, server);
       DiskFingerprint fingerprint =
           new DiskFingerprint(
               context.cluster().clusterId(), node.name() + "-" + shardId, server.getVersionFile());
@@ -63,7 +67,8 @@ public final class HostedReplicas implements AutoCloseable {
                   cluster,
                   lifecycle)));
     }
-    CheckpointTuner tuner = new CheckpointTuner(context, servers, tuning.walShareBytes(), writeRates);
+    CheckpointTuner tuner =
+        new CheckpointTuner(context, servers, tuning.walShareBytes(), writeRates);
     if (tuning.walShareBytes() > 0) {
       tuner.start();
     }

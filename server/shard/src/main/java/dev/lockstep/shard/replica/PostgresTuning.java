@@ -8,10 +8,11 @@ import java.util.Map;
  * The PostgreSQL settings of a node, derived from its share of the machine.
  *
  * @param walSegmentMegabytes applies when a shard is created; copies inherit it
- * @param walShareBytes an equal share of the WAL space, which {@link CheckpointTuner} redistributes;
- *     0 if the machine is too small for its servers to run that
+ * @param walShareBytes an equal share of the WAL space, which {@link CheckpointTuner}
+ *     redistributes; 0 if the machine is too small for its servers to run that
  */
-public record PostgresTuning(Map<String, String> settings, int walSegmentMegabytes, long walShareBytes) {
+public record PostgresTuning(
+    Map<String, String> settings, int walSegmentMegabytes, long walShareBytes) {
   private static final long MEBIBYTE = 1 << 20;
 
   /**
@@ -101,8 +102,10 @@ public record PostgresTuning(Map<String, String> settings, int walSegmentMegabyt
     // The agent decides in which role a server restarts, and who may read its unreplicated commits.
     settings.put("restart_after_crash", "off");
     settings.put("log_min_error_statement", "panic");
-    boolean redistributesWal = machine.serverCount() <= DENSE_SERVER_COUNT && walMegabytes >= MIN_WAL_SHARE_MEGABYTES;
-    return new PostgresTuning(Map.copyOf(settings), segmentMegabytes, redistributesWal ? walMegabytes * MEBIBYTE : 0);
+    boolean redistributesWal =
+        machine.serverCount() <= DENSE_SERVER_COUNT && walMegabytes >= MIN_WAL_SHARE_MEGABYTES;
+    return new PostgresTuning(
+        Map.copyOf(settings), segmentMegabytes, redistributesWal ? walMegabytes * MEBIBYTE : 0);
   }
 
   private static String formatSize(long megabytes, long minimum, long maximum) {

@@ -51,7 +51,8 @@ final class WalBudget {
     // A server that was busy frees its space only at later checkpoints.
     long otherBytes = walBytes.values().stream().mapToLong(Long::longValue).sum() - ownBytes;
     long availableBytes =
-        Math.min(totalBytes - otherBytes, Math.round(MAX_DISK_FRACTION * (ownBytes + freeDiskBytes)));
+        Math.min(
+            totalBytes - otherBytes, Math.round(MAX_DISK_FRACTION * (ownBytes + freeDiskBytes)));
     return Math.min(Math.round(shareBytes), Math.max(equalShareBytes, availableBytes));
   }
 

@@ -34,6 +34,18 @@ class WriteBatchingTest {
   }
 
   @Test
+  void warmUpOpensConnectionsAndLeavesNoClientWrite() throws Exception {
+    assertThat(SHARD.getService().startWarmUp("live.items").get()).isTrue();
+
+    SHARD.awaitValue("SELECT count(*) FROM pg_class WHERE relname = 'lockstep_warm_up'", 0);
+    SHARD.awaitValue(
+        "SELECT count(*) FROM pg_stat_activity WHERE usename = 'application' AND state = 'idle'",
+        24);
+    assertThat(SHARD.queryDirectly("SELECT count(*) + sum(value) FROM live.items")).isEqualTo(10);
+    assertThat(SHARD.getService().getResources().getLatencyMonitor().getBaselineRates()).isEmpty();
+  }
+
+  @Test
   void givesEachClientItsOwnError() throws Exception {
     List<String> results =
         runConcurrently(
