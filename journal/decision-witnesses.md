@@ -33,3 +33,9 @@ Its COMMIT is adopted only if the log also has the `Finish`, or every shard stil
   so the repair continues 1,000,000 terms above them.
 - **`alter --id X & wait X`.** Reserving the id earlier only shortens the race, since either JVM can start first. The
   commands now wait for the submission before they write the tombstone.
+
+## A commit that no copy has
+
+With all agents paused at the decision, a client received COMMITTED; five empty disks then turned it into ABORTED. The shards'
+state is the same as if the coordinator had stopped before deciding, or as if a cancellation had been reported. Neither default is
+right, so recovery asks the operator. It needs one yes vote of the same attempt on every shard to ask; anything else still aborts.
