@@ -32,6 +32,10 @@ public final class Admission {
     return authority.getLiveNamespaces();
   }
 
+  public boolean isHandingOff(long tableId) {
+    return authority.isHandingOff(tableId);
+  }
+
   /** Throws ABORTED unless this replica is the primary and all that it shows has replicated. */
   public void checkServing() {
     if (!confirmReplication() || !authority.confirmPrimary()) {

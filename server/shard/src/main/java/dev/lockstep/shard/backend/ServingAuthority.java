@@ -49,6 +49,11 @@ public interface ServingAuthority {
     return false;
   }
 
+  /** Returns whether the table's gate can be closed for a change that is not yet decided. */
+  default boolean isHandingOff(long tableId) {
+    return false;
+  }
+
   /** Returns the live namespaces of all tables. Called for every statement. */
   List<String> getLiveNamespaces();
 

@@ -100,7 +100,7 @@ final class WriteBatch {
             ConnectionPool.ACQUIRE_TIMEOUT)) {
       resources.getAdmission().checkServing();
       returnUncheckedWrites();
-      if (tableIds.stream().anyMatch(resources.getGate()::isClosed)) {
+      if (tableIds.stream().anyMatch(this::isSwapping)) {
         refuseOutdatedWrites();
       }
       if (unanswered.isEmpty()) {
@@ -159,15 +159,19 @@ final class WriteBatch {
     return true;
   }
 
+  /** During a handoff no new catalog exists yet, so refused writes would only be repeated. */
+  private boolean isSwapping(long tableId) {
+    return resources.getGate().isClosed(tableId) && !resources.getAdmission().isHandingOff(tableId);
+  }
+
   /**
-   * A gate closes only for a committed change, so the version that is still current here is about
-   * to be refused. Refusing it now lets the gateways read the new catalog during the swap.
+   * During a swap, the version that is still current here is about to be refused. Refusing it now
+   * lets the gateways read the new catalog meanwhile.
    */
   private void refuseOutdatedWrites() {
     for (int index = unanswered.size() - 1; index >= 0; index--) {
       Versions versions = unanswered.get(index).getVersions();
-      if (versions.tables().stream()
-              .anyMatch(table -> resources.getGate().isClosed(table.tableId()))
+      if (versions.tables().stream().anyMatch(table -> isSwapping(table.tableId()))
           && resources.getAdmission().checkVersions(versions) == ServingAuthority.Verdict.CURRENT) {
         unanswered.remove(index).appendReply(List.of(SWAP_STARTED));
       }

@@ -2,6 +2,7 @@ package dev.lockstep.shard.control;
 
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.participant.VersionGate;
+import dev.lockstep.postgres.change.copy.MoveSourceChange;
 import dev.lockstep.postgres.state.StoredState;
 import dev.lockstep.postgres.state.StoredState.StoredTable;
 import dev.lockstep.shard.backend.ServingAuthority;
@@ -101,6 +102,16 @@ record VersionAuthority(
   @Override
   public boolean mayNameNewerTable(long catalogVersion, String sql) {
     return state.getCatalogVersions().mayNameNewerTable(catalogVersion, sql);
+  }
+
+  @Override
+  public boolean isHandingOff(long tableId) {
+    return state.getChanges().stream()
+        .anyMatch(
+            change ->
+                change.getIntent().tableId() == tableId
+                    && change.getExecution() instanceof MoveSourceChange
+                    && !change.isCommitted());
   }
 
   @Override

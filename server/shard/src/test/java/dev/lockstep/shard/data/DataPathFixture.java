@@ -50,6 +50,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -80,8 +81,10 @@ final class DataPathFixture
   private DataServer server;
   private DataService service;
   private volatile long schemaVersion = 1;
+  volatile boolean handingOff;
   volatile boolean replicating = true;
   volatile List<StoredState.StoredTable> tables = List.of();
+  final Semaphore handoffChecks = new Semaphore(0);
   ShardLink link;
 
   @Override
@@ -294,6 +297,12 @@ final class DataPathFixture
 
   @Override
   public void awaitVersions(Versions versions, Duration timeout) {}
+
+  @Override
+  public boolean isHandingOff(long tableId) {
+    handoffChecks.release();
+    return handingOff;
+  }
 
   @Override
   public boolean confirmPrimary() {

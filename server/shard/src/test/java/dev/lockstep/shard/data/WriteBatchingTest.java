@@ -5,7 +5,9 @@ import static dev.lockstep.wire.link.Access.APPEND;
 import static dev.lockstep.wire.link.Access.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.wire.link.ShardSession;
+import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -130,6 +132,39 @@ class WriteBatchingTest {
       SHARD.getSwapGate().reopenGate();
     }
     assertThat(SHARD.executeWrite(APPEND, INSERT, 11, 0)).isEqualTo(INSERTED);
+  }
+
+  @Test
+  void holdsAWriteWhileTheGateIsClosedForAHandoff() throws Exception {
+    SHARD.handoffChecks.drainPermits();
+    SHARD.handingOff = true;
+    SHARD.getSwapGate().closeGate();
+    var write = DataPathFixture.startTask(() -> SHARD.executeWrite(APPEND, INSERT, 11, 0));
+    try {
+      SHARD.handoffChecks.acquire();
+      assertThat(SHARD.queryDirectly("SELECT count(*) FROM live.items")).isEqualTo(10);
+      SHARD.getSwapGate().reopenGate();
+      assertThat(write.get()).isEqualTo(INSERTED);
+    } finally {
+      SHARD.handingOff = false;
+    }
+  }
+
+  @Test
+  void repeatsAnUpdateInABatchAfterOneTimeoutOnALockOtherThanItsRow() throws Exception {
+    SHARD.executeDirectly(
+        "CREATE SEQUENCE live.attempts; GRANT USAGE ON SEQUENCE live.attempts TO PUBLIC");
+    try (Connection holder = SHARD.openAdminConnection()) {
+      Jdbc.execute(holder, "SELECT pg_advisory_lock(7)");
+      String update =
+          """
+          UPDATE items SET value = CASE WHEN nextval('attempts') = 1
+            THEN length(pg_advisory_xact_lock(7)::text) ELSE 5 END
+          WHERE id = $1 RETURNING value
+          """;
+
+      assertThat(SHARD.executeWrite(WRITE, update, 1)).isEqualTo("5");
+    }
   }
 
   @Test
