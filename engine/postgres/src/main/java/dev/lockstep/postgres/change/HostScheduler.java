@@ -38,6 +38,9 @@ public final class HostScheduler {
   /** The default of max_parallel_workers. A server starts no more, whatever its tasks request. */
   private static final int MAX_PARALLEL_WORKER_COUNT = 8;
 
+  /** Leaves as many to the second index of a partition. */
+  private static final int MAX_PARALLEL_WORKERS_PER_TASK = 4;
+
   private static final Duration ACTIVITY_TIMEOUT = Duration.ofSeconds(3);
 
   /** A change sends no request while all its tasks are running. */
@@ -159,9 +162,10 @@ public final class HostScheduler {
     }
     int freeParallelCount =
         MAX_PARALLEL_WORKER_COUNT * localChangeCount - (busyWorkerCount - runningTaskCount);
+    int parallelCount = Math.min(freeParallelCount, MAX_PARALLEL_WORKERS_PER_TASK);
     int workerCount =
         Math.clamp(
-            Math.min(freeCount / waitingTaskCount, 1 + freeParallelCount), minCount, usableCount);
+            Math.min(freeCount / waitingTaskCount, 1 + parallelCount), minCount, usableCount);
     busyWorkerCount += workerCount;
     runningTaskCount++;
     return workerCount;

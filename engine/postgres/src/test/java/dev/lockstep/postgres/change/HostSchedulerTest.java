@@ -143,7 +143,8 @@ class HostSchedulerTest {
 
   @Test
   void taskReservesNoParallelWorkersThatTheServerLacks() {
-    assertThat(host.tryAcquireWorkers(32, 1, 32, 1, true)).isEqualTo(9);
+    assertThat(host.tryAcquireWorkers(32, 1, 32, 1, true)).isEqualTo(5);
+    assertThat(host.tryAcquireWorkers(32, 1, 32, 1, false)).isEqualTo(5);
     assertThat(host.tryAcquireWorkers(32, 1, 32, 1, false)).isEqualTo(1);
   }
 
