@@ -35,6 +35,9 @@ public final class HostScheduler {
   /** The workers that fit into the connections which a server reserves for changes. */
   public static final int RESERVED_WORKER_COUNT = 8;
 
+  /** Twice as many copied no faster, and delayed commits for 0.5 s. */
+  static final int MAX_STREAM_COUNT = 16;
+
   /** The default of max_parallel_workers. A server starts no more, whatever its tasks request. */
   private static final int MAX_PARALLEL_WORKER_COUNT = 8;
 
@@ -137,7 +140,7 @@ public final class HostScheduler {
 
   /** Returns one change's share of {@code streamLimit} copy streams. */
   synchronized int computeStreamShare(int streamLimit) {
-    return Math.ceilDiv(streamLimit, localChangeCount);
+    return Math.ceilDiv(Math.min(streamLimit, MAX_STREAM_COUNT), localChangeCount);
   }
 
   /** Reserves {@code copyNanos} of the host's copy time, and returns the delay until they start. */

@@ -135,16 +135,17 @@ final class LatencyController {
   private void adjustLevel(
       WriteLatencyMonitor.Histogram writes, Duration elapsed, ChangeControls controls) {
     long limitMicros = getLimitMicros(controls);
+    double intervalCount =
+        Math.min(MAX_INTERVALS_PER_SAMPLE, (double) elapsed.toNanos() / SAMPLE_INTERVAL.toNanos());
     double writeCount = writes.countAbove(0);
     if (writes.countAbove(Math.max(STALL_MICROS, limitMicros))
         > PROPORTIONAL_SLOW_FRACTION * writeCount) {
-      allowance.recordStall();
+      allowance.recordStall(intervalCount);
     } else {
       allowance.recordInterval(
           writes.countAbove(limitMicros),
           computeAllowedCount(writeCount, elapsed.toNanos() / 1e9, controls),
-          Math.min(
-              MAX_INTERVALS_PER_SAMPLE, (double) elapsed.toNanos() / SAMPLE_INTERVAL.toNanos()));
+          intervalCount);
     }
   }
 

@@ -12,6 +12,9 @@ final class WorkerAllowance {
   /** At this level per processor, the host is saturated and the copy rate is no longer limited. */
   private static final double MAX_LEVEL_PER_WORKER = 1.5;
 
+  /** The rate of {@link HostScheduler#MAX_STREAM_COUNT} streams. */
+  private static final double MAX_LEVEL = 20;
+
   /**
    * A running index build cannot slow down, so a busy host starts with an eighth of its workers.
    */
@@ -28,6 +31,14 @@ final class WorkerAllowance {
   /** Bounds the effect of one stall, which need not come from the change. */
   private static final double MAX_DECREASE = 0.3;
 
+  /**
+   * A disk's backlog delays writes for seconds after its cause has ended. The level therefore stays
+   * at this fraction of a peak that halves in {@link #PEAK_HALF_LIFE_INTERVALS}.
+   */
+  private static final double MIN_PEAK_FRACTION = 0.5;
+
+  private static final double PEAK_HALF_LIFE_INTERVALS = 15;
+
   /** An interval that allows fewer slow writes has a proportionally smaller effect. */
   private static final double FULL_WEIGHT_ALLOWED_COUNT = 0.3;
 
@@ -36,21 +47,23 @@ final class WorkerAllowance {
   private final double maxLevel;
   private double minLevel = MIN_LEVEL;
   private double level;
+  private double peakLevel;
   private double recoveryLevel = Double.POSITIVE_INFINITY;
   private boolean decreasing;
 
   /** Creates an allowance at {@code initialFraction} of the maximum. */
   WorkerAllowance(int maxWorkerCount, double initialFraction) {
-    this.maxLevel = maxWorkerCount * MAX_LEVEL_PER_WORKER;
+    this.maxLevel = Math.min(MAX_LEVEL, maxWorkerCount * MAX_LEVEL_PER_WORKER);
     this.level =
         Math.clamp(
-            maxLevel * initialFraction,
+            Math.min(MAX_LEVEL / 2, maxLevel * initialFraction),
             Math.max(1, maxWorkerCount * MIN_INITIAL_LEVEL_PER_WORKER),
             maxLevel);
   }
 
   /** Adjusts the level to the writes of {@code intervalCount} sampling intervals. */
   void recordInterval(double slowCount, double allowedCount, double intervalCount) {
+    updatePeak(intervalCount);
     double scale = Math.max(FULL_WEIGHT_ALLOWED_COUNT, allowedCount);
     double error = Math.max(MIN_WEIGHT, allowedCount / scale) - slowCount / scale;
     if (error < 0) {
@@ -62,13 +75,19 @@ final class WorkerAllowance {
   }
 
   /** Lowers the level after an interval in which writes waited far longer than their limit. */
-  void recordStall() {
+  void recordStall(double intervalCount) {
+    updatePeak(intervalCount);
     decreaseLevel(MAX_DECREASE);
+  }
+
+  private void updatePeak(double intervalCount) {
+    peakLevel =
+        Math.max(level, peakLevel * Math.pow(0.5, intervalCount / PEAK_HALF_LIFE_INTERVALS));
   }
 
   private void decreaseLevel(double fraction) {
     if (!decreasing) {
-      recoveryLevel = RECOVERY_FRACTION * level;
+      recoveryLevel = RECOVERY_FRACTION * peakLevel;
     }
     decreasing = true;
     scaleLevel(1 - fraction);
@@ -97,6 +116,6 @@ final class WorkerAllowance {
   }
 
   private void scaleLevel(double factor) {
-    level = Math.clamp(level * factor, minLevel, maxLevel);
+    level = Math.clamp(Math.max(level * factor, MIN_PEAK_FRACTION * peakLevel), minLevel, maxLevel);
   }
 }

@@ -64,7 +64,7 @@ class HostSchedulerTest {
   void onlyOverloadSlowsAChangeThatHasARateLimit() {
     Demand demand = createDemand(new ChangeControls(false, 1000, false));
     assertThat(runIntervals(demand, 60, 50)).isEqualTo(BulkGrant.UNLIMITED);
-    assertThat(runIntervals(demand, 30, 900)).isEqualTo(MINIMAL_GRANT);
+    assertThat(runIntervals(demand, 60, 900)).isEqualTo(MINIMAL_GRANT);
   }
 
   @ParameterizedTest
@@ -82,7 +82,7 @@ class HostSchedulerTest {
     BulkGrant grant =
         runIntervals(
             demand,
-            30,
+            60,
             () -> {
               recordWrites(monitor, 100, ownMillis);
               recordWrites(neighbor, 100, neighborMillis);
@@ -107,7 +107,7 @@ class HostSchedulerTest {
     Demand demand = createDemand(new LatencyBudget(10_000, false, 15_000));
     assertThat(runIntervals(demand, 30, () -> recordWrites(monitor, 1, 50)))
         .isEqualTo(BulkGrant.UNLIMITED);
-    assertThat(runIntervals(demand, 30, () -> recordWrites(monitor, 1, 200)))
+    assertThat(runIntervals(demand, 60, () -> recordWrites(monitor, 1, 200)))
         .isEqualTo(MINIMAL_GRANT);
   }
 
@@ -121,8 +121,15 @@ class HostSchedulerTest {
   }
 
   @Test
+  void shortStallHalvesTheLevelAtOnceButDoesNotMinimizeIt() {
+    assertThat(runIntervals(DEFAULT_DEMAND, 30, 3)).isEqualTo(BulkGrant.UNLIMITED);
+    assertThat(runIntervals(DEFAULT_DEMAND, 2, 300).computeWorkerCount(8)).isEqualTo(6);
+    assertThat(runIntervals(DEFAULT_DEMAND, 8, 300).computeWorkerCount(8)).isEqualTo(4);
+  }
+
+  @Test
   void laterChangeDoesNotInheritTheGrant() {
-    assertThat(runIntervals(DEFAULT_DEMAND, 30, 90)).isEqualTo(MINIMAL_GRANT);
+    assertThat(runIntervals(DEFAULT_DEMAND, 60, 90)).isEqualTo(MINIMAL_GRANT);
     clockNanos.addAndGet(Duration.ofSeconds(10).toNanos());
     assertThat(
             host.requestGrant(new Demand("later", ChangeControls.DEFAULT, 0, false), true).level())
