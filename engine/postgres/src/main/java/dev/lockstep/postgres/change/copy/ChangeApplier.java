@@ -20,24 +20,42 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 record ChangeApplier(ChangeConnections connections, String table, MoveTemplate template) {
   private static final int BATCH_BYTES = 128 << 10;
-  private static final int WORKER_COUNT = 4;
-  private static final byte[] END_OF_STREAM = {};
+  private static final int STAGED_BATCH_BYTES = 48 << 10;
+  private static final int WORKER_COUNT = 6;
+  private static final Batch END_OF_STREAM = new Batch(new byte[0], false);
   private static final String STAGING_TABLE = "pg_temp.lockstep_staged_rows";
 
-  /** Applies the rows in small parallel transactions, and returns their number. */
-  long applyInBatches(Connection source, String query) throws SQLException, InterruptedException {
-    BlockingQueue<byte[]> batches = new ArrayBlockingQueue<>(WORKER_COUNT);
+  @SuppressWarnings("ArrayRecordComponent") // Batches are never compared.
+  private record Batch(byte[] file, boolean staged) {}
+
+  /**
+   * Applies two queries in small parallel transactions, and returns their row count.
+   *
+   * @param newRowQuery returns plain rows whose keys the partition lacks, which need no staging
+   */
+  long applyInBatches(Connection source, String newRowQuery, String changeQuery)
+      throws SQLException, InterruptedException {
+    BlockingQueue<Batch> batches = new ArrayBlockingQueue<>(WORKER_COUNT);
     AtomicLong rowCount = new AtomicLong();
     ParallelTasks.runTasks(
         1 + WORKER_COUNT,
         index -> {
           if (index == 0) {
-            rowCount.set(
+            rowCount.addAndGet(
                 BinaryCopy.exportBatches(
-                    source, query, BATCH_BYTES, (file, _) -> batches.put(file)));
+                    source,
+                    newRowQuery,
+                    BATCH_BYTES,
+                    (file, _) -> batches.put(new Batch(file, false))));
+            rowCount.addAndGet(
+                BinaryCopy.exportBatches(
+                    source,
+                    changeQuery,
+                    STAGED_BATCH_BYTES,
+                    (file, _) -> batches.put(new Batch(file, true))));
           } else {
-            for (byte[] file = batches.take(); file.length > 0; file = batches.take()) {
-              applyBatch(file);
+            for (Batch batch = batches.take(); batch.file().length > 0; batch = batches.take()) {
+              applyBatch(batch);
             }
           }
           batches.put(END_OF_STREAM);
@@ -68,17 +86,26 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
         });
   }
 
-  private void applyBatch(byte[] file) throws SQLException, InterruptedException {
+  private void applyBatch(Batch batch) throws SQLException, InterruptedException {
     connections.runInTransaction(
         Durability.LOCAL,
         connection -> {
-          try (BinaryCopy copy = startStaging(connection)) {
-            copy.importRows(file);
+          try (BinaryCopy copy =
+              batch.staged() ? startStaging(connection) : startCopy(connection, false)) {
+            copy.importRows(batch.file());
             copy.finishImport();
           }
-          Jdbc.execute(
-              connection, ReplayStatements.USE_INDEX_LOOKUPS + buildDelete() + buildInsert());
+          if (batch.staged()) {
+            Jdbc.execute(
+                connection, ReplayStatements.USE_INDEX_LOOKUPS + buildDelete() + buildInsert());
+          }
         });
+  }
+
+  /** Starts a COPY of plain rows into the partition. */
+  BinaryCopy startCopy(Connection connection, boolean freeze) throws SQLException {
+    return new BinaryCopy(
+        connection, table + " (" + joinIdentifiers(template.row().columns()) + ")", freeze);
   }
 
   private BinaryCopy startStaging(Connection connection) throws SQLException {

@@ -55,6 +55,7 @@ final class IncomingBuild {
   private final AtomicLong copiedBlockCount = new AtomicLong();
   private volatile PartitionPhase phase = PartitionPhase.PENDING;
   private volatile long totalBlockCount;
+  private volatile double growthBytesPerSecond;
   private volatile double rowsPerBlock = ESTIMATED_ROWS_PER_BLOCK;
   private volatile long readyUntilNanos = System.nanoTime();
   private volatile long nextRoundNanos = System.nanoTime();
@@ -72,6 +73,10 @@ final class IncomingBuild {
         phase,
         (long) (copiedCount * rowsPerBlock),
         (long) (Math.max(copiedCount, totalBlockCount) * rowsPerBlock));
+  }
+
+  double getGrowthRate() {
+    return phase.compareTo(PartitionPhase.INDEXING) <= 0 ? growthBytesPerSecond : 0;
   }
 
   boolean isReady() {
@@ -140,9 +145,14 @@ final class IncomingBuild {
           Durability.ASYNCHRONOUS, _ -> new Checkpoint(PartitionPhase.COPYING, 0, incarnation));
     }
     copiedBlockCount.set(replay.getCheckpoint().startBlock());
+    long startNanos = System.nanoTime();
     RemoteCopier copier = new RemoteCopier(context, replay, copiedBlockCount);
     while (replay.getCheckpoint().phase() == PartitionPhase.COPYING) {
       setPhase(PartitionPhase.COPYING);
+      long grownBytes =
+          (readCapture().blockCount() - replay.getCapture().blockCount())
+              * RemoteCopier.BLOCK_BYTES;
+      growthBytesPerSecond = grownBytes / Math.max(1, (System.nanoTime() - startNanos) / 1e9);
       if (!copier.tryCopyBlocks()) {
         Thread.sleep(IDLE_INTERVAL);
       }

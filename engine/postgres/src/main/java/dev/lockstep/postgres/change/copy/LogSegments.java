@@ -16,7 +16,7 @@ import java.util.Set;
  * on which is active. Not thread-safe.
  */
 final class LogSegments {
-  static final long ENTRIES_PER_SEGMENT = 20_000;
+  private static final long ENTRIES_PER_SEGMENT = 20_000;
 
   private final ChangeConnections connections;
   private final CaptureTriggers triggers;

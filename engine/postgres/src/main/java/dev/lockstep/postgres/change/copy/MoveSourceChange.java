@@ -1,7 +1,5 @@
 package dev.lockstep.postgres.change.copy;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.Intent;
@@ -21,7 +19,6 @@ import dev.lockstep.postgres.change.WriterLocks;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -31,8 +28,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * change omits them, and its swap retires them.
  */
 public final class MoveSourceChange implements ChangeExecution {
-  private static final Duration LOG_POLL_INTERVAL = Duration.ofMillis(200);
-  private static final long MAX_LOG_BYTES = 1 << 20;
 
   private final ChangeExecution local;
   private final ChangeConnections connections;
@@ -113,34 +108,14 @@ public final class MoveSourceChange implements ChangeExecution {
     }
   }
 
-  /** Starts each capture, and then keeps the logs small. */
   private void capturePartitions() throws SQLException, InterruptedException {
     CaptureTriggers triggers =
         new CaptureTriggers(
             connections.callWithConnection(
                 connection -> IncrementalBuild.readKeyColumns(connection, layout.getLiveTable())));
-    Map<String, LogSegments> logs = new HashMap<>();
     try {
       for (PartitionTables partition : connections.callWithConnection(outgoing::readTables)) {
         startCapture(triggers, partition);
-        LogSegments segments = new LogSegments(connections, triggers, partition, _ -> true);
-        logs.put(partition.getLogTable(), segments);
-        logs.put(partition.getAlternateLogTable(), segments);
-      }
-      while (true) {
-        Thread.sleep(LOG_POLL_INTERVAL);
-        for (String log :
-            connections.callWithConnection(
-                connection ->
-                    Jdbc.queryList(
-                        connection,
-                        "SELECT name FROM unnest(?::text[]) name WHERE"
-                            + " pg_relation_size(to_regclass(name)) > ?",
-                        row -> row.getString(1),
-                        logs.keySet().toArray(String[]::new),
-                        MAX_LOG_BYTES))) {
-          requireNonNull(logs.get(log)).reclaimSpace(LogSegments.ENTRIES_PER_SEGMENT);
-        }
       }
     } catch (SQLException failure) {
       throw SqlState.UNDEFINED_TABLE.equals(failure.getSQLState())
@@ -201,7 +176,6 @@ public final class MoveSourceChange implements ChangeExecution {
     local.swap(hook.andBeforeCommit(outgoing::deleteRecords), gate);
   }
 
-  /** The capture stops first, because a rotation would make a disabled trigger log again. */
   @Override
   public void abort(TransactionHook hook) throws SQLException, InterruptedException {
     local.abort(hook.andThen(_ -> stopCapture()));

@@ -153,6 +153,8 @@ public final class MoveTargetChange implements ChangeExecution {
       while (failures.getPermanentFailure() == null) {
         Thread.sleep(Duration.ofSeconds(1));
         stopBuildsExcept(moves);
+        throttle.recordGrowth(
+            builds.values().stream().mapToDouble(running -> running.build().getGrowthRate()).sum());
       }
     } finally {
       stopBuildsExcept(List.of());

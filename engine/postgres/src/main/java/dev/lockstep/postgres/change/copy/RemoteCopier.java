@@ -70,9 +70,8 @@ record RemoteCopier(IncomingContext context, RemoteReplay replay, AtomicLong cop
     }
     long deadlineNanos = System.nanoTime() + MAX_STREAM_TIME.toNanos();
     long nextBlock = range.start();
-    String columns = joinIdentifiers(context.source().template().row().columns());
-    try (BinaryCopy copy =
-        new BinaryCopy(target, context.getTable() + " (" + columns + ")", freezes)) {
+
+    try (BinaryCopy copy = context.getApplier().startCopy(target, freezes)) {
       for (boolean streams = true; streams && nextBlock < range.end(); ) {
         streams = Double.isInfinite(throttle.getRowBudget(MAX_STREAM_TIME));
         BlockRange chunk =
@@ -111,7 +110,8 @@ record RemoteCopier(IncomingContext context, RemoteReplay replay, AtomicLong cop
                     .formatted(
                         joinIdentifiers(context.source().template().sourceKey()),
                         replay.getCapture().tables().getLogTable()),
-                new BlockRange(0, 0));
+                new BlockRange(0, 0),
+                0);
     context
         .source()
         .connections()

@@ -45,13 +45,15 @@ final class RemoteReplay {
   private static final long MAX_EMPTY_BLOCK_COUNT = 1_024;
 
   /** After a complete round, the partition equals the source in the round's snapshot */
-  record Round(boolean complete, long rowCount) {}
+  record Round(boolean complete, long rowCount, long entryCount) {}
 
   private final IncomingContext context;
   private final SourcePartition source;
   private final Capture capture;
   private final Watermark watermark;
+  private final LogSegments segments;
   private Checkpoint checkpoint;
+  private long unreclaimedEntryCount;
 
   /** Only {@code openWriters} can still add unlogged rows before this block. */
   private long watermarkBlock = -1;
@@ -61,12 +63,29 @@ final class RemoteReplay {
   /** No transaction can add an unlogged row before this block. */
   private long stableBlock = -1;
 
+  /** No round has read a row at or after this block. */
+  private long unreadBlock;
+
   RemoteReplay(IncomingContext context, Capture capture, Checkpoint checkpoint) {
     this.context = context;
     this.source = context.source();
     this.capture = capture;
     this.watermark = new Watermark(capture.tables());
     this.checkpoint = checkpoint;
+    this.unreadBlock =
+        checkpoint.phase().compareTo(PartitionPhase.CATCHING_UP) < 0 ? 0 : capture.blockCount();
+    this.segments =
+        new LogSegments(
+            source.connections(),
+            new CaptureTriggers(source.template().sourceKey()),
+            capture.tables(),
+            connection -> {
+              // The lock keeps the source's cleanup from dropping the namespace meanwhile.
+              Jdbc.execute(
+                  connection,
+                  "LOCK TABLE " + capture.tables().getLogTable() + " IN ACCESS SHARE MODE");
+              return true;
+            });
   }
 
   Checkpoint getCheckpoint() {
@@ -101,6 +120,8 @@ final class RemoteReplay {
    * watermark, so it can precede the checkpoint's start.
    */
   long advanceWatermark() throws SQLException, InterruptedException {
+    segments.reclaimSpace(unreclaimedEntryCount);
+    unreclaimedEntryCount = 0;
     if (openWriters.isEmpty()) {
       source.connections().runInTransaction(Durability.ASYNCHRONOUS, this::raiseWatermark);
     }
@@ -124,16 +145,19 @@ final class RemoteReplay {
         Math.max(
             Math.max(checkpoint.startBlock(), watermarkBlock),
             readBlockCount(connection) - MAX_EMPTY_BLOCK_COUNT);
-    long endBlock =
-        VerbatimSql.queryOne(
-            connection,
-            QUERY_END_BLOCK.formatted(source.getTable(), firstBlock),
-            row -> row.getLong(1));
+    long endBlock = readEndBlock(connection, firstBlock);
     if (endBlock > watermarkBlock) {
       watermark.raiseBlock(connection, endBlock);
       openWriters = watermark.readOpenWriters(connection);
       watermarkBlock = endBlock;
     }
+  }
+
+  private long readEndBlock(Connection connection, long firstBlock) throws SQLException {
+    return VerbatimSql.queryOne(
+        connection,
+        QUERY_END_BLOCK.formatted(source.getTable(), firstBlock),
+        row -> row.getLong(1));
   }
 
   private boolean haveWritersEnded(Connection connection) throws SQLException {
@@ -162,15 +186,18 @@ final class RemoteReplay {
    * Runs one round. If it is complete, {@code afterRound} then runs in its snapshot on the source.
    */
   Round runRound(ChangeConnections.Action afterRound) throws SQLException, InterruptedException {
+    Round round;
     try {
-      return runRound(true, afterRound);
+      round = runRound(true, afterRound);
     } catch (SQLException failure) {
       if (!SqlFailures.getState(failure).startsWith("23")) {
         throw failure;
       }
       // A row that another batch replaces can still hold a unique value of this one.
-      return runRound(false, afterRound);
+      round = runRound(false, afterRound);
     }
+    unreclaimedEntryCount += round.entryCount();
+    return round;
   }
 
   private Round runRound(boolean bounded, ChangeConnections.Action afterRound)
@@ -200,6 +227,10 @@ final class RemoteReplay {
                       readsAllBlocks ? MAX_BLOCK : startBlock + MAX_ROUND_BLOCK_COUNT);
               long rowCount = 0;
               if (entryCount > 0 || blockCount > startBlock) {
+                long endBlock = readsAllBlocks ? readEndBlock(connection, startBlock) : nextBlock;
+                long firstNewBlock =
+                    bounded ? Math.clamp(unreadBlock, startBlock, endBlock) : endBlock;
+                unreadBlock = Math.max(unreadBlock, endBlock);
                 String query =
                     source.buildChangeQuery(
                         "DELETE FROM %s WHERE %s RETURNING %s"
@@ -209,10 +240,17 @@ final class RemoteReplay {
                                     ? "true"
                                     : "ctid = ANY (ARRAY(" + oldestEntries + "))",
                                 joinIdentifiers(source.template().sourceKey())),
-                        new BlockRange(startBlock, readsAllBlocks ? MAX_BLOCK : nextBlock));
+                        new BlockRange(startBlock, firstNewBlock),
+                        endBlock);
                 rowCount =
                     bounded
-                        ? context.getApplier().applyInBatches(connection, query)
+                        ? context
+                            .getApplier()
+                            .applyInBatches(
+                                connection,
+                                source.buildUnloggedRowQuery(
+                                    log, new BlockRange(firstNewBlock, endBlock)),
+                                query)
                         : context.getApplier().applyAtomically(connection, query, true);
               }
               if (rowCount > 0) {
@@ -222,7 +260,8 @@ final class RemoteReplay {
                 commitCheckpoint(
                     Durability.ASYNCHRONOUS, _ -> checkpoint.withStartBlock(nextBlock));
               }
-              Round round = new Round(readsAllEntries && readsAllBlocks, rowCount);
+              Round round = new Round(readsAllEntries && readsAllBlocks, rowCount, entryCount);
+
               if (round.complete()) {
                 afterRound.run(connection);
               }

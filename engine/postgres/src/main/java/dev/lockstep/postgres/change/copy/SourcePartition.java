@@ -108,13 +108,10 @@ record SourcePartition(
   /**
    * Returns a query for the current state of the keys in {@code entryQuery}, and for the other rows
    * in {@code blocks}. Two columns precede each row: whether its key was logged, and whether the
-   * row exists.
+   * row exists. A row at or after {@code endBlock} counts as missing, because a later round copies
+   * it.
    */
-  String buildChangeQuery(String entryQuery, BlockRange blocks) {
-    String keyMatch =
-        template.sourceKey().stream()
-            .map(name -> "live.%1$s = lockstep_logged.%1$s".formatted(quoteIdentifier(name)))
-            .collect(joining(" AND "));
+  String buildChangeQuery(String entryQuery, BlockRange blocks, long endBlock) {
     return QUERY_CHANGES.formatted(
         entryQuery,
         quoteIdentifier(template.targetKey().getFirst()),
@@ -125,11 +122,24 @@ record SourcePartition(
                         + quoteIdentifier(name))
             .collect(joining(", ")),
         template.locator().applyTo("SELECT lockstep_logged.*"),
-        buildRowQuery(keyMatch + " OFFSET 0"),
         buildRowQuery(
-            blocks.buildCondition()
-                + " AND NOT EXISTS (SELECT FROM lockstep_logged WHERE "
-                + keyMatch
-                + ")"));
+            "%s AND (ctid < '(%d,0)') IS TRUE OFFSET 0".formatted(buildKeyMatch(), endBlock)),
+        buildUnloggedRowQuery("lockstep_logged", blocks));
+  }
+
+  /**
+   * Returns a query for the converted rows in {@code blocks} whose keys are not in {@code
+   * keyRelation}.
+   */
+  String buildUnloggedRowQuery(String keyRelation, BlockRange blocks) {
+    return buildRowQuery(
+        "%s AND NOT EXISTS (SELECT FROM %s lockstep_logged WHERE %s)"
+            .formatted(blocks.buildCondition(), keyRelation, buildKeyMatch()));
+  }
+
+  private String buildKeyMatch() {
+    return template.sourceKey().stream()
+        .map(name -> "live.%1$s = lockstep_logged.%1$s".formatted(quoteIdentifier(name)))
+        .collect(joining(" AND "));
   }
 }
