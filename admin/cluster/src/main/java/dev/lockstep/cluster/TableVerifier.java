@@ -177,7 +177,7 @@ public final class TableVerifier {
     }
     return new ShardResult(
         shardId,
-        relations,
+        table.isAdopted() ? RelationDescription.omitLocalObjects(relations) : relations,
         TableDependencies.readDefinitions(primary, location.getTable()),
         contents.values().stream().reduce(new Contents(0, 0), Contents::add),
         table.isAdopted()

@@ -4,11 +4,11 @@ import dev.lockstep.common.Parallel;
 import dev.lockstep.core.metadata.CatalogCommand.NewPartition;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.definition.RelationDescription;
 import dev.lockstep.postgres.external.Attachment;
 import dev.lockstep.postgres.external.Fleet;
 import dev.lockstep.postgres.external.TableSurvey;
 import dev.lockstep.postgres.table.TableDdl;
-import dev.lockstep.postgres.table.TableInspector.Relation;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ import java.util.stream.Stream;
 
 /** The comparison of all shards' copies of a table. It can be adopted if there are no problems. */
 public record FleetCheck(List<TableSurvey> surveys, List<String> problems, List<String> warnings) {
-  private record Member(int shardId, Relation relation, boolean isParent) {}
+  private record Member(int shardId, RelationDescription relation, boolean isParent) {}
 
   /** Reads every server without modifying it. */
   public static FleetCheck checkFleet(Fleet fleet, String clusterId, TableDdl table)
@@ -91,9 +91,9 @@ public record FleetCheck(List<TableSurvey> surveys, List<String> problems, List<
   private static List<String> findDrift(List<TableSurvey> surveys) {
     Map<Set<String>, List<Member>> layouts = new LinkedHashMap<>();
     for (TableSurvey survey : surveys) {
-      for (Relation relation : survey.relations()) {
+      for (RelationDescription relation : survey.relations()) {
         layouts
-            .computeIfAbsent(new LinkedHashSet<>(relation.definition()), _ -> new ArrayList<>())
+            .computeIfAbsent(new LinkedHashSet<>(relation.listStructure()), _ -> new ArrayList<>())
             .add(
                 new Member(
                     survey.shardId(),

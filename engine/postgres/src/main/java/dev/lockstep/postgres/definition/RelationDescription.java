@@ -72,6 +72,31 @@ public record RelationDescription(String name, List<CatalogObject> objects) {
         .toList();
   }
 
+  /**
+   * Removes from each partition of {@code hierarchy} the indexes and constraints that it has in
+   * addition to those of the parent.
+   */
+  public static List<RelationDescription> omitLocalObjects(List<RelationDescription> hierarchy) {
+    return hierarchy.stream()
+        .map(relation -> relation.retainInherited(hierarchy.getFirst()))
+        .toList();
+  }
+
+  private RelationDescription retainInherited(RelationDescription parent) {
+    List<String> unmatched =
+        new ArrayList<>(parent.objects.stream().map(CatalogObject::definition).toList());
+    List<CatalogObject> retained = new ArrayList<>();
+    for (CatalogObject object : objects) {
+      boolean canBeLocal =
+          object.kind() == CatalogObject.Kind.INDEX
+              || object.kind() == CatalogObject.Kind.CONSTRAINT;
+      if (!canBeLocal || unmatched.remove(object.definition())) {
+        retained.add(object);
+      }
+    }
+    return new RelationDescription(name, retained);
+  }
+
   private static CatalogObject mapObject(ResultSet row) throws SQLException {
     List<String> keysAndValues = VerbatimSql.getStrings(row, "properties");
     Map<String, String> properties = new TreeMap<>();

@@ -6,10 +6,9 @@ import dev.lockstep.core.model.TableDefinition;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
-import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.ChangePlanner;
-import dev.lockstep.postgres.change.plan.SwapObstacles;
 import dev.lockstep.postgres.change.plan.TableDependencies;
+import dev.lockstep.postgres.definition.RelationDescription;
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.postgres.table.TableDdl;
 import dev.lockstep.postgres.table.TableInspector;
@@ -32,7 +31,7 @@ public record TableSurvey(
     int shardId,
     TableDefinition definition,
     TableSchema schema,
-    List<TableInspector.Relation> relations,
+    List<RelationDescription> relations,
     List<CatalogCommand.NewPartition> partitions,
     List<String> dependencies,
     String platform,
@@ -47,7 +46,7 @@ public record TableSurvey(
   private static final String QUERY_BOUNDS =
       """
       SELECT relname, pg_get_expr(relpartbound, oid) FROM pg_inherits JOIN pg_class ON oid = inhrelid
-      WHERE inhparent = ?::regclass
+      WHERE inhparent = ?::regclass AND pg_get_expr(relpartbound, oid) <> 'DEFAULT'
       """;
   private static final String QUERY_PLATFORM =
       """
@@ -77,14 +76,15 @@ public record TableSurvey(
           format('application_user %I must not be a superuser or a member of %s', application, agent)),
         (NOT EXISTS (SELECT FROM pg_default_acl WHERE defaclrole = agent::regrole AND defaclnamespace = 0),
           format('the default privileges of %s would apply to every copy of the table', agent)),
-        (NOT EXISTS (SELECT FROM pg_publication p WHERE puballtables OR EXISTS (
-           SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid AND pnnspid = c.relnamespace)),
-          'a swap cannot preserve: a publication of all tables or of the schema'),
+        (NOT EXISTS (SELECT FROM pg_publication WHERE puballtables),
+          'a publication FOR ALL TABLES would send the agent''s own tables to its subscribers; publish tables or schemas instead'),
+        (c.relpersistence = 'p', format('table %s is unlogged', relid)),
+        (c.oid = parent.oid OR c.relkind = 'r', format('partition %s is subpartitioned or foreign', relid)),
+        (pg_get_expr(c.relpartbound, 0) IS DISTINCT FROM 'DEFAULT', format('partition "%s" is a DEFAULT partition', c.relname)),
         (NOT EXISTS (SELECT FROM pg_class other JOIN pg_namespace n ON n.oid = other.relnamespace
           WHERE other.relname = c.relname AND other.oid <> c.oid AND nspname IN ('public', application)),
-        format('the default search path has another relation named %I, which gateways would take for %s', c.relname, relid)),
-      (NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = c.oid),
-          'a swap cannot preserve: a subscription')) requirement(holds, problem)
+        format('the default search path has another relation named %I, which gateways would take for %s', c.relname, relid))
+        ) requirement(holds, problem)
       WHERE parent.oid = ?::regclass AND c.oid = tree.relid AND NOT holds ORDER BY 1
       """;
   private static final String QUERY_WARNINGS =
@@ -108,13 +108,6 @@ public record TableSurvey(
       Jdbc.execute(connection, "SET default_transaction_read_only = on; SET lock_timeout = '10s'");
       attachment.isInstalled(connection);
       String name = table.getTable();
-      String keyColumn =
-          Jdbc.queryOptional(connection, QUERY_KEY_COLUMN, row -> row.getString(1), name)
-              .orElseThrow(
-                  () ->
-                      SqlFailures.createRefusal(
-                          name + " is not partitioned by range on one column"));
-      KeyType keyType = TableValidator.readKeyType(connection, table);
       List<String> problems =
           new ArrayList<>(
               Jdbc.queryList(
@@ -123,10 +116,20 @@ public record TableSurvey(
                   row -> row.getString(1),
                   server.applicationUser(),
                   name));
-      TableLayout layout =
-          TableLayout.ofManagedTable(0, table.tableName(), 0).withLiveNamespace(table.namespace());
-      SwapObstacles.findObstacles(connection, layout)
-          .forEach(obstacle -> problems.add("a swap cannot preserve: " + obstacle));
+      String keyColumn;
+      KeyType keyType;
+      try {
+        keyColumn =
+            Jdbc.queryOptional(connection, QUERY_KEY_COLUMN, row -> row.getString(1), name)
+                .orElseThrow(
+                    () ->
+                        SqlFailures.createRefusal(
+                            name + " is not partitioned by range on one column"));
+        keyType = TableValidator.readKeyType(connection, table);
+      } catch (SQLException failure) {
+        problems.addFirst(SqlFailures.describeFailure(failure));
+        throw new SQLException(String.join("; ", problems), failure.getSQLState(), failure);
+      }
       List<CatalogCommand.NewPartition> partitions = new ArrayList<>();
       for (var bound :
           Jdbc.queryList(
@@ -134,20 +137,16 @@ public record TableSurvey(
               QUERY_BOUNDS,
               row -> Map.entry(row.getString(1), row.getString(2)),
               name)) {
-        if (bound.getValue().equals("DEFAULT")) {
-          problems.add("partition \"" + bound.getKey() + "\" is a DEFAULT partition");
-        } else {
-          partitions.add(
-              new PartitionBounds(connection, keyType)
-                  .parsePartition(bound.getKey(), bound.getValue(), attachment.shardId()));
-        }
+        partitions.add(
+            new PartitionBounds(connection, keyType)
+                .parsePartition(bound.getKey(), bound.getValue(), attachment.shardId()));
       }
       return new TableSurvey(
           attachment.shardId(),
           new TableDefinition(
               table.tableName(), "", Map.of(), keyColumn, keyType, table.namespace()),
           ChangePlanner.readSchema(connection, name),
-          TableInspector.readRelations(connection, table),
+          RelationDescription.omitLocalObjects(TableInspector.readDescriptions(connection, table)),
           partitions,
           TableDependencies.readDefinitions(connection, name),
           Jdbc.queryOne(connection, QUERY_PLATFORM, row -> row.getString(1)),

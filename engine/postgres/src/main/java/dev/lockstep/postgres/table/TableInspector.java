@@ -10,13 +10,6 @@ import java.util.List;
 
 /** Reads what a shard's PostgreSQL holds of a partitioned table, ignoring the agent's records. */
 public final class TableInspector {
-  /**
-   * The parent or a partition.
-   *
-   * @param definition the result of {@link RelationDescription#listStructure}
-   */
-  public record Relation(String name, List<String> definition) {}
-
   /** A row count and a checksum that depends neither on row order nor on placement. */
   public record Contents(long rowCount, long checksum) {
     public Contents add(Contents other) {
@@ -37,15 +30,10 @@ public final class TableInspector {
 
   private TableInspector() {}
 
-  /** Returns the parent and then its partitions, or nothing if the table does not exist. */
-  public static List<Relation> readRelations(Connection connection, TableDdl table)
-      throws SQLException {
-    return readDescriptions(connection, table).stream()
-        .map(relation -> new Relation(relation.name(), relation.listStructure()))
-        .toList();
-  }
-
-  /** Like {@link #readRelations}, with all properties. Sets the session's time zone to UTC. */
+  /**
+   * Returns the parent and then its partitions, or nothing if the table does not exist. Sets the
+   * session's time zone to UTC.
+   */
   public static List<RelationDescription> readDescriptions(Connection connection, TableDdl table)
       throws SQLException {
     Jdbc.execute(connection, "SET TimeZone = 'UTC'; SET jit = off");
@@ -54,7 +42,7 @@ public final class TableInspector {
 
   /** Scans {@code relation}, the quoted and qualified name of a table or a partition. */
   public static Contents readContents(Connection connection, String relation) throws SQLException {
-    Jdbc.execute(connection, "SET TimeZone = 'UTC'");
+    Jdbc.execute(connection, "SET TimeZone = 'UTC'; SET row_security = off");
     return Jdbc.queryOne(
         connection,
         "SELECT count(*), coalesce(bit_xor(hashtextextended((t.*)::text, 0)), 0) FROM %s t"

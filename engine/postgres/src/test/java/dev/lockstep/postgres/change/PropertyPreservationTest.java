@@ -250,14 +250,14 @@ class PropertyPreservationTest {
           CREATE TABLE "p USING 3" PARTITION OF t FOR VALUES FROM (3) TO (4)
           """);
       var relations =
-          TableInspector.readRelations(
+          TableInspector.readDescriptions(
               table.openSession(POSTGRES.getAgentLogin()),
               new TableDdl(table.getLiveNamespace(), "t"));
       assertThat(relations)
           .hasSize(5)
           .allSatisfy(
               relation ->
-                  assertThat(relation.definition())
+                  assertThat(relation.listStructure())
                       .containsExactly(
                           "column day integer NOT NULL",
                           "column id integer NOT NULL",

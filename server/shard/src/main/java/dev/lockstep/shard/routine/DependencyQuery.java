@@ -30,6 +30,8 @@ final class DependencyQuery {
     OPAQUE_CODE,
     /** A routine in SQL or PL/pgSQL whose body is a string. */
     STRING_BODY,
+    /** A trigger, which could observe that writes share a statement or a transaction. */
+    USER_TRIGGER,
     /** An unsharded relation, a routine or an operator that the statement itself can name. */
     NAMED_OBJECT
   }
@@ -124,9 +126,10 @@ final class DependencyQuery {
             UNION ALL SELECT tableoid, oid FROM pg_constraint WHERE conrelid = r.objid AND contype = 'c'
             UNION ALL SELECT r.classid, indexrelid FROM pg_index
               WHERE indrelid = r.objid AND coalesce(indexprs, indpred) IS NOT NULL
-            -- Adoption has checked that the partitions of a sharded table equal their parent.
+            -- Only its own triggers and CHECK constraints let a partition run other code than its parent.
             UNION ALL SELECT r.classid, inhrelid FROM pg_inherits WHERE inhparent = r.objid
               AND (r.objid NOT IN (TABLE sharded_table)
+                OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = inhrelid AND contype = 'c' AND coninhcount = 0 OFFSET 0)
                 OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = inhrelid AND tgname !~ '^lockstep_' OFFSET 0))
           ) write_part WHERE r.classid = 'pg_class'::regclass AND $9::boolean
         ) successor
@@ -147,6 +150,9 @@ final class DependencyQuery {
             WHEN 'pg_attrdef'::regclass THEN (SELECT adbin::text FROM pg_attrdef WHERE oid = objid)
             WHEN 'pg_constraint'::regclass THEN (SELECT conbin::text FROM pg_constraint WHERE oid = objid)
           END ~ (SELECT ':funcid (' || string_agg(oid::text, '|') || ') ' FROM query_function)
+        UNION ALL
+        SELECT 'USER_TRIGGER', classid, objid, '' FROM reachable
+        WHERE classid = 'pg_trigger'::regclass AND (SELECT tgname !~ '^lockstep_' FROM pg_trigger WHERE oid = objid)
         UNION ALL
         SELECT 'NAMED_OBJECT', classid, objid, '' FROM named WHERE CASE classid
           WHEN 'pg_class'::regclass THEN (SELECT relname NOT IN (SELECT (parse_ident(unnest($8::text[])))[2])

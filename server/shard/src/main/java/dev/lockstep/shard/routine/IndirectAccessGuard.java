@@ -237,6 +237,7 @@ public final class IndirectAccessGuard {
                   "It would see only one shard. Query the table in a separate statement.");
           case OPAQUE_CODE -> throw createOpaqueCodeRefusal(dependency.description());
           case STRING_BODY -> names = addBody(names, dependency.description(), dependency.body());
+          case USER_TRIGGER -> selfContained = false;
           case NAMED_OBJECT -> selfContained &= !checkedNames.equals(statementNames);
         }
       }

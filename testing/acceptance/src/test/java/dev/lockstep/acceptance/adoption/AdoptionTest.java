@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.common.NodeRole;
+import dev.lockstep.common.Parallel;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.external.Fleet;
@@ -25,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -52,6 +54,25 @@ class AdoptionTest {
       UPDATE public.events SET amount = amount + 1 WHERE bucket = :bucket AND id = :target;
       END;
       SELECT 1 / count(*) FROM public.events WHERE bucket = :bucket AND id = :id;
+      """;
+
+  private static final String DEPENDENT_OBJECTS =
+      """
+      CREATE PUBLICATION changes FOR TABLE public.events;
+      ALTER PUBLICATION changes OWNER TO events_owner;
+      SET ROLE events_owner; SET search_path = public;
+      CREATE TYPE state AS ENUM ('open', 'closed');
+      CREATE DOMAIN code AS int CHECK (VALUE > 0);
+      INSERT INTO neighbour VALUES (1);
+      ALTER TABLE events ADD state state DEFAULT 'open', ADD code code DEFAULT 1 REFERENCES neighbour;
+      CREATE TABLE audit (transaction_id xid8 DEFAULT pg_current_xact_id());
+      CREATE FUNCTION write_audit() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+        AS 'BEGIN INSERT INTO public.audit DEFAULT VALUES; RETURN NULL; END';
+      CREATE TRIGGER audit AFTER INSERT ON events EXECUTE FUNCTION write_audit();
+      CREATE VIEW open_events AS SELECT id, note FROM events WHERE state = 'open';
+      ALTER TABLE events ENABLE ROW LEVEL SECURITY;
+      CREATE POLICY recent ON events USING (id > -1000);
+      CREATE STATISTICS correlation ON id, note FROM events;
       """;
 
   @TempDir Path directory;
@@ -124,6 +145,62 @@ class AdoptionTest {
   }
 
   @Test
+  void changesATableWithDependentObjects() throws Exception {
+    startFleet("public");
+    String localObjects =
+        "CREATE INDEX local_index ON events_5 (amount); ALTER TABLE events_5 ADD CHECK (bucket ="
+            + " 5);";
+    servers.getLast().executeAsAdmin(localObjects);
+    for (PlainServer server : servers) {
+      server.executeAsAdmin(DEPENDENT_OBJECTS);
+    }
+    servers
+        .getLast()
+        .executeAsAdmin("CREATE MATERIALIZED VIEW totals AS SELECT count(*) FROM events");
+    runCli(0, "adopt", shardFile, "events");
+    runCli(0, "alter", "-c", IN_PLACE.formatted("events"));
+    assertThat(runCli(2, "alter", "-c", REWRITE.formatted("events")).stderr())
+        .contains("materialized view public.totals", "create them again");
+    servers.getLast().executeAsAdmin("DROP MATERIALIZED VIEW totals");
+    runCli(1, "alter", "-c", "ALTER TABLE events ADD CHECK (bucket < 5)");
+    runChangeWithTakeover("committed", REWRITE.formatted("events"), 0);
+    runCli(0, "verify");
+
+    Parallel.forEach(IntStream.range(0, 16).boxed().toList(), _ -> insertThroughGateway(50));
+    try (Connection gateway = cluster.connectToGateway();
+        Connection admin = servers.getLast().connectAsAdmin()) {
+      assertThat(queryLong(gateway, "SELECT count(*) FROM events WHERE state = 'open'"))
+          .isEqualTo(6 * 999);
+      assertThat(queryLong(admin, "SELECT count(DISTINCT transaction_id) FROM public.audit"))
+          .isEqualTo(16 * 50);
+      assertThatThrownBy(
+              () -> Jdbc.execute(gateway, "INSERT INTO events (bucket, code) VALUES (5, 2)"))
+          .hasFieldOrPropertyWithValue("SQLState", "23503");
+    }
+    runCli(0, "release", "events");
+    assertSchemaEqualsNative(
+        2, localObjects + DEPENDENT_OBJECTS + (IN_PLACE + REWRITE).formatted("events"));
+  }
+
+  private void insertThroughGateway(int rowCount) throws IOException {
+    try (Connection gateway = cluster.connectToGateway()) {
+      for (int index = 0; index < rowCount; index++) {
+        Jdbc.update(gateway, "INSERT INTO events (bucket, state) VALUES (?, 'closed')", 5);
+      }
+    } catch (SQLException failure) {
+      throw new IOException(failure);
+    }
+  }
+
+  private void assertSchemaEqualsNative(int shardId, String ddl) throws Exception {
+    try (PlainServer reference = new PlainServer(shardId, "public")) {
+      reference.executeAsAdmin(ddl);
+      assertThat(servers.get(shardId).dumpSchema().lines())
+          .containsExactlyElementsOf(reference.dumpSchema().lines().toList());
+    }
+  }
+
+  @Test
   void refusesAnInconsistentFleetWithoutTouchingIt() throws Exception {
     startFleet("public");
     assertThat(runCli(0, "adopt", "--dry-run", shardFile, "events").stdout())
@@ -131,7 +208,8 @@ class AdoptionTest {
     servers
         .get(0)
         .executeAsAdmin(
-            "CREATE VIEW recent AS TABLE events; REVOKE pg_signal_backend FROM lockstep_agent");
+            "CREATE PUBLICATION everything FOR ALL TABLES; REVOKE pg_signal_backend FROM"
+                + " lockstep_agent");
     servers
         .get(1)
         .executeAsAdmin(
@@ -141,13 +219,20 @@ class AdoptionTest {
     servers.get(2).executeAsAdmin("CREATE SCHEMA lockstep_app CREATE TABLE events ()");
     assertThat(runCli(2, "adopt", shardFile, "events").stdout())
         .contains(
-            "shard 0: a swap cannot preserve: rule _RETURN on view public.recent",
+            "shard 0: a publication FOR ALL TABLES",
             "shard 0: requires: GRANT pg_signal_backend TO lockstep_agent",
             "\"events_5\" on shard 2 overlaps partition \"stray\" on shard 1",
             "drift: 2 partitions (such as \"events_4\") on shard 2 differ from 5 partitions",
             "shard 2: the default search path has another relation named events",
             "missing column note text",
             "unexpected column note character varying(20)");
+    servers
+        .get(0)
+        .executeAsAdmin(
+            "ALTER TABLE events DROP CONSTRAINT events_key; CREATE TABLE other PARTITION OF events"
+                + " DEFAULT");
+    assertThat(runCli(2, "adopt", shardFile, "events").stdout())
+        .contains("requires a primary key", "is a DEFAULT partition", "GRANT pg_signal_backend");
     for (PlainServer server : servers) {
       assertThat(server.dumpSchema()).doesNotContain("SCHEMA lockstep;");
     }

@@ -20,6 +20,7 @@ import java.util.Optional;
 /** A table on a server that someone else operates, and that has direct clients. */
 public final class AdoptedHosting implements TableHosting {
   private final TableLayout layout;
+  private final List<String> statements;
   private final ShadowHierarchy hierarchy;
   private final ShadowReconciler reconciler;
   private final StaleSnapshots snapshots;
@@ -30,6 +31,7 @@ public final class AdoptedHosting implements TableHosting {
       TableLayout layout,
       ChangeConnections connections) {
     this.layout = layout;
+    this.statements = plan.statements();
     this.hierarchy = new ShadowHierarchy(layout, new Checkpoints(layout));
     this.reconciler = new ShadowReconciler(layout, plan, environment, connections, hierarchy);
     this.snapshots = new StaleSnapshots(layout, connections);
@@ -61,7 +63,8 @@ public final class AdoptedHosting implements TableHosting {
 
   @Override
   public void checkDependents(Connection connection) throws SQLException {
-    SwapObstacles.checkBeforeVote(connection, layout);
+    Jdbc.execute(connection, WriterLocks.SET_LONG_LOCK_TIMEOUT);
+    SwapObstacles.checkBeforeVote(connection, layout, statements);
   }
 
   @Override

@@ -44,7 +44,7 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
 
   /** Plans for the current partitions, or throws {@link CopyRequiredException}. */
   InPlacePlan planPartitions(Connection connection) throws SQLException {
-    SwapObstacles.checkTable(connection, layout);
+    SwapObstacles.checkStatements(connection, layout, plan.statements());
     return planDespiteDependents(connection);
   }
 
@@ -55,7 +55,7 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
 
   /** Returns whether the live definitions are those for which {@code inPlacePlan} was derived. */
   boolean isCurrent(Connection connection, InPlacePlan inPlacePlan) throws SQLException {
-    return SwapObstacles.findObstacles(connection, layout).isEmpty()
+    return SwapObstacles.permitsStatements(connection, layout, plan.statements())
         && hasSameDefinitions(connection, inPlacePlan);
   }
 

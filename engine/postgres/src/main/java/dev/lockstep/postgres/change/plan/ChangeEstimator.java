@@ -74,6 +74,9 @@ public final class ChangeEstimator {
       if (plan.strategy() == Strategy.COPY) {
         Privileges.checkGrantors(connection, layout);
       }
+      if (layout.sharesNamespace()) {
+        checkDependents(connection, layout, plan);
+      }
       List<PartitionSize> sizes = readPartitionSizes(connection, layout);
       long rowCount = sizes.stream().mapToLong(PartitionSize::rowCount).sum();
       long tableBytes = sizes.stream().mapToLong(PartitionSize::totalBytes).sum();
@@ -107,6 +110,17 @@ public final class ChangeEstimator {
           environment.getFreeDiskBytes(),
           Jdbc.queryList(
               connection, QUERY_BLOCKERS, row -> row.getString(1), layout.getLiveTable()));
+    }
+  }
+
+  /** Each adopted server can have other dependent objects than the planning shard. */
+  private static void checkDependents(Connection connection, TableLayout layout, ChangePlan plan)
+      throws SQLException {
+    Jdbc.execute(connection, "SET jit = off");
+    if (plan.strategy() == Strategy.COPY) {
+      SwapObstacles.checkBeforeVote(connection, layout.withScratchNamespace(), plan.statements());
+    } else {
+      SwapObstacles.checkStatements(connection, layout, plan.statements());
     }
   }
 

@@ -7,8 +7,8 @@ import java.sql.SQLException;
 import java.util.List;
 
 /**
- * A view, trigger, statistics object, policy or row security setting that a direct client created
- * on an adopted table during a copy, and that the swap can define again on the new table.
+ * A view, trigger, statistics object, policy, row security setting or publication membership of an
+ * adopted table, which the swap can define again on the new table.
  *
  * @param description the result of pg_describe_object
  * @param script defines the object after the tables are exchanged; empty for an inherited trigger
@@ -24,7 +24,7 @@ public record DependentObject(String description, String script) {
           SELECT FROM pg_description WHERE objoid = objid AND classoid = classid) AS has_comment
         FROM pg_depend
         WHERE refclassid = 'pg_class'::regclass AND refobjid = ANY (ARRAY(TABLE member))
-          AND classid = ANY ('{pg_rewrite,pg_trigger,pg_statistic_ext,pg_policy}'::regclass[])
+          AND classid = ANY ('{pg_rewrite,pg_trigger,pg_statistic_ext,pg_policy,pg_publication_rel}'::regclass[])
         GROUP BY 1, 2 HAVING bool_and(refobjsubid = 0 OR NOT EXISTS (
           SELECT FROM pg_attribute JOIN mapping ON source_name = attname
           WHERE attrelid = refobjid AND attnum = refobjsubid AND NOT keeps_type)))
@@ -42,6 +42,13 @@ public record DependentObject(String description, String script) {
         FROM pg_statistic_ext
         WHERE (tableoid, oid) = (classid, objid) AND coalesce(stxstattarget, -1) = -1 AND NOT has_comment
           AND pg_has_role(stxowner, 'USAGE') AND has_schema_privilege(stxowner, stxnamespace, 'CREATE')
+        UNION ALL SELECT format('ALTER PUBLICATION %1$I DROP TABLE ONLY %2$I.%3$I; ALTER PUBLICATION %1$I ADD TABLE ONLY %4$s %5$s %6$s',
+          pubname, ?::text, relname, prrelid::regclass,
+          (SELECT '(' || string_agg(quote_ident(attname), ', ') || ')' FROM pg_attribute
+           WHERE attrelid = prrelid AND attnum = ANY (prattrs)),
+          'WHERE (' || pg_get_expr(prqual, prrelid) || ')')
+        FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid JOIN pg_class c ON c.oid = prrelid
+        WHERE (r.tableoid, r.oid) = (classid, objid) AND pg_has_role(pubowner, 'USAGE')
         UNION ALL SELECT concat(
           format('DROP POLICY IF EXISTS %1$s; CREATE POLICY %1$s AS %2$s FOR %3$s TO ', target,
             CASE WHEN polpermissive THEN 'PERMISSIVE' ELSE 'RESTRICTIVE' END,
@@ -73,7 +80,8 @@ public record DependentObject(String description, String script) {
             layout.getLiveTable(),
             layout.getShadowTable(),
             layout.getLiveTable(),
-            TableLayout.TEMPORARY_NAME_PATTERN)
+            TableLayout.TEMPORARY_NAME_PATTERN,
+            layout.retiredNamespace())
         : List.of();
   }
 }

@@ -9,12 +9,13 @@ import java.sql.SQLException;
 import java.util.List;
 
 /**
- * A foreign key from or to an adopted table that a direct client created after the vote, with the
- * statements that move it to the new table. No row is read while clients wait. Before version 18 a
- * partitioned table cannot have a NOT VALID foreign key, so its partitions receive theirs first. If
- * the change drops a referencing column, the key is only dropped.
+ * A foreign key from or to an adopted table, with the statements that move it to the new table. No
+ * row is read while clients wait. Before version 18 a partitioned table cannot have a NOT VALID
+ * foreign key, so its partitions receive theirs first. If the change drops a referencing column,
+ * the key is only dropped.
  *
- * @param descriptions the results of pg_describe_object for its constraints and triggers
+ * @param description the result of pg_describe_object
+ * @param outgoing whether the referenced table is another table
  * @param lockScript displaces autovacuum from both tables, which a short lock timeout cannot;
  *     blocks no client
  * @param dropStatement runs before the tables are exchanged
@@ -25,7 +26,8 @@ import java.util.List;
  * @param attachStatements define the key on partitioned tables, from the validated constraints
  */
 public record ForeignKey(
-    List<String> descriptions,
+    String description,
+    boolean outgoing,
     String lockScript,
     String dropStatement,
     List<String> reserveStatements,
@@ -53,9 +55,7 @@ public record ForeignKey(
         FROM tree JOIN pg_constraint c USING (oid) JOIN pg_class t ON t.oid = conrelid
         WHERE NOT EXISTS (SELECT FROM dropped WHERE attrelid = conrelid AND attnum = ANY (conkey)))
       SELECT
-        ARRAY(SELECT pg_describe_object(root.tableoid, oid, 0) FROM tree WHERE root_oid = root.oid
-          UNION ALL SELECT pg_describe_object(t.tableoid, t.oid, 0)
-          FROM tree JOIN pg_trigger t ON tgconstraint = tree.oid WHERE root_oid = root.oid) AS descriptions,
+        pg_describe_object(root.tableoid, root.oid, 0) AS description, confrelid NOT IN (TABLE member) AS outgoing,
         (SELECT concat(string_agg(format('; LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', relid::regclass), ''))
          FROM unnest(ARRAY[conrelid, confrelid]) relid
          WHERE has_table_privilege(relid, 'UPDATE, DELETE, TRUNCATE')) AS locks,
@@ -86,7 +86,8 @@ public record ForeignKey(
             QUERY,
             row ->
                 new ForeignKey(
-                    VerbatimSql.getStrings(row, "descriptions"),
+                    row.getString("description"),
+                    row.getBoolean("outgoing"),
                     WriterLocks.SET_LONG_LOCK_TIMEOUT + row.getString("locks"),
                     row.getString("removal"),
                     VerbatimSql.getStrings(row, "reservations"),

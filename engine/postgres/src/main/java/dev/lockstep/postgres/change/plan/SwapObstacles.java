@@ -1,10 +1,11 @@
 package dev.lockstep.postgres.change.plan;
 
 import dev.lockstep.core.Sql;
+import dev.lockstep.core.SqlState;
+import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
-import dev.lockstep.postgres.change.WriterLocks;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -29,8 +30,11 @@ public final class SwapObstacles {
         WHEN 'pg_attrdef'::regclass THEN d.deptype = 'n'
           AND (SELECT adrelid <> m.oid FROM pg_attrdef WHERE oid = d.objid)
         WHEN 'pg_constraint'::regclass
-          THEN (SELECT contype = 'f' OR conrelid <> m.oid FROM pg_constraint WHERE oid = d.objid)
-        WHEN 'pg_trigger'::regclass THEN (SELECT tgname !~ ? FROM pg_trigger WHERE oid = d.objid)
+          THEN (SELECT conparentid = 0 AND (contype = 'f' OR conrelid <> m.oid) FROM pg_constraint WHERE oid = d.objid)
+        WHEN 'pg_trigger'::regclass THEN (
+          SELECT tgname !~ ? AND NOT tgisinternal AND (obj_description(oid, 'pg_trigger') IS NOT NULL
+            OR NOT EXISTS (SELECT FROM pg_trigger WHERE oid = t.tgparentid AND tgenabled = t.tgenabled))
+          FROM pg_trigger t WHERE oid = d.objid)
         ELSE true END
       UNION
       SELECT pg_describe_object(d.classid, d.objid, d.objsubid)
@@ -43,9 +47,15 @@ public final class SwapObstacles {
                          WHEN relpersistence <> 'p' THEN 'unlogged table %I'
                          ELSE 'subpartitioned table %I' END, relname)
       FROM member WHERE relrowsecurity OR relpersistence <> 'p' OR relispartition AND relkind <> 'r'
+      UNION SELECT format('publication %I FOR ALL TABLES', pubname) FROM pg_publication WHERE puballtables
+      UNION SELECT 'a subscription' FROM pg_subscription_rel JOIN member ON oid = srrelid
       EXCEPT SELECT unnest(?::text[])
-      ORDER BY 1 LIMIT 10
+      ORDER BY 1
       """;
+
+  private static final String QUERY_FILTERED_ROLE =
+      "SELECT quote_ident(current_user) FROM pg_partition_tree(?::regclass) WHERE"
+          + " row_security_active(relid) LIMIT 1";
 
   private static final String QUERY_NAME_CONFLICTS =
       """
@@ -56,6 +66,12 @@ public final class SwapObstacles {
           (SELECT refobjid FROM pg_depend WHERE live.relkind = 'S' AND classid = live.tableoid
              AND objid = live.oid AND refclassid = live.tableoid), live.oid) NOT IN (TABLE member)
       """;
+
+  private static final String WORKAROUND =
+      ". Use statements that run in place, or drop these objects and create them again after the"
+          + " change. A view, statistics object or table publication is preserved if the agent's"
+          + " role is a member of its owner, and a foreign key to another table if that role has"
+          + " REFERENCES on it";
 
   private SwapObstacles() {}
 
@@ -79,12 +95,6 @@ public final class SwapObstacles {
     }
   }
 
-  /** Describes up to ten obstacles, such as views, foreign keys, triggers and publications. */
-  public static List<String> findObstacles(Connection connection, TableLayout layout)
-      throws SQLException {
-    return findObstacles(connection, layout, List.of());
-  }
-
   private static List<String> findObstacles(
       Connection connection, TableLayout layout, List<String> carried) throws SQLException {
     return Jdbc.queryList(
@@ -96,21 +106,61 @@ public final class SwapObstacles {
         carried.toArray(String[]::new));
   }
 
-  /** Throws an exception with state 0A000 if the live table has an obstacle. */
+  /** Throws 0A000 if the live table has any dependent object. */
   public static void checkTable(Connection connection, TableLayout layout) throws SQLException {
-    refuseObstacles(layout, findObstacles(connection, layout));
+    refuseObstacles(layout, findObstacles(connection, layout, List.of()));
   }
 
-  /** Like {@link #checkTable}, but accepts each {@link DependentObject}, which the swap carries. */
-  public static void checkBeforeVote(Connection connection, TableLayout layout)
-      throws SQLException {
-    Jdbc.execute(connection, WriterLocks.SET_LONG_LOCK_TIMEOUT);
-    checkCopy(connection, layout, List.of());
+  /** Throws 0A000 if dependent objects prevent {@code statements} under either strategy. */
+  public static void checkStatements(
+      Connection connection, TableLayout layout, List<String> statements) throws SQLException {
+    if (layout.sharesNamespace()) {
+      DependentConflicts.checkStatements(
+          connection, layout, DdlStatement.parseStatements(statements, layout), Strategy.IN_PLACE);
+    } else {
+      checkTable(connection, layout);
+    }
+  }
+
+  /** Returns whether {@link #checkStatements} passes. */
+  public static boolean permitsStatements(
+      Connection connection, TableLayout layout, List<String> statements) throws SQLException {
+    try {
+      checkStatements(connection, layout, statements);
+      return true;
+    } catch (SQLException failure) {
+      if (SqlFailures.getState(failure).equals(SqlState.FEATURE_NOT_SUPPORTED)) {
+        return false;
+      }
+      throw failure;
+    }
   }
 
   /**
-   * Like {@link #checkBeforeVote}, but also accepts each {@link ForeignKey}. Whether the new rows
-   * satisfy such a key is known only after the swap.
+   * Throws 0A000 unless a copy for {@code statements} can read every row, and its swap can carry
+   * every dependent object: a {@link DependentObject}, or a {@link ForeignKey} to another table.
+   */
+  public static void checkBeforeVote(
+      Connection connection, TableLayout layout, List<String> statements) throws SQLException {
+    DependentConflicts.checkStatements(
+        connection, layout, DdlStatement.parseStatements(statements, layout), Strategy.COPY);
+    checkCopy(
+        connection,
+        layout,
+        ForeignKey.readKeys(connection, layout).stream().filter(ForeignKey::outgoing).toList());
+    Optional<String> role =
+        Jdbc.queryOptional(
+            connection, QUERY_FILTERED_ROLE, row -> row.getString(1), layout.getLiveTable());
+    if (role.isPresent()) {
+      throw SqlFailures.createRefusal(
+          "FORCE ROW LEVEL SECURITY would hide rows from a copy of table \"%s\"; it requires: ALTER ROLE %s BYPASSRLS"
+              .formatted(layout.tableName(), role.get()));
+    }
+  }
+
+  /**
+   * Accepts each {@link DependentObject} and each {@link ForeignKey}, which direct DDL can add
+   * after the vote. Whether the new rows satisfy such a key is known only after the swap.
    */
   public static void checkRunningCopy(Connection connection, TableLayout layout)
       throws SQLException {
@@ -122,7 +172,7 @@ public final class SwapObstacles {
     List<String> carried = new ArrayList<>();
     DependentObject.readObjects(connection, layout)
         .forEach(dependent -> carried.add(dependent.description()));
-    keys.forEach(key -> carried.addAll(key.descriptions()));
+    keys.forEach(key -> carried.add(key.description()));
     refuseObstacles(layout, findObstacles(connection, layout, carried));
   }
 
@@ -130,8 +180,11 @@ public final class SwapObstacles {
       throws SQLException {
     if (!obstacles.isEmpty()) {
       throw SqlFailures.createRefusal(
-          "a copy of table \"%s\" cannot preserve: %s"
-              .formatted(layout.tableName(), String.join(", ", obstacles)));
+          "a copy of table \"%s\" cannot preserve: %s%s"
+              .formatted(
+                  layout.tableName(),
+                  String.join(", ", obstacles),
+                  layout.sharesNamespace() ? WORKAROUND : ""));
     }
   }
 }
