@@ -1,5 +1,11 @@
 package dev.lockstep.testkit.chaos;
 
+import dev.lockstep.core.model.Relocation;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Change;
+import dev.lockstep.client.MoveSummary;
+import java.util.stream.Collectors;
+import java.util.TreeMap;
 import dev.lockstep.client.CatalogCache;
 import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.ChangeRequest;
@@ -35,6 +41,10 @@ final class ChangeOperator {
   private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(10);
   private static final long POLL_INTERVAL_MILLIS = 50;
   private static final int MAX_CANCEL_DELAY_MILLIS = 2_000;
+
+  /** One in this many changes builds the busiest shard's partitions on other shards. */
+  private static final int RELOCATION_PERIOD = 3;
+
   private static final List<Scenario> SCENARIOS =
       List.of(
           Scenario.REWRITE,
@@ -43,16 +53,21 @@ final class ChangeOperator {
           Scenario.NO_REWRITE,
           Scenario.NO_REWRITE,
           Scenario.NO_REWRITE,
+          Scenario.MOVE,
+          Scenario.MOVE,
           Scenario.POSTPONED,
           Scenario.CANCELLED,
           Scenario.INVALID);
 
   private final ChangeClient client;
+  private final CatalogCache catalog;
+  private final int shardCount;
   private final HistoryRecorder recorder;
   private final Random random;
   private final LongSupplier rewriteRowsPerSecond;
   private final Consumer<String> log;
   private final List<Submission> accepted = new ArrayList<>();
+  private final Map<Long, List<MoveSummary>> committedMoves = new TreeMap<>();
   private long nextNumber;
   private long committedNumber;
   private boolean timedOut;
@@ -74,9 +89,9 @@ final class ChangeOperator {
       Random random,
       LongSupplier rewriteRowsPerSecond,
       Consumer<String> log) {
-    this.client =
-        new ChangeClient(
-            cluster.metadata(), cluster.rpcClient(), new CatalogCache(cluster.metadata()));
+    this.catalog = new CatalogCache(cluster.metadata());
+    this.client = new ChangeClient(cluster.metadata(), cluster.rpcClient(), catalog);
+    this.shardCount = cluster.config().shardCount();
     this.recorder = recorder;
     this.random = random;
     this.rewriteRowsPerSecond = rewriteRowsPerSecond;
@@ -87,9 +102,17 @@ final class ChangeOperator {
     return accepted.size();
   }
 
+  /** Returns, by partition name, the target of its last committed move. */
+  Map<String, Integer> getMovedOwners() {
+    return committedMoves.values().stream()
+        .flatMap(List::stream)
+        .collect(Collectors.toMap(MoveSummary::partition, MoveSummary::targetShardId, (_, last) -> last));
+  }
+
   /** Runs a random change, and then asks again for the outcome of a random earlier one. */
   void runRandomChange() throws InterruptedException {
-    runChange(SCENARIOS.get(random.nextInt(SCENARIOS.size())));
+    Scenario scenario = SCENARIOS.get(random.nextInt(SCENARIOS.size()));
+    runChange(scenario == Scenario.MOVE && shardCount == 1 ? Scenario.REWRITE : scenario);
     waitForOutcome(accepted.get((int) (random.nextDouble() * accepted.size())));
   }
 
@@ -182,15 +205,9 @@ final class ChangeOperator {
             RecoveryPolicy.RESUME,
             ChangeOptions.DEFAULT.shardTimeoutMillis(),
             controls);
-    var request =
-        new ChangeRequest(
-            change.getId(),
-            ChaosTable.formatChangeSql(change.number(), committedNumber, scenario),
-            Map.of(),
-            options);
     long startNanos = System.nanoTime();
     try {
-      recordReply(change, () -> ChangeStatus.of(client.submitChange(request, () -> {}), null));
+      recordReply(change, () -> ChangeStatus.of(scenario == Scenario.MOVE ? submitMove(change, options) : submitDdl(change, options), null));
       accepted.add(change);
       return true;
     } catch (SqlException refusal) {
@@ -211,6 +228,26 @@ final class ChangeOperator {
     }
   }
 
+  private Change submitDdl(Submission change, ChangeOptions options) throws InterruptedException {
+    return client.submitChange(
+        new ChangeRequest(
+            change.getId(),
+            ChaosTable.formatChangeSql(change.number(), committedNumber, change.scenario()),
+            Map.of(),
+            options,
+            shardCount > 1 && random.nextInt(RELOCATION_PERIOD) == 0 ? Relocation.ALWAYS : Relocation.AUTO),
+        () -> {});
+  }
+
+  /** Every other move takes the newest partition, which receives most inserts. */
+  private Change submitMove(Submission change, ChangeOptions options) throws InterruptedException {
+    List<Partition> partitions = catalog.refreshCatalog().tables().getFirst().partitions();
+    Partition partition =
+        random.nextBoolean() ? partitions.getLast() : partitions.get(random.nextInt(partitions.size()));
+    int targetShardId = (partition.shardId() + random.nextInt(1, shardCount)) % shardCount;
+    return client.submitMove(change.getId(), partition.name(), targetShardId, options, () -> {});
+  }
+
   private void sendControl(Submission change, ChangeCommand command) throws InterruptedException {
     try {
       repeatRequest(
@@ -222,7 +259,7 @@ final class ChangeOperator {
 
   private ChangeReply finishChange(Submission change) throws InterruptedException {
     ChangeReply outcome = waitForOutcome(change);
-    if (outcome.state() == State.COMMITTED) {
+    if (outcome.state() == State.COMMITTED && change.scenario() != Scenario.MOVE) {
       committedNumber = change.number();
     }
     log.accept(
@@ -273,9 +310,12 @@ final class ChangeOperator {
             Interval.ofElapsed(startNanos),
             State.valueOf(status.state().name()),
             Set.of("VOTING", "APPLYING").contains(status.phase()),
-            Objects.toString(status.strategy(), ""),
+            Objects.toString(status.strategy(), "") + (status.moves().isEmpty() ? "" : " with moves"),
             Objects.toString(status.reason(), ""));
     recorder.replies().add(reply);
+    if (reply.state() == State.COMMITTED) {
+      committedMoves.put(change.number(), status.moves());
+    }
     return reply;
   }
 }

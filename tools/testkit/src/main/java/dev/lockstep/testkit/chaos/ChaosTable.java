@@ -80,6 +80,7 @@ final class ChaosTable {
           case INVALID -> "DEFAULT " + number + ", ADD CHECK (id <> 0)";
           case NO_REWRITE, CANCELLED, COMPETING -> constant;
           case SHARD_LOST, VOTE_LOST -> number % 2 == 0 ? generated : constant;
+          case MOVE -> throw new IllegalArgumentException("scenario MOVE has no statements");
         };
     return List.of(
         "ALTER TABLE chaos DROP COLUMN marker, ADD COLUMN marker bigint " + definition,

@@ -1,5 +1,6 @@
 package dev.lockstep.testkit.chaos;
 
+import java.util.Map;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.postgres.Jdbc;
@@ -11,8 +12,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Reads the final state of a shard from its PostgreSQL servers. Thread-safe. */
-record ShardInspector(ClusterConnection cluster) {
+/**
+ * Reads the final state of a shard from its PostgreSQL servers. Thread-safe.
+ *
+ * @param movedOwners by partition name, the target of its last committed move
+ */
+record ShardInspector(ClusterConnection cluster, Map<String, Integer> movedOwners) {
   private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(1);
   private static final long POLL_INTERVAL_MILLIS = 500;
 
@@ -64,7 +69,10 @@ record ShardInspector(ClusterConnection cluster) {
   private ShardContents readContents(int shardId) throws SQLException {
     try (Connection primary = cluster.getPrimaryEndpoint(shardId).openConnection()) {
       // This read precedes that of the rows, which a prepared transaction can still modify.
-      List<String> leftovers = queryStrings(primary, QUERY_LEFTOVERS);
+      List<String> leftovers = new ArrayList<>(queryStrings(primary, QUERY_LEFTOVERS));
+      queryStrings(primary, "SELECT tablename FROM pg_tables").stream()
+          .filter(name -> movedOwners.getOrDefault(name, shardId) != shardId)
+          .forEach(name -> leftovers.add("partition " + name + " of shard " + movedOwners.get(name)));
       String table = Jdbc.queryOne(primary, QUERY_LIVE_TABLE, row -> row.getString(1));
       List<Row> rows = readRows(primary, table);
       return new ShardContents(

@@ -28,6 +28,8 @@ public record ChangeReply(
     /** Postpones the cutover until a COMPETING change has been submitted. */
     POSTPONED,
     COMPETING,
+    /** Moves one partition, and leaves the schema as it is. */
+    MOVE,
     /** Postpones the cutover, and removes a shard until the change has ended. */
     SHARD_LOST,
     /** As SHARD_LOST, but requests the cutover before the coordinator has noticed the loss. */

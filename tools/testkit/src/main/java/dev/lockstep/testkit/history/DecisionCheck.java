@@ -102,7 +102,7 @@ record DecisionCheck(History history, List<Violation> violations) {
           case INVALID -> reason.contains("check constraint");
           case CANCELLED -> reason.contains("cancelled");
           case COMPETING -> reason.startsWith(SqlState.OBJECT_IN_USE);
-          case REWRITE, NO_REWRITE, POSTPONED, SHARD_LOST, VOTE_LOST -> false;
+          case REWRITE, NO_REWRITE, POSTPONED, MOVE, SHARD_LOST, VOTE_LOST -> false;
         };
     if (!intended && !FAULT_REASON.matcher(reason).find()) {
       violations.add(new Violation("P9", "a change failed without a documented cause: " + outcome));

@@ -59,6 +59,12 @@ public record History(
     return Math.max(longestNanos, window.endNanos() - startNanos);
   }
 
+  List<ChangeReply> listSchemaCommits() {
+    return listCommits().stream()
+        .filter(reply -> reply.scenario() != ChangeReply.Scenario.MOVE)
+        .toList();
+  }
+
   List<ChangeReply> listCommits() {
     return listOutcomes().stream()
         .filter(reply -> reply.state() == ChangeReply.State.COMMITTED)

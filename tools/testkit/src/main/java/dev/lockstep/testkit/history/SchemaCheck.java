@@ -15,7 +15,7 @@ record SchemaCheck(History history, List<Violation> violations) {
   void checkSchemas() {
     Set<Long> committed = new HashSet<>(Set.of(0L));
     NavigableMap<Long, Long> minimumByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
-    for (ChangeReply commit : history.listCommits()) {
+    for (ChangeReply commit : history.listSchemaCommits()) {
       committed.add(commit.number());
       minimumByTime.put(commit.interval().endNanos(), commit.number());
     }

@@ -36,7 +36,7 @@ record ShardCheck(History history, List<Violation> violations) {
   }
 
   private void checkFinalSchema(ShardContents shard, List<Long> committed) {
-    long newest = committed.isEmpty() ? 0 : committed.getLast();
+    long newest = history.listSchemaCommits().stream().mapToLong(ChangeReply::number).max().orElse(0);
     if (shard.markers().stream().anyMatch(marker -> marker != newest)
         || !shard.indexes().equals(List.of(ShardContents.formatIndexName(newest)))) {
       addViolation(
@@ -70,12 +70,11 @@ record ShardCheck(History history, List<Violation> violations) {
     for (AppliedStep step : shard.steps()) {
       if (!step.name().equals("Fence")) {
         List<String> steps = stepsById.computeIfAbsent(step.changeId(), _ -> new ArrayList<>());
-        // A withdrawal cancels the vote that directly precedes it.
-        if (step.name().equals("Withdraw")
-            && !steps.isEmpty()
-            && steps.getLast().equals("Prepare")) {
+        // A withdrawal cancels the vote that precedes it, and a handoff requires one.
+        boolean voted = !steps.isEmpty() && steps.getLast().equals("Prepare");
+        if (voted && step.name().equals("Withdraw")) {
           steps.removeLast();
-        } else {
+        } else if (!voted || !step.name().equals("HandOff")) {
           steps.add(step.name());
         }
       }
