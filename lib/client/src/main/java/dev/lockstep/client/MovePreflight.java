@@ -55,6 +55,7 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
     } catch (IOException obstacle) {
       String reason = "no partition can move, because " + obstacle.getMessage();
       if (relocation == Relocation.ALWAYS) {
+        checkReachable(obstacle);
         throw SqlException.createUnsupported(reason, "Use --relocate auto or never.");
       }
       ChangePlan plan = local.plan();
@@ -88,10 +89,21 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
       checkSources(table, plan);
       return plan;
     } catch (IOException | RpcException obstacle) {
+      checkReachable(obstacle);
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "partition \"%s\" cannot move, because %s"
               .formatted(partition.name(), obstacle.getMessage()),
+          null);
+    }
+  }
+
+  /** Throws 57P03 if {@code obstacle} is a source that did not answer, which a retry can remove. */
+  private static void checkReachable(Exception obstacle) {
+    if (obstacle instanceof RpcException || obstacle.getCause() instanceof RpcException) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "the source could not validate the move: " + obstacle.getMessage(),
           null);
     }
   }
@@ -127,7 +139,10 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
             local.plan().strategy());
     List<Integer> sourceIds = planner.listSourceShardIds();
     if (sourceIds.isEmpty() && relocation == Relocation.ALWAYS) {
-      throw new IOException("no other shard answers");
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "no partition can move, because no other shard answers",
+          null);
     }
     for (int shardId : sourceIds) {
       if (table.getPartitionsOnShard(shardId).size() > MovePlanner.MAX_MOVES_PER_SOURCE) {

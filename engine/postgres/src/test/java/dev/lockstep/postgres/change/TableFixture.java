@@ -133,6 +133,10 @@ public final class TableFixture implements AutoCloseable {
         .sum();
   }
 
+  long getTableId() {
+    return tableId;
+  }
+
   public String getLiveNamespace() {
     return Namespaces.getLive(tableId, adoptedNamespace);
   }

@@ -121,22 +121,19 @@ public final class ControlService implements PrimaryLifecycle {
             new StandbyLagMonitor(),
             createDiskSampler(primaryContext));
     StateStore store = new StateStore(environment);
+    MovePeers peers = new MovePeers(context, primaryContext, metadata);
     try {
-      ShardPrimary primary =
-          new ShardPrimary(
-              environment,
-              store,
-              metadata,
-              new MovePeers(context, primaryContext, metadata),
-              dataServer);
+      ShardPrimary primary = new ShardPrimary(environment, store, metadata, peers, dataServer);
       primaries.put(shardId, primary);
       scheduler.addMonitor(shardId, environment.latencyMonitor());
       return () -> {
         primaries.remove(shardId, primary);
         scheduler.removeMonitor(shardId, environment.latencyMonitor());
+        peers.close();
         primary.close();
       };
     } catch (SQLException | IOException | RuntimeException failure) {
+      peers.close();
       store.close();
       throw failure;
     }

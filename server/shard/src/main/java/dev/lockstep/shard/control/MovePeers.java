@@ -5,7 +5,9 @@ import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.client.ShardClient;
 import dev.lockstep.common.NodeConfig;
+import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.core.SqlState;
+import dev.lockstep.core.model.Topology;
 import dev.lockstep.postgres.change.PeerServers;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.shard.primary.PrimaryContext;
@@ -14,23 +16,25 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A primary's access to the other shards of a move, and to the metadata. Thread-safe. */
-final class MovePeers implements PeerServers {
+final class MovePeers implements PeerServers, AutoCloseable {
   private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(2);
 
-  /** Bounds how long a target that is cut off holds a snapshot or a lock on its source. */
-  private static final String SOURCE_SESSION_SETUP =
-      "SET idle_in_transaction_session_timeout = '20s'; SET tcp_user_timeout = '20s'";
-
+  private static final Duration TOPOLOGY_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Map<String, String> DRIVER_TIMEOUTS =
       Map.of("connectTimeout", "3", "socketTimeout", "20");
+
+  private record Replica(int shardId, String nodeName) {}
 
   private final NodeContext node;
   private final PrimaryContext primary;
   private final MetadataClient metadata;
   private final CatalogCache cache;
   private final ShardClient shards;
+  private final Map<Connection, Replica> openConnections = new ConcurrentHashMap<>();
+  private final PeriodicTask topologyPolling;
 
   MovePeers(NodeContext node, PrimaryContext primary, MetadataClient metadata) {
     this.node = node;
@@ -38,10 +42,39 @@ final class MovePeers implements PeerServers {
     this.metadata = metadata;
     this.cache = new CatalogCache(metadata);
     this.shards = new ShardClient(node.rpcClient(), cache);
+    this.topologyPolling =
+        new PeriodicTask(
+            "shard=" + primary.shardId() + " topology polling",
+            TOPOLOGY_POLL_INTERVAL,
+            this::abortObsoleteConnections);
+    topologyPolling.start();
+  }
+
+  /** A replaced primary can keep answering, and a target would then never see a newer write. */
+  private void abortObsoleteConnections() throws SQLException {
+    Map<Connection, Replica> connections = Map.copyOf(openConnections);
+    if (connections.isEmpty()) {
+      return;
+    }
+    Topology topology = cache.refreshTopology();
+    for (Map.Entry<Connection, Replica> entry : connections.entrySet()) {
+      Replica replica = entry.getValue();
+      if (!replica.nodeName().equals(topology.getShard(replica.shardId()).primary())) {
+        entry.getKey().abort(Runnable::run);
+      }
+      if (entry.getKey().isClosed()) {
+        openConnections.remove(entry.getKey());
+      }
+    }
   }
 
   MetadataClient getMetadata() {
     return metadata;
+  }
+
+  /** A call that times out on a replaced primary does not refresh the topology itself. */
+  void refreshTopology() {
+    cache.refreshTopology();
   }
 
   ShardClient getShards() {
@@ -56,10 +89,12 @@ final class MovePeers implements PeerServers {
         throw new SQLException("it has no primary");
       }
       NodeConfig peer = node.cluster().getNode(nodeName);
-      return new PeerLogins(node.credentials())
-          .getAgentLogin(peer.host(), peer.getPostgresPort(shardId))
-          .withConnectScript(SOURCE_SESSION_SETUP)
-          .openConnection(DRIVER_TIMEOUTS);
+      Connection connection =
+          new PeerLogins(node.credentials())
+              .getAgentLogin(peer.host(), peer.getPostgresPort(shardId))
+              .openConnection(DRIVER_TIMEOUTS);
+      openConnections.put(connection, new Replica(shardId, nodeName));
+      return connection;
     } catch (SQLException | MetadataUnavailableException failure) {
       throw new SQLException(
           "cannot connect to shard " + shardId + ": " + failure.getMessage(),
@@ -71,5 +106,10 @@ final class MovePeers implements PeerServers {
   @Override
   public boolean confirmReplication() {
     return primary.replication().confirmReplication(REPLICATION_TIMEOUT);
+  }
+
+  @Override
+  public void close() {
+    topologyPolling.close();
   }
 }

@@ -90,6 +90,7 @@ record SourceHandoff(int shardId, MovePeers peers, ViewReader views) {
     MoveSourceChange source = (MoveSourceChange) change.getExecution();
     String changeId = change.getRecord().changeId();
     try (RetainedGate gate = new RetainedGate(tableGate)) {
+      peers.refreshTopology();
       String serverRun = source.readServerRun();
       long closeNanos = System.nanoTime() + PRELIMINARY_DRAIN_TIME.toNanos();
       while (System.nanoTime() - closeNanos < 0) {

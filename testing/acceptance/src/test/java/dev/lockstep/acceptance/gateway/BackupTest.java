@@ -148,6 +148,7 @@ class BackupTest {
       for (String sql : SOURCE_STATEMENTS) {
         Jdbc.execute(source, sql);
       }
+      GATEWAY.movePartition("second");
       assertSuccess(GATEWAY.getCluster().runCli("backup", directory.toString()));
       assertSuccess(target.runCli("restore", directory.toString()));
       Jdbc.execute(restored, "SET TimeZone = 'UTC'");
@@ -256,6 +257,55 @@ class BackupTest {
         Jdbc.execute(connection, "DELETE FROM swapped");
         assertThat(readRows(directory, writer.writeFiles(), "swapped"))
             .containsExactly("1\ta\t0", "1001\tb\t0", "2001\tc\t0");
+      }
+    }
+  }
+
+  @Test
+  void keepsItsSnapshotAcrossARelocation() throws Exception {
+    TestCluster cluster = GATEWAY.getCluster();
+    try (Connection connection = GATEWAY.createTable("relocated")) {
+      Jdbc.execute(connection, "INSERT INTO relocated VALUES (1, 'a'), (1001, 'b'), (2001, 'c')");
+      try (BackupWriter writer = BackupWriter.takeSnapshot(cluster.getConnection(), directory)) {
+        assertSuccess(
+            cluster.runCli(
+                "alter",
+                "--relocate=always",
+                "-c",
+                "ALTER TABLE relocated ALTER amount TYPE bigint USING 7"));
+        assertThat(readRows(directory, writer.writeFiles(), "relocated"))
+            .containsExactly("1\ta\t0", "1001\tb\t0", "2001\tc\t0");
+      }
+    }
+  }
+
+  @Test
+  void delaysAMoveAndContainsEachRowOnceInAllItsPhases() throws Exception {
+    TestCluster cluster = GATEWAY.getCluster();
+    List<String> expectedRows = List.of("1\ta\t0", "1001\tb\t0", "2001\tc\t0");
+    try (Connection connection = GATEWAY.createTable("moving")) {
+      Jdbc.execute(connection, "INSERT INTO moving VALUES (1, 'a'), (1001, 'b'), (2001, 'c')");
+    }
+    Table before = getTable("moving");
+    try (BackupWriter writer = BackupWriter.takeSnapshot(cluster.getConnection(), directory)) {
+      GATEWAY.movePartition("moving_0", "--id=moving", "--detach");
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.runCli("status", "moving").stdout())
+                      .containsAnyOf("long transactions", "COMMITTED"));
+      assertThat(readRows(directory, writer.writeFiles(), "moving")).isEqualTo(expectedRows);
+    }
+    for (boolean moved = false; !moved; ) {
+      moved = !getTable("moving").equals(before);
+      Path backup = Files.createTempDirectory(directory, "backup-");
+      try {
+        assertThat(readRows(backup, writeBackup(backup), "moving")).isEqualTo(expectedRows);
+      } catch (IOException failure) {
+        // The handoff terminates a backup that started after the vote.
+        assertThat(moved).as("%s", failure).isFalse();
+        assertThat(backup.resolve("manifest.json")).doesNotExist();
       }
     }
   }

@@ -125,6 +125,16 @@ class CrossShardCommitTest {
         });
   }
 
+  @Test
+  void survivesHandoffs() throws Exception {
+    runWithWriters(
+        "handoff",
+        () -> {
+          GATEWAY.movePartition("handoff_0");
+          return null;
+        });
+  }
+
   private void runWithWriters(String table, Callable<Void> fault) throws Exception {
     try (Connection connection = GATEWAY.openConnection(0)) {
       Jdbc.execute(

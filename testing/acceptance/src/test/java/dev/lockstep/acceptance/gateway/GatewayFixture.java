@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.cluster.SqlEndpoint;
+import dev.lockstep.core.metadata.Query;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.testkit.CommandOutput;
 import dev.lockstep.testkit.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -67,6 +70,24 @@ final class GatewayFixture implements BeforeAllCallback, AfterAllCallback {
     Connection connection = openConnection(0);
     Jdbc.execute(connection, getTableDdl(name));
     return connection;
+  }
+
+  /** Moves a partition to the shard that follows its owner, with the {@code move} command. */
+  void movePartition(String name, String... options) throws Exception {
+    int ownerId =
+        cluster
+            .getConnection()
+            .metadata()
+            .query(new Query.GetCatalog())
+            .findTableByPartition(name)
+            .flatMap(table -> table.findPartitionByName(name))
+            .orElseThrow()
+            .shardId();
+    CommandOutput output =
+        cluster.runCli(
+            Stream.concat(Stream.of("move", name, "--to=" + (ownerId + 1) % 3), Stream.of(options))
+                .toArray(String[]::new));
+    assertThat(output.exitCode()).as("%s", output).isZero();
   }
 
   @Override

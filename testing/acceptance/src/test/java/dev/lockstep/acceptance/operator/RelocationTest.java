@@ -2,7 +2,10 @@ package dev.lockstep.acceptance.operator;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.cluster.LocalNode;
+import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Partition;
@@ -14,11 +17,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes that build partitions on other shards, through the command line. */
 class RelocationTest {
@@ -118,7 +123,8 @@ class RelocationTest {
             + " 'moved' AND bytes > 0 ORDER BY 1";
     List<String> expectedPlacement = new ArrayList<>(queryGateway(placement));
     List<ModelWriter> writers = startWriters("moved");
-    for (int shardId : List.of(2, 0)) {
+    int ownerId = readPartitions("moved").getFirst().shardId();
+    for (int shardId : List.of((ownerId + 2) % OperatorFixture.SHARD_COUNT, ownerId)) {
       fixture.runCli(0, "move", "moved_0", "--to=" + shardId);
       expectedPlacement.set(0, "moved_0=" + shardId);
       assertThat(queryGateway(placement))
@@ -126,9 +132,131 @@ class RelocationTest {
           .isEqualTo(expectedPlacement);
     }
     assertWritesStored("moved", writers);
-    assertThat(fixture.runCli(2, "move", "moved_0", "--to=0").stderr())
-        .contains("other than the owner 0");
+    assertThat(fixture.runCli(2, "move", "moved_0", "--to=" + ownerId).stderr())
+        .contains("other than the owner " + ownerId);
     waitUntilVerified("moved");
+  }
+
+  /** The snapshot lacks a later update, which the target has already copied. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void earlierSnapshotFailsOrKeepsItsRows(boolean withDdl) throws Exception {
+    String table = "snapshot_" + withDdl;
+    createTable(table);
+    String query = "SELECT count(*) || '/' || sum(amount) FROM " + table;
+    String expectedTotals = queryGateway(query).getFirst();
+    List<Connection> readers = new ArrayList<>();
+    for (int day = 0; day < OperatorFixture.SHARD_COUNT; day++) {
+      // A plain move waits for the readers of its source.
+      if (withDdl || day > 0) {
+        readers.add(fixture.cluster().connectToGateway());
+        Jdbc.execute(readers.getLast(), "BEGIN ISOLATION LEVEL REPEATABLE READ");
+        Jdbc.execute(readers.getLast(), query + " WHERE day = " + day);
+      }
+    }
+    queryGateway("UPDATE " + table + " SET amount = 0 WHERE id > -100 RETURNING id");
+
+    if (withDdl) {
+      fixture.runCli(
+          0, "alter", "--relocate=always", "-c", "ALTER TABLE " + table + " ALTER id TYPE bigint");
+    } else {
+      moveFirstPartition(table, 1);
+    }
+
+    for (Connection reader : readers) {
+      try (reader) {
+        assertThat(Jdbc.queryList(reader, query, row -> row.getString(1)))
+            .containsExactly(expectedTotals);
+      } catch (SQLException failure) {
+        assertThat(failure.getSQLState()).as("%s", failure).isEqualTo("40001");
+      }
+    }
+  }
+
+  @Test
+  void staleGatewayFindsTheOwnerAfterAMoveAndItsCancelledReversal() throws Exception {
+    createTable("stale");
+    SqlEndpoint endpoint = fixture.cluster().getConnection().getOperatorEndpoints().get(1);
+    LocalNode gateway = fixture.cluster().getNode("gateway-1");
+    String increment =
+        "UPDATE stale SET amount = amount + 1 WHERE day = 0 AND id = -6 RETURNING amount";
+    try (Connection stale = endpoint.openConnection()) {
+      Jdbc.execute(stale, increment);
+      gateway.pause();
+      try {
+        moveFirstPartition("stale", 1);
+        moveFirstPartition("stale", -1, "--id=reversal", "--postpone", "--detach");
+        fixture.waitUntilBlockedOn("reversal", "the cutover command");
+        fixture.cluster().runCli("cancel", "reversal");
+        assertThat(queryGateway(increment)).containsExactly("8");
+      } finally {
+        gateway.resume();
+      }
+      assertThat(Jdbc.queryList(stale, increment, row -> row.getString(1))).containsExactly("9");
+    }
+    assertThat(queryGateway(increment)).containsExactly("10");
+    waitUntilVerified("stale");
+  }
+
+  @Test
+  void partitionsCreatedDuringAMoveKeepTheirRowsAndUniqueIdentityValues() throws Exception {
+    String createPartition =
+        "CREATE TABLE numbered_%1$d PARTITION OF numbered FOR VALUES FROM (%1$d) TO (%1$d + 1)";
+    String insert = "INSERT INTO numbered (day) VALUES (0), (0), (%d) RETURNING id";
+    List<String> expectedIds = new ArrayList<>();
+    try (Connection connection = fixture.cluster().connectToGateway()) {
+      Jdbc.execute(
+          connection,
+          "CREATE TABLE numbered (day int, id int GENERATED ALWAYS AS IDENTITY (CACHE 20), PRIMARY"
+              + " KEY (day, id)) PARTITION BY RANGE (day)");
+      Jdbc.execute(connection, createPartition.formatted(0));
+      expectedIds.addAll(queryGateway(insert.formatted(0)));
+      submitPostponed("numbered", "ALTER TABLE numbered ALTER id TYPE bigint");
+      for (int day = 1; day < 6; day++) {
+        Jdbc.execute(connection, createPartition.formatted(day));
+        expectedIds.addAll(queryGateway(insert.formatted(day)));
+      }
+    }
+    List<Partition> expectedPartitions = new ArrayList<>(readPartitions("numbered"));
+    expectedPartitions.set(0, readMoves("numbered").getFirst().getMovedPartition());
+
+    fixture.runCli(0, "cutover", "numbered");
+    fixture.runCli(0, "wait", "numbered");
+
+    assertThat(readPartitions("numbered")).isEqualTo(expectedPartitions);
+    for (int day = 1; day < 6; day++) {
+      expectedIds.addAll(queryGateway(insert.formatted(day)));
+    }
+    assertThat(queryGateway("SELECT id FROM numbered"))
+        .doesNotHaveDuplicates()
+        .containsExactlyInAnyOrderElementsOf(expectedIds);
+    waitUntilVerified("numbered");
+  }
+
+  @Test
+  void truncateDuringAMoveFailsOnEveryShard() throws Exception {
+    createTable("truncated");
+    moveFirstPartition("truncated", 1, "--id=truncated", "--postpone", "--detach");
+    fixture.waitUntilBlockedOn("truncated", "the cutover command");
+
+    assertThatThrownBy(() -> queryGateway("TRUNCATE truncated"))
+        .hasFieldOrPropertyWithValue("SQLState", "55006");
+
+    fixture.runCli(0, "cutover", "truncated");
+    fixture.runCli(0, "wait", "truncated");
+    assertThat(queryGateway("SELECT count(*) FROM truncated")).containsExactly("3000");
+  }
+
+  private static void moveFirstPartition(String table, int shardOffset, String... options)
+      throws Exception {
+    Partition partition = readPartitions(table).getFirst();
+    int targetShardId =
+        Math.floorMod(partition.shardId() + shardOffset, OperatorFixture.SHARD_COUNT);
+    fixture.runCli(
+        0,
+        Stream.concat(
+                Stream.of("move", partition.name(), "--to=" + targetShardId), Stream.of(options))
+            .toArray(String[]::new));
   }
 
   @Test

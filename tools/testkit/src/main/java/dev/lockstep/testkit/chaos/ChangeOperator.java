@@ -1,21 +1,19 @@
 package dev.lockstep.testkit.chaos;
 
-import dev.lockstep.core.model.Relocation;
-import dev.lockstep.core.model.Partition;
-import dev.lockstep.core.model.Change;
-import dev.lockstep.client.MoveSummary;
-import java.util.stream.Collectors;
-import java.util.TreeMap;
 import dev.lockstep.client.CatalogCache;
 import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.ChangeRequest;
 import dev.lockstep.client.ChangeStatus;
 import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.client.MoveSummary;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.core.metadata.ChangeCommand;
+import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.RecoveryPolicy;
+import dev.lockstep.core.model.Relocation;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.testkit.history.ChangeReply;
@@ -31,10 +29,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Runs changes one after another and records every reply. Not thread-safe. */
 final class ChangeOperator {
@@ -106,7 +106,9 @@ final class ChangeOperator {
   Map<String, Integer> getMovedOwners() {
     return committedMoves.values().stream()
         .flatMap(List::stream)
-        .collect(Collectors.toMap(MoveSummary::partition, MoveSummary::targetShardId, (_, last) -> last));
+        .collect(
+            Collectors.toMap(
+                MoveSummary::partition, MoveSummary::targetShardId, (_, last) -> last));
   }
 
   /** Runs a random change, and then asks again for the outcome of a random earlier one. */
@@ -207,7 +209,14 @@ final class ChangeOperator {
             controls);
     long startNanos = System.nanoTime();
     try {
-      recordReply(change, () -> ChangeStatus.of(scenario == Scenario.MOVE ? submitMove(change, options) : submitDdl(change, options), null));
+      recordReply(
+          change,
+          () ->
+              ChangeStatus.of(
+                  scenario == Scenario.MOVE
+                      ? submitMove(change, options)
+                      : submitDdl(change, options),
+                  null));
       accepted.add(change);
       return true;
     } catch (SqlException refusal) {
@@ -235,7 +244,9 @@ final class ChangeOperator {
             ChaosTable.formatChangeSql(change.number(), committedNumber, change.scenario()),
             Map.of(),
             options,
-            shardCount > 1 && random.nextInt(RELOCATION_PERIOD) == 0 ? Relocation.ALWAYS : Relocation.AUTO),
+            shardCount > 1 && random.nextInt(RELOCATION_PERIOD) == 0
+                ? Relocation.ALWAYS
+                : Relocation.AUTO),
         () -> {});
   }
 
@@ -243,7 +254,9 @@ final class ChangeOperator {
   private Change submitMove(Submission change, ChangeOptions options) throws InterruptedException {
     List<Partition> partitions = catalog.refreshCatalog().tables().getFirst().partitions();
     Partition partition =
-        random.nextBoolean() ? partitions.getLast() : partitions.get(random.nextInt(partitions.size()));
+        random.nextBoolean()
+            ? partitions.getLast()
+            : partitions.get(random.nextInt(partitions.size()));
     int targetShardId = (partition.shardId() + random.nextInt(1, shardCount)) % shardCount;
     return client.submitMove(change.getId(), partition.name(), targetShardId, options, () -> {});
   }
@@ -310,7 +323,8 @@ final class ChangeOperator {
             Interval.ofElapsed(startNanos),
             State.valueOf(status.state().name()),
             Set.of("VOTING", "APPLYING").contains(status.phase()),
-            Objects.toString(status.strategy(), "") + (status.moves().isEmpty() ? "" : " with moves"),
+            Objects.toString(status.strategy(), "")
+                + (status.moves().isEmpty() ? "" : " with moves"),
             Objects.toString(status.reason(), ""));
     recorder.replies().add(reply);
     if (reply.state() == State.COMMITTED) {

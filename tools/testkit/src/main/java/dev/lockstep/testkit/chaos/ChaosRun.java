@@ -125,7 +125,8 @@ public final class ChaosRun {
       log.accept("reading every replica of every shard");
       shards =
           Parallel.map(
-              listIndexes(settings.shardCount()), new ShardInspector(cluster, operator.getMovedOwners())::readSettledContents);
+              listIndexes(settings.shardCount()),
+              new ShardInspector(cluster, operator.getMovedOwners())::readSettledContents);
     } catch (IOException failure) {
       recorder.livenessFailures().add("the run did not complete: " + failure.getCause());
     }

@@ -1,6 +1,5 @@
 package dev.lockstep.testkit.chaos;
 
-import java.util.Map;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.postgres.Jdbc;
@@ -11,6 +10,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Reads the final state of a shard from its PostgreSQL servers. Thread-safe.
@@ -72,7 +72,8 @@ record ShardInspector(ClusterConnection cluster, Map<String, Integer> movedOwner
       List<String> leftovers = new ArrayList<>(queryStrings(primary, QUERY_LEFTOVERS));
       queryStrings(primary, "SELECT tablename FROM pg_tables").stream()
           .filter(name -> movedOwners.getOrDefault(name, shardId) != shardId)
-          .forEach(name -> leftovers.add("partition " + name + " of shard " + movedOwners.get(name)));
+          .forEach(
+              name -> leftovers.add("partition " + name + " of shard " + movedOwners.get(name)));
       String table = Jdbc.queryOne(primary, QUERY_LIVE_TABLE, row -> row.getString(1));
       List<Row> rows = readRows(primary, table);
       return new ShardContents(

@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param markers the distinct schema markers of {@code rows}
  * @param indexes the names of the table's indexes other than its primary key
- * @param leftovers objects of changes, partitions of other shards and unresolved prepared transactions
+ * @param leftovers objects of changes, partitions of other shards and unresolved prepared
+ *     transactions
  * @param steps the applied steps of the audit log, in order
  * @param divergentReplicas the nodes whose copy of the table differs from the primary's
  */

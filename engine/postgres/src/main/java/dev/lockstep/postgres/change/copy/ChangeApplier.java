@@ -72,6 +72,8 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
     return connections.callInTransaction(
         Durability.LOCAL,
         connection -> {
+          // A batch that was interrupted during its commit can still take effect.
+          Jdbc.execute(connection, "LOCK TABLE " + table + " IN SHARE ROW EXCLUSIVE MODE");
           long rowCount;
           try (BinaryCopy copy = startStaging(connection)) {
             rowCount =

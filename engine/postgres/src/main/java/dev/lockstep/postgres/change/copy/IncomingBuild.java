@@ -140,9 +140,10 @@ final class IncomingBuild {
   private void copyAndVerify(RemoteReplay replay) throws SQLException, InterruptedException {
     String incarnation = replay.getCapture().getIncarnation();
     if (replay.getCheckpoint().phase() == PartitionPhase.PENDING) {
-      context.throttle().checkFreeDisk(totalBlockCount * RemoteCopier.BLOCK_BYTES);
       replay.commitCheckpoint(
           Durability.ASYNCHRONOUS, _ -> new Checkpoint(PartitionPhase.COPYING, 0, incarnation));
+      // A failure is permanent only after the checkpoint names the incarnation.
+      context.throttle().checkFreeDisk(totalBlockCount * RemoteCopier.BLOCK_BYTES);
     }
     copiedBlockCount.set(replay.getCheckpoint().startBlock());
     long startNanos = System.nanoTime();

@@ -195,7 +195,17 @@ record IncomingState(TableLayout layout) {
               + quoteLiteral(
                   RENAME_DUPLICATE_INDEXES.formatted(
                       quoteLiteral(getTable(move)), quoteLiteral(layout.liveNamespace()))));
-      statements.add(alterTable + " SET SCHEMA " + quoteIdentifier(layout.liveNamespace()));
+      // SET SCHEMA fails if the truncated name of the array type is in use; RENAME selects another.
+      String temporaryName = layout.getTemporaryName("partition");
+      statements.add(
+          "%s RENAME TO %s; ALTER TABLE %s SET SCHEMA %s; ALTER TABLE %s RENAME TO %s"
+              .formatted(
+                  alterTable,
+                  quoteIdentifier(temporaryName),
+                  layout.qualifyShadow(temporaryName),
+                  quoteIdentifier(layout.liveNamespace()),
+                  layout.qualifyLive(temporaryName),
+                  quoteIdentifier(move.partition().name())));
       statements.addAll(
           template
               .getPartition(move)

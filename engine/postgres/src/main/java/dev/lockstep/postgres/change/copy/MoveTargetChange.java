@@ -35,6 +35,10 @@ import java.util.function.BooleanSupplier;
  * attaches them in the swap.
  */
 public final class MoveTargetChange implements ChangeExecution {
+  /** Bound how long a paused or unreachable target holds a snapshot or a lock on its source. */
+  private static final Map<String, String> SOURCE_TIMEOUTS =
+      Map.of("idle_in_transaction_session_timeout", "20s", "tcp_user_timeout", "20s");
+
   private record RunningBuild(IncomingBuild build, Thread thread) {}
 
   private final ChangeExecution local;
@@ -74,11 +78,16 @@ public final class MoveTargetChange implements ChangeExecution {
     this.replicationConfirmation = peers::confirmReplication;
     this.failures = new BuildFailures(intent);
     this.moves = intent.plan().listMoves(intent.shardId());
+    Map<String, String> sourceSettings = new HashMap<>(settings.values());
+    sourceSettings.putAll(SOURCE_TIMEOUTS);
     for (Move move : moves) {
       sourceConnections.computeIfAbsent(
           move.getSourceShardId(),
           shardId ->
-              new ChangeConnections(() -> peers.openConnection(shardId), state.layout(), settings));
+              new ChangeConnections(
+                  () -> peers.openConnection(shardId),
+                  state.layout(),
+                  new SessionSettings(sourceSettings)));
     }
     this.supervisor =
         Thread.ofVirtual()

@@ -122,7 +122,8 @@ public record MoveTemplate(
         sequenceOids.containsAll(readSequenceOids(connection, layout)),
         "the change creates a sequence");
     checkCondition(
-        result.swapStatements().isEmpty(), "the change validates an intermediate schema");
+        result.swapStatements().isEmpty(),
+        "the change alters a sequence or validates an intermediate schema");
     checkCondition(
         IncrementalBuild.preservesKeyOrder(
             connection, layout, ColumnLineage.readLineage(connection, layout, mapping)),

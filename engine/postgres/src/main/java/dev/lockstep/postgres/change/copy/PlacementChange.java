@@ -2,29 +2,63 @@ package dev.lockstep.postgres.change.copy;
 
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
+import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionPhase;
+import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.BuildProgress;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeExecution;
 import dev.lockstep.postgres.change.LockPolicy;
+import dev.lockstep.postgres.change.SwapBlockerMonitor;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.WriterLocks;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The local part of a change that only moves partitions. Its swap detaches those that leave the
  * shard.
  */
-public record PlacementChange(Intent intent, TableLayout layout, ChangeConnections connections)
-    implements ChangeExecution {
+public final class PlacementChange implements ChangeExecution {
+  private static final Duration BLOCKER_SAMPLING_INTERVAL = Duration.ofMillis(250);
+
+  private final Intent intent;
+  private final TableLayout layout;
+  private final ChangeConnections connections;
+  private final SwapBlockerMonitor blockers;
+  private final PeriodicTask blockerSampling;
+  private final AtomicBoolean started = new AtomicBoolean();
+  private volatile @Nullable String blockerWait = "a sample of the table's locks";
+
+  public PlacementChange(Intent intent, TableLayout layout, ChangeConnections connections) {
+    this.intent = intent;
+    this.layout = layout;
+    this.connections = connections;
+    this.blockers = new OwnedHosting(layout).createBlockerMonitor(Strategy.IN_PLACE);
+    this.blockerSampling =
+        new PeriodicTask(
+            "lock sampling of " + layout.workNamespace(),
+            BLOCKER_SAMPLING_INTERVAL,
+            this::sampleBlockers);
+  }
+
+  private void sampleBlockers() throws SQLException, InterruptedException {
+    blockerWait =
+        connections
+            .callWithConnection(connection -> blockers.findWait(connection, getLockMode(), true))
+            .orElse(null);
+  }
+
   /** DETACH waits for every query. The handoff ends them, so that none can delay the swap. */
   String getLockMode() {
     return intent.plan().isSource(intent.shardId()) ? "ACCESS EXCLUSIVE" : "SHARE UPDATE EXCLUSIVE";
@@ -44,15 +78,20 @@ public record PlacementChange(Intent intent, TableLayout layout, ChangeConnectio
   }
 
   @Override
-  public void startBuild() {}
+  public void startBuild() {
+    if (!started.getAndSet(true)) {
+      blockerSampling.start();
+    }
+  }
 
   @Override
   public BuildProgress getProgress() {
     var ready = new BuildProgress.PartitionState(PartitionPhase.READY, 0, 0);
+    String wait = blockerWait;
     return new BuildProgress(
-        true,
+        wait == null,
         null,
-        null,
+        wait,
         intent.partitions().stream().collect(Collectors.toMap(Partition::name, _ -> ready)));
   }
 
@@ -61,7 +100,7 @@ public record PlacementChange(Intent intent, TableLayout layout, ChangeConnectio
 
   @Override
   public void prepare(TransactionHook hook) throws SQLException, InterruptedException {
-    runUnlocked(hook, _ -> {});
+    runUnlocked(hook, connection -> blockers.checkUnblocked(connection, getLockMode(), true));
   }
 
   @Override
@@ -131,6 +170,7 @@ public record PlacementChange(Intent intent, TableLayout layout, ChangeConnectio
 
   @Override
   public void close() {
+    blockerSampling.close();
     connections.close();
   }
 
