@@ -9,7 +9,7 @@ import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.CoordinatorLease;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -23,7 +23,7 @@ final class CoordinatorKiller {
   private final ClusterConnection cluster;
   private final int targetCount;
   private final Consumer<String> log;
-  private final List<Marker> kills = new ArrayList<>();
+  private final List<Marker> kills = new CopyOnWriteArrayList<>();
   private volatile long lastKilledEpoch;
 
   CoordinatorKiller(ClusterConnection cluster, int targetCount, Consumer<String> log) {
@@ -32,11 +32,12 @@ final class CoordinatorKiller {
     this.log = log;
   }
 
-  synchronized List<Marker> getKills() {
+  List<Marker> getKills() {
     return List.copyOf(kills);
   }
 
-  synchronized void observeStatus(ChangeStatus status) {
+  /** Does not wait for a kill during the vote, which would add to the change's measured time. */
+  void observeStatus(ChangeStatus status) {
     double thresholdPercent = 100.0 * (kills.size() + 1) / (targetCount + 2);
     if (!status.isFinal() && kills.size() < targetCount && status.percent() >= thresholdPercent) {
       killHolder("at %.0f%%".formatted(status.percent()));
@@ -76,8 +77,8 @@ final class CoordinatorKiller {
       throw new IllegalStateException(holder + " was not started by `cluster up` on this machine");
     }
     try {
-      node.kill();
       kills.add(new Marker(System.nanoTime(), "kill " + holder));
+      node.kill();
       lastKilledEpoch = lease.epoch();
       log.accept("killed %s (epoch %d) %s".formatted(holder, lease.epoch(), occasion));
       node.start();
