@@ -13,6 +13,7 @@ public final class SqlState {
   public static final String CHARACTER_NOT_IN_REPERTOIRE = "22021";
   public static final String INVALID_PARAMETER_VALUE = "22023";
   public static final String BAD_COPY_FILE_FORMAT = "22P04";
+  public static final String NOT_NULL_VIOLATION = "23502";
   public static final String UNIQUE_VIOLATION = "23505";
   public static final String CHECK_VIOLATION = "23514";
   public static final String ACTIVE_SQL_TRANSACTION = "25001";
@@ -32,6 +33,8 @@ public final class SqlState {
   public static final String SYNTAX_ERROR = "42601";
   public static final String UNDEFINED_OBJECT = "42704";
   public static final String DUPLICATE_OBJECT = "42710";
+  public static final String UNDEFINED_COLUMN = "42703";
+  public static final String DUPLICATE_COLUMN = "42701";
   public static final String UNDEFINED_TABLE = "42P01";
   public static final String UNDEFINED_PARAMETER = "42P02";
   public static final String DUPLICATE_CURSOR = "42P03";

@@ -21,6 +21,9 @@ public record TableLayout(
   /** Matches the names that {@link #getTemporaryName} returns, for any change. */
   public static final String TEMPORARY_NAME_PATTERN = "^lockstep_t[0-9]+_w[0-9]+_";
 
+  /** Matches the names that {@link #getEarlyName} returns, for any change. */
+  public static final String EARLY_NAME_PATTERN = TEMPORARY_NAME_PATTERN + "early_";
+
   /** Returns the layout of a table that is alone in its namespace. */
   public static TableLayout ofManagedTable(long tableId, String tableName, long targetVersion) {
     return new TableLayout(
@@ -33,7 +36,8 @@ public record TableLayout(
 
   /** Returns a layout for planning, whose namespaces other than the live one have a unique name. */
   public TableLayout withScratchNamespace() {
-    String scratch = "lockstep_plan_" + UUID.randomUUID().toString().replace("-", "");
+    String scratch =
+        "lockstep_plan_" + Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
     return new TableLayout(liveNamespace, tableName, scratch, scratch, scratch);
   }
 
@@ -74,5 +78,10 @@ public record TableLayout(
    */
   public String getTemporaryName(String suffix) {
     return workNamespace + "_" + suffix;
+  }
+
+  /** Returns the name of a column or constraint that is added to the live table before the swap. */
+  public String getEarlyName(String suffix) {
+    return getTemporaryName("early_" + suffix);
   }
 }

@@ -75,7 +75,7 @@ final class DescriptionQuery {
             SELECT concat_ws(' ', quote_ident(conname),
               CASE WHEN NOT convalidated AND coninhcount = 0 THEN 'NOT VALID' END)
             FROM pg_constraint WHERE conrelid = attrelid AND contype = 'n' AND conkey[1] = attnum))
-      FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+      FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attname !~ temporary_name
       """
           .formatted(ATTRIBUTE, buildComment("c", "attnum"));
 

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The in-place strategy under concurrent clients, restarts and partition changes. */
@@ -38,6 +40,10 @@ class InPlaceChangeTest {
 
   private static final String SNAPSHOT_READ =
       "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; " + READ;
+
+  private static final String HIDDEN_DDL =
+      "ALTER TABLE t ADD priority int NOT NULL DEFAULT 7, ADD CHECK (n >= 0); CREATE INDEX ON t"
+          + " (priority, v)";
 
   private TableFixture table;
 
@@ -72,6 +78,96 @@ class InPlaceChangeTest {
     table.prepareChange(change);
     change.close();
     table.abortAndCompare(table.reopenChange());
+  }
+
+  @Test
+  void abortAfterARestartDropsHiddenColumnsAndConstraints() throws Exception {
+    ChangeExecution change = table.beginChange(HIDDEN_DDL);
+    table.prepareChange(change);
+    change.close();
+
+    table.abortAndCompare(table.reopenChange());
+
+    assertThat(table.getEngine().getTableMasks().getEntries()).isEmpty();
+  }
+
+  @Test
+  void hiddenObjectsFollowRestartsAndPartitions() throws Exception {
+    ChangeExecution first = table.startThrottledChange(HIDDEN_DDL, 100);
+    replacePartition(first, 0, 3);
+    first.close();
+    ChangeExecution second = table.reopenChange();
+    second.startBuild();
+    TableFixture.waitUntilReady(second);
+    replacePartition(second, 1, 4);
+    table.prepareChange(second);
+    replacePartition(second, 2, 5);
+    second.close();
+
+    table.swapAndCompare(table.reopenChange());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COPY", "IN_PLACE"})
+  void nextChangeDoesNotInheritAnAbortedColumn(Strategy strategy) throws Exception {
+    ChangeExecution aborted = table.buildChange(HIDDEN_DDL);
+    aborted.abort(NO_HOOK);
+
+    ChangePlan plan = table.setStrategy(strategy).planChange("ALTER TABLE t ADD a int", Map.of());
+    assertThat(plan.resultingSchema().columns()).hasSize(5);
+    if (strategy == Strategy.COPY) {
+      assertThatThrownBy(() -> table.beginChange(plan))
+          .hasFieldOrPropertyWithValue("SQLState", "55P03");
+    } else {
+      startBlockedChange("ALTER TABLE t ADD a int", "cleanup of an aborted change").close();
+    }
+    table.cleanUpChange(aborted);
+
+    table.commitAndCompare(table.beginChange(plan));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ALTER v SET NOT NULL, 23502", "ADD CHECK (num_nulls(v) = 0), 23514"})
+  void violatedRuleAbortsTheChangeAndRejectsNoWrite(String action, String expectedState)
+      throws Exception {
+    table.executeOnBoth("INSERT INTO t VALUES (1, -1)");
+    ChangeExecution change = table.beginChange("ALTER TABLE t " + action);
+    change.startBuild();
+
+    BuildProgress.Failure failure = TableFixture.waitForFailure(change);
+    table.executeOnBoth("INSERT INTO t VALUES (0, -2)");
+
+    assertThat(failure.sqlState()).isEqualTo(expectedState);
+    assertThat(failure.message()).contains("partition p1", "(1, -1)");
+    table.abortAndCompare(change);
+  }
+
+  @Test
+  void shardWithoutPartitionsAcceptsOneAfterItsVote() throws Exception {
+    table.executeOnBoth("DROP TABLE p0, p1, p2");
+    ChangeExecution change = table.beginChange(HIDDEN_DDL);
+    table.prepareChange(change);
+
+    change.addPartition(
+        "p3",
+        connection ->
+            Jdbc.execute(
+                connection,
+                table.duplicateStatement(
+                    "CREATE TABLE p3 PARTITION OF t FOR VALUES FROM (3) TO (4)")));
+
+    table.swapAndCompare(change);
+  }
+
+  @Test
+  void hiddenColumnOutlivesTheLastPartition() throws Exception {
+    table.executeOnBoth("DROP TABLE p0, p1");
+    ChangeExecution change = table.buildChange(HIDDEN_DDL);
+
+    change.dropPartition(
+        "p2", connection -> Jdbc.execute(connection, table.duplicateStatement("DROP TABLE p2")));
+
+    table.commitAndCompare(change);
   }
 
   @Test

@@ -35,6 +35,11 @@ final class CatalogTables {
         OR hidden.relkind IN ('i', 'I') AND pg_catalog.starts_with(hidden.relname, 'lockstep_'))
       """;
 
+  /**
+   * An SQL literal that matches the columns and constraints which an in-place change adds early.
+   */
+  static final String EARLY_NAME = "'^lockstep_t[0-9]+_w[0-9]+_early_'";
+
   private CatalogTables() {}
 
   static boolean isInPgCatalog(QualifiedName name) {
@@ -45,6 +50,24 @@ final class CatalogTables {
   static boolean isCatalogTable(QualifiedName name) {
     return isInPgCatalog(name)
         && (RELATION_COLUMNS.containsKey(name.name()) || name.name().equals("pg_namespace"));
+  }
+
+  /**
+   * Returns {@code column}, without early objects if it is a count in the pg_class row {@code
+   * alias}.
+   */
+  static String renderVisibleValue(String alias, String column) {
+    String source =
+        switch (column) {
+          case "relnatts" -> "pg_attribute WHERE attrelid = " + alias + ".oid AND attname";
+          case "relchecks" ->
+              "pg_constraint WHERE conrelid = " + alias + ".oid AND contype = 'c' AND conname";
+          default -> null;
+        };
+    return source == null
+        ? column
+        : "(%s - (SELECT pg_catalog.count(*)::int2 FROM pg_catalog.%s ~ %s))"
+            .formatted(column, source, EARLY_NAME);
   }
 
   /** Returns an expression that replaces the names of live namespaces in {@code text}. */
@@ -100,18 +123,31 @@ final class CatalogTables {
               THEN pg_catalog.to_regrole('operator')::oid ELSE relowner END AS relowner,
             relam, relfilenode,
             reltablespace, relpages, reltuples, relallvisible, reltoastrelid, relhasindex,
-            relisshared, relpersistence, relkind, relnatts, relchecks, relhasrules, relhastriggers,
+            relisshared, relpersistence, relkind, %s AS relnatts, %s AS relchecks, relhasrules, relhastriggers,
             relhassubclass, relrowsecurity, relforcerowsecurity, relispopulated, relreplident,
             relispartition, relrewrite, relfrozenxid, relminmxid, relacl, reloptions, relpartbound%s
           FROM pg_catalog.pg_class hidden WHERE NOT %s
           """
-              .formatted(mapNamespace("relnamespace"), hasTextBounds ? "::text" : "", IS_HIDDEN);
+              .formatted(
+                  mapNamespace("relnamespace"),
+                  renderVisibleValue("hidden", "relnatts"),
+                  renderVisibleValue("hidden", "relchecks"),
+                  hasTextBounds ? "::text" : "",
+                  IS_HIDDEN);
       case "pg_constraint" ->
           "SELECT *, %s AS connamespace FROM pg_catalog.pg_constraint c (oid, conname, lockstep_oid)%s"
-              .formatted(mapNamespace("lockstep_oid"), filter);
+              .formatted(mapNamespace("lockstep_oid"), filter + " AND conname !~ " + EARLY_NAME);
+      case "pg_attrdef" ->
+          "SELECT * FROM pg_catalog.pg_attrdef"
+              + filter
+              + " AND (SELECT attname FROM pg_catalog.pg_attribute WHERE (attrelid, attnum) ="
+              + " (adrelid, adnum)) !~ "
+              + EARLY_NAME;
       case "pg_attribute" ->
           "SELECT lockstep_oid AS attrelid, * FROM pg_catalog.pg_attribute a (lockstep_oid)"
-              + filter;
+              + filter
+              + " AND attname !~ "
+              + EARLY_NAME;
       case "pg_sequence" ->
           "SELECT s.* FROM (SELECT * FROM pg_catalog.pg_sequence%s) AS v, %s AS s"
               .formatted(filter, sequences.renderRow(table, "v::pg_catalog.pg_sequence"));
@@ -176,15 +212,16 @@ final class CatalogTables {
           SELECT r.oid, a.* %s JOIN pg_catalog.pg_attribute p
             ON attrelid = r.parent AND COALESCE(pg_catalog.jsonb_exists(r.attribute_rows, attname), true),
             pg_catalog.jsonb_populate_record(p, r.attribute_rows -> p.attname::text) AS a
+          WHERE p.attname !~ %s
           """
-              .formatted(remoteSource);
+              .formatted(remoteSource, EARLY_NAME);
       case "pg_attrdef" ->
           """
           SELECT d.oid, r.oid, COALESCE((r.attribute_rows -> attname::text ->> 'attnum')::int2, adnum), adbin
           %s JOIN pg_catalog.pg_attrdef d ON adrelid = r.parent
-            JOIN pg_catalog.pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+            JOIN pg_catalog.pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE attname !~ %s
           """
-              .formatted(remoteSource);
+              .formatted(remoteSource, EARLY_NAME);
       case "pg_constraint" ->
           """
           SELECT k.*, pg_catalog.to_regnamespace(r.namespace)::oid %s
@@ -193,8 +230,9 @@ final class CatalogTables {
             ON p.conrelid = r.parent AND p.conname = document ->> 'parent_name',
           pg_catalog.jsonb_populate_record(p, document || pg_catalog.jsonb_build_object('oid', COALESCE(p.oid::text, key),
             'conparentid', CASE document ->> 'conparentid' WHEN '0' THEN 0 ELSE p.oid END)) AS k
+          WHERE k.conname !~ %s
           """
-              .formatted(remoteSource);
+              .formatted(remoteSource, EARLY_NAME);
       default ->
           "SELECT r.oid, r.parent::oid, 1, false" + remoteSource + " WHERE r.parent IS NOT NULL";
     };

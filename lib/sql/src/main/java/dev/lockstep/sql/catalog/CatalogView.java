@@ -28,6 +28,15 @@ final class CatalogView {
           table_privileges column_privileges role_table_grants role_column_grants
           """);
 
+  /** Before version 18, the name of a NOT NULL constraint has the number of its column. */
+  private static final String EXCLUDE_EARLY_NOT_NULL =
+      """
+       AND constraint_name::text NOT IN (
+        SELECT pg_catalog.concat_ws('_', relnamespace, attrelid, attnum, 'not_null')
+        FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_class ON oid = attrelid WHERE attname ~ %s)
+      """
+          .formatted(CatalogTables.EARLY_NAME);
+
   private final String viewName;
   private final String relationName;
   private final SequenceOptions sequences;
@@ -114,7 +123,7 @@ final class CatalogView {
     String nameList = names.stream().map(Sql::quoteLiteral).collect(Collectors.joining(", "));
     return """
     SELECT document FROM (SELECT %s FROM %s AS v WHERE %s OFFSET 0) AS renamed (document)
-    WHERE document !~ '(schema|schema_?name)":"lockstep["_]|(index|indexrel|trigger_)name":"lockstep_'
+    WHERE document !~ '(schema|schema_?name)":"lockstep["_]|(index|indexrel|trigger_)name":"lockstep_|lockstep_t[0-9]+_w[0-9]+_early_'
     """
         .formatted(
             CatalogTables.renameNamespaces(
@@ -138,6 +147,7 @@ pg_catalog.replace(pg_catalog.json_strip_nulls(pg_catalog.to_json(%s))::text,
     }
     return (tableColumn.equals("table_name") ? "table_schema" : "schemaname")
         + " !~ '^lockstep_t[0-9]+_'"
-        + (viewName.endsWith("pg_indexes\"") ? " AND indexname !~ '^lockstep_'" : "");
+        + (viewName.endsWith("pg_indexes\"") ? " AND indexname !~ '^lockstep_'" : "")
+        + (relationName.equals("table_constraints") ? EXCLUDE_EARLY_NOT_NULL : "");
   }
 }

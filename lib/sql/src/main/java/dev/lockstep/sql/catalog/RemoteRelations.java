@@ -283,7 +283,9 @@ record RemoteRelations(Catalog catalog) {
 
   private static String renderColumnObject(List<String> columns) {
     return columns.stream()
-        .map(column -> "'%1$s', %1$s::text".formatted(column))
+        .map(
+            column ->
+                "'%s', %s::text".formatted(column, CatalogTables.renderVisibleValue("c", column)))
         .collect(Collectors.joining(", ", "json_build_object(", ")"));
   }
 

@@ -128,7 +128,7 @@ record SequenceExecutor(Session session, QueryExecutor queries) {
   }
 
   /** Returns empty unless {@code statement} is DDL on a sharded sequence. */
-  Optional<Result> executeIfRestart(Statement.Utility statement) {
+  Optional<Result> executeIfSharded(Statement.Utility statement) {
     return restartIfSharded(statement).or(() -> enqueueIfSharded(statement));
   }
 
@@ -141,9 +141,7 @@ record SequenceExecutor(Session session, QueryExecutor queries) {
       return Optional.empty();
     }
     ddl.checkSupported();
-    return new SchemaExecutor(session)
-        .enqueueIfManaged(statement)
-        .map(_ -> BufferedResult.ofTag(ddl.drops() ? "DROP SEQUENCE" : "ALTER SEQUENCE"));
+    return new SchemaExecutor(session).enqueueIfManaged(statement).map(BufferedResult::ofTag);
   }
 
   /** Returns empty unless {@code statement} restarts a sharded sequence with a given value. */

@@ -78,7 +78,7 @@ public final class StatementExecutor {
               .orElseGet(() -> new UtilityExecutor(session).executeUtility(execution));
       case Statement.Utility utility ->
           new SequenceExecutor(session, queries)
-              .executeIfRestart(utility)
+              .executeIfSharded(utility)
               .orElseGet(() -> new UtilityExecutor(session).executeUtility(execution));
       case Statement.Truncate _ -> new UtilityExecutor(session).executeUtility(execution);
       default -> BufferedResult.ofTag(executeCommand(statement));

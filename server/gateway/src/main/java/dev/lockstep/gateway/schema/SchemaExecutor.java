@@ -80,6 +80,8 @@ public record SchemaExecutor(Session session) {
       case Statement.DropIndex _ -> "DROP INDEX";
       case Statement.Comment _ -> "COMMENT";
       case Statement.DropTable _ -> "DROP TABLE";
+      case Statement.Utility utility ->
+          utility.tokens().get(0).isWord("drop") ? "DROP SEQUENCE" : "ALTER SEQUENCE";
       default -> "CREATE TABLE";
     };
   }

@@ -265,13 +265,15 @@ public final class BackendConnection implements AutoCloseable {
   /** Sends Bind, preceded by Parse unless the statement is cached. */
   public void sendBind(
       StatementTemplate template, long ddlGeneration, String portalName, byte[] bindings) {
-    String statementName = statements.prepareStatement(template, ddlGeneration, settings);
+    String statementName =
+        statements.prepareStatement(
+            gate.getMasker().maskTemplate(template), ddlGeneration, settings);
     writer.beginMessage(FrontendType.BIND).writeString(portalName).writeString(statementName);
     writer.writeBytes(bindings).endMessage();
   }
 
   public void sendUnnamedParse(StatementTemplate template) {
-    statements.sendUnnamedParse(template);
+    statements.sendUnnamedParse(gate.getMasker().maskTemplate(template));
   }
 
   public void sendDescribe(byte target, String name) {
@@ -355,7 +357,10 @@ public final class BackendConnection implements AutoCloseable {
       case BackendType.PARAMETER_STATUS ->
           lexicalSettingChanged |= LEXICAL_SETTINGS.contains(message.openPayload().readString());
       case BackendType.PARSE_COMPLETE -> statements.recordParseComplete();
-      case BackendType.ERROR_RESPONSE -> recordError(PostgresException.decode(message));
+      case BackendType.ERROR_RESPONSE -> {
+        recordError(PostgresException.decode(message));
+        message = gate.getMasker().maskError(message);
+      }
       case BackendType.NOTICE_RESPONSE ->
           replicationWaitCancelled |=
               "SyncRepWaitForLSN"

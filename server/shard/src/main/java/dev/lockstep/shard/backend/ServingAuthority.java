@@ -1,6 +1,7 @@
 package dev.lockstep.shard.backend;
 
 import dev.lockstep.core.Sql;
+import dev.lockstep.postgres.change.TableMasks;
 import dev.lockstep.postgres.state.StoredState;
 import dev.lockstep.wire.link.Versions;
 import java.time.Duration;
@@ -64,5 +65,10 @@ public interface ServingAuthority {
     return getTables().stream()
         .map(table -> Sql.qualifyName(table.getNamespace(), table.name()))
         .toList();
+  }
+
+  /** Returns the masks of the changes that have hidden objects. */
+  default TableMasks getTableMasks() {
+    return new TableMasks();
   }
 }

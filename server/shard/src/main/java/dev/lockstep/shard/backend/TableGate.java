@@ -1,5 +1,6 @@
 package dev.lockstep.shard.backend;
 
+import dev.lockstep.postgres.change.TableMasks;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,15 +17,38 @@ public final class TableGate {
   /** A read that ends within this time is cheaper to wait for than to repeat. */
   private static final Duration RESTART_GRACE = Duration.ofMillis(10);
 
+  private static final Duration HOLDER_POLL_INTERVAL = Duration.ofMillis(10);
+
   private static final class TableState {
     final Set<ConnectionLease> restartableReaders = new HashSet<>();
     final Set<ConnectionLease> holders = new HashSet<>();
+    final Set<ConnectionLease> awaitedHolders = new HashSet<>();
     int closeCount;
     long lastSwapNumber;
   }
 
   private final Map<Long, TableState> tables = new HashMap<>();
+  private final StatementMasker masker;
   private long swapCount;
+
+  public TableGate(TableMasks masks) {
+    this.masker = new StatementMasker(masks);
+  }
+
+  /** Returns the masker, which a statement must pass while it holds its tables. */
+  public StatementMasker getMasker() {
+    return masker;
+  }
+
+  /** Waits until the current holders have left or are aborted. Admission continues meanwhile. */
+  public synchronized void awaitHolders(long tableId) throws InterruptedException {
+    TableState state = getState(tableId);
+    state.awaitedHolders.addAll(state.holders);
+    while (!state.awaitedHolders.isEmpty()) {
+      wait(HOLDER_POLL_INTERVAL.toMillis());
+      state.awaitedHolders.removeIf(ConnectionLease::isAborted);
+    }
+  }
 
   /** Waits until every table is open or already held by {@code holder}, then holds them all. */
   public synchronized void enterTables(ConnectionLease holder, Collection<Long> tableIds)
@@ -52,6 +76,7 @@ public final class TableGate {
   public synchronized void exitTables(ConnectionLease holder, Collection<Long> tableIds) {
     for (long tableId : tableIds) {
       TableState state = getState(tableId);
+      state.awaitedHolders.remove(holder);
       if (state.holders.remove(holder) && state.closeCount > 0 && state.holders.isEmpty()) {
         notifyAll();
       }

@@ -4,6 +4,7 @@ import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.participant.ObservedTable;
 import dev.lockstep.postgres.change.PeerServers;
+import dev.lockstep.postgres.change.TableMasks;
 import dev.lockstep.postgres.change.engine.ChangeEngine;
 import dev.lockstep.postgres.state.StateStore;
 import dev.lockstep.postgres.state.StepLog;
@@ -46,6 +47,10 @@ final class LocalState {
 
   StoredState getStored() {
     return stored;
+  }
+
+  TableMasks getTableMasks() {
+    return engine.getTableMasks();
   }
 
   List<String> getLiveNamespaces() {

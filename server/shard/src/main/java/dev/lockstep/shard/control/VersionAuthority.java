@@ -2,6 +2,7 @@ package dev.lockstep.shard.control;
 
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.participant.VersionGate;
+import dev.lockstep.postgres.change.TableMasks;
 import dev.lockstep.postgres.change.copy.MoveSourceChange;
 import dev.lockstep.postgres.state.StoredState;
 import dev.lockstep.postgres.state.StoredState.StoredTable;
@@ -127,5 +128,10 @@ record VersionAuthority(
   @Override
   public List<String> getLiveNamespaces() {
     return state.getLiveNamespaces();
+  }
+
+  @Override
+  public TableMasks getTableMasks() {
+    return state.getTableMasks();
   }
 }

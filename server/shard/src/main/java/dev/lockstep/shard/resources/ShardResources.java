@@ -35,7 +35,7 @@ public final class ShardResources implements AutoCloseable {
   private final PrimaryContext primary;
   private final WriteLatencyMonitor latencyMonitor;
   private final Admission admission;
-  private final TableGate gate = new TableGate();
+  private final TableGate gate;
   private final ConnectionPool sessionPool;
   private final ConnectionPool batchPool;
   private final RequestMemory requestMemory;
@@ -71,6 +71,8 @@ public final class ShardResources implements AutoCloseable {
 
     this.latencyMonitor = latencyMonitor;
     this.requestMemory = requestMemory;
+    gate = new TableGate(authority.getTableMasks());
+    authority.getTableMasks().setBarrier(gate::awaitHolders);
     admission = new Admission(primary, authority);
     this.primary = primary;
     PostgresLogin login = primary.getClientLogin(ClientLogin.OPERATOR);

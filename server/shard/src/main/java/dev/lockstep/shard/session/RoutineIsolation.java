@@ -13,6 +13,7 @@ import dev.lockstep.sql.Token;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.Formats;
+import dev.lockstep.wire.FrontendType;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
@@ -215,6 +216,7 @@ final class RoutineIsolation {
     if (probeRequired) {
       connection.sendBind(WRITE_PROBE, 0, "", NO_BINDINGS);
       connection.sendExecute("", 0);
+      connection.sendClose(FrontendType.TARGET_PORTAL, "");
       connection.sendSync();
     }
   }

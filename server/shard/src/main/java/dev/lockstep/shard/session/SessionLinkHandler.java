@@ -250,7 +250,9 @@ public final class SessionLinkHandler {
         connection.sendUnnamedParse(admitTemplate(payload));
         connection.sendDescribe(FrontendType.TARGET_STATEMENT, "");
       }
-      case LinkProtocol.COPY -> connection.sendQuery(admitTemplate(payload).sql());
+      case LinkProtocol.COPY ->
+          connection.sendQuery(
+              resources.getGate().getMasker().maskTemplate(admitTemplate(payload)).sql());
       default -> throw new IllegalStateException("unknown request type " + request.type());
     }
     if (request.type() != LinkProtocol.COPY) {
@@ -330,6 +332,10 @@ public final class SessionLinkHandler {
       connection.sendFlush();
     }
     connection.sendExecute(portalName, rowLimit);
+    if (rowLimit == 0 && portalName.isEmpty() && connection.isInTransaction()) {
+      // A completed portal retains its snapshot, for which concurrent index builds would wait.
+      connection.sendClose(FrontendType.TARGET_PORTAL, portalName);
+    }
   }
 
   private void relayResponse(BackendConnection connection) throws IOException {

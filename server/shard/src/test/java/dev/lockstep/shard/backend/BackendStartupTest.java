@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.TableMasks;
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.Connection;
@@ -24,7 +25,7 @@ class BackendStartupTest {
             new BackendConnection(
                 new PostgresLogin(
                     login.host(), login.port(), login.database(), login.user(), password),
-                new TableGate())) {
+                new TableGate(new TableMasks()))) {
           assertThat(connection.queryValues("SELECT current_user")).containsExactly(login.user());
         }
       }

@@ -228,18 +228,27 @@ class BlockedChangeTest {
   }
 
   @Test
-  void validationIsPlannedAndReportedAsACopy() throws Exception {
+  void validationIsPlannedAndReportedInPlace() throws Exception {
     createTable("validated");
     Jdbc.execute(gateway, "ALTER TABLE validated ADD CONSTRAINT positive CHECK (id > 0) NOT VALID");
     String sql = "ALTER TABLE validated VALIDATE CONSTRAINT positive";
 
     assertThat(fixture.runCli(0, "alter", "--dry-run", "-c", sql).stdout())
-        .containsPattern("strategy +copy.*reads every row");
-    assertThat(fixture.runCli(2, "alter", "--dry-run", "--strategy=in-place", "-c", sql).stderr())
+        .containsPattern("strategy +in-place: no row is rewritten");
+    assertThat(
+            fixture
+                .runCli(
+                    2,
+                    "alter",
+                    "--dry-run",
+                    "--strategy=in-place",
+                    "-c",
+                    "ALTER TABLE validated ADD required int NOT NULL")
+                .stderr())
         .contains("reads every row");
     fixture.runCli(0, "alter", "--id=validation", "-c", sql);
 
-    assertThat(fixture.readStatus("validation").strategy()).isEqualTo(Strategy.COPY);
+    assertThat(fixture.readStatus("validation").strategy()).isEqualTo(Strategy.IN_PLACE);
   }
 
   private static void startWraparoundVacuum(String tableName) throws SQLException {

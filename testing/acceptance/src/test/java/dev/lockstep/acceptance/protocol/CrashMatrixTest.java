@@ -160,7 +160,7 @@ class CrashMatrixTest {
         changeId, commits ? "int DEFAULT 1" : "int CHECK (day <> 1)", RecoveryPolicy.RESUME);
   }
 
-  private void runWithCrash(
+  void runWithCrash(
       String victimRole,
       Breakpoint.Mode mode,
       Class<?> transition,

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.core.metadata.CoordinatorCommand;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.RecoveryPolicy;
+import dev.lockstep.core.model.Step;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
 import java.sql.Connection;
@@ -18,6 +19,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The crash matrix for the in-place strategy, and what clients see between its vote and its swap.
@@ -39,9 +42,23 @@ class InPlaceCrashMatrixTest extends CrashMatrixTest {
     protocol.submitDdl(
         changeId,
         "ALTER TABLE events ADD %1$s int DEFAULT 1; CREATE INDEX %1$s ON events (%2$s)"
-            .formatted(changeId, commits ? "id" : "note"),
+            .formatted(
+                changeId,
+                (commits ? "id" : "note") + (changeId.startsWith("masked") ? ", " + changeId : "")),
         Strategy.IN_PLACE,
         RecoveryPolicy.RESUME);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        Step.Begin.class,
+        Step.Prepare.class,
+        CoordinatorCommand.DecideCommit.class,
+        CoordinatorCommand.DecideAbort.class
+      })
+  void indexOnAHiddenColumnSurvivesTheLossOfAShardPrimary(Class<?> transition) throws Exception {
+    runWithCrash("masked", Breakpoint.Mode.AFTER, transition, _ -> protocol.waitForPrimary(0));
   }
 
   @Test

@@ -237,6 +237,7 @@ final class ProtocolCluster implements AutoCloseable {
                               SELECT change_id FROM lockstep.change_state WHERE marked
                               UNION ALL SELECT nspname FROM pg_namespace WHERE nspname ~ '^lockstep_t[0-9]+_'
                               UNION ALL SELECT relname FROM pg_class WHERE relname ~ '^lockstep_t[0-9]+_'
+                              UNION ALL SELECT attname FROM pg_attribute WHERE attname ~ '^lockstep_t[0-9]+_'
                               UNION ALL SELECT tgname FROM pg_trigger
                               WHERE tgrelid IN (SELECT oid FROM pg_class WHERE relname LIKE 'events%')
                               """))

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.cluster.SqlEndpoint;
+import dev.lockstep.common.NodeConfig;
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.postgres.server.TemporaryPostgres;
@@ -46,11 +48,55 @@ final class DifferentialFixture implements BeforeAllCallback, AfterAllCallback {
     }
   }
 
+  /** Runs a command that must exit with {@code expectedExitCode}. */
+  void runCommand(int expectedExitCode, String... arguments)
+      throws IOException, InterruptedException {
+    CommandOutput output = cluster.runCli(arguments);
+    assertThat(output.exitCode()).as(output.stderr()).isEqualTo(expectedExitCode);
+  }
+
+  /** Kills the agents and starts them again. */
+  void restartShards() throws Exception {
+    String[] names =
+        cluster.getConnection().config().getNodes(NodeRole.SHARD).stream()
+            .map(NodeConfig::name)
+            .toArray(String[]::new);
+    for (String name : names) {
+      cluster.getNode(name).kill();
+    }
+    cluster.startNodes(names);
+  }
+
+  /** Waits until no shard has the marker of a change. */
+  void waitForCleanup() {
+    for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
+      int id = shardId;
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(
+              () ->
+                  cluster
+                      .getConnection()
+                      .readFromPrimary(
+                          id,
+                          shard ->
+                              Jdbc.queryOne(
+                                  shard,
+                                  "SELECT count(*) = 0 FROM lockstep.change_state WHERE marked",
+                                  row -> row.getBoolean(1))));
+    }
+  }
+
   /** Starts a copy-and-swap change that stays uncommitted, and waits for its shadow tables. */
   void startPostponedChange(String sql) throws IOException, InterruptedException {
-    CommandOutput output =
-        cluster.runCli("alter", "--strategy", "copy", "--postpone", "--detach", "-c", sql);
-    assertThat(output.exitCode()).as(output.stderr()).isZero();
+    startPostponedChange("postponed", "copy", sql);
+  }
+
+  /** Starts a change that stays uncommitted, and waits until every shard is ready. */
+  void startPostponedChange(String changeId, String strategy, String sql)
+      throws IOException, InterruptedException {
+    runCommand(
+        0, "alter", "--id", changeId, "--strategy", strategy, "--postpone", "--detach", "-c", sql);
     await()
         .atMost(Duration.ofMinutes(2))
         .until(

@@ -85,7 +85,9 @@ final class ChaosTable {
     return List.of(
         "ALTER TABLE chaos DROP COLUMN marker, ADD COLUMN marker bigint " + definition,
         "DROP INDEX IF EXISTS " + ShardContents.formatIndexName(committedNumber),
-        "CREATE INDEX " + ShardContents.formatIndexName(number) + " ON chaos (value)");
+        "CREATE INDEX "
+            + ShardContents.formatIndexName(number)
+            + (number % 4 < 2 ? " ON chaos (value, marker)" : " ON chaos (value)"));
   }
 
   static List<Row> listInitialRows(int day) {

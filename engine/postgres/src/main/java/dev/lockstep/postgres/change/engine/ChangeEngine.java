@@ -12,6 +12,7 @@ import dev.lockstep.postgres.change.PeerServers;
 import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.TableMasks;
 import dev.lockstep.postgres.change.copy.AdoptedHosting;
 import dev.lockstep.postgres.change.copy.CopyAndSwapChange;
 import dev.lockstep.postgres.change.copy.MoveSourceChange;
@@ -32,12 +33,18 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Plans schema changes and opens them on one shard. Stateless and thread-safe. */
+/** Plans schema changes and opens them on one shard. Thread-safe. */
 public final class ChangeEngine {
   private final ShardEnvironment environment;
+  private final TableMasks masks = new TableMasks();
 
   public ChangeEngine(ShardEnvironment environment) {
     this.environment = environment;
+  }
+
+  /** Returns the masks of the open changes. */
+  public TableMasks getTableMasks() {
+    return masks;
   }
 
   /**
@@ -102,9 +109,11 @@ public final class ChangeEngine {
             intent,
             layout,
             new ChangeConnections(environment, layout, settings),
-            hosting);
+            hosting,
+            masks);
     // Release 0.1.0 also began such a copy for a table that is not adopted.
     try (Connection connection = environment.openConnection()) {
+      inPlace.restoreMask(connection);
       return new ReplaceableChange(inPlace, copy, copy.hasBegun(connection));
     }
   }

@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.change.inplace;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.Strategy;
@@ -24,17 +26,21 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The background work of an in-place change: it keeps the plan current, builds the indexes, and
- * decides whether the shard is ready to vote. Thread-safe; rounds synchronize on the instance.
+ * The background work of an in-place change: it keeps the plan current, adds the hidden columns,
+ * builds the indexes, validates the constraints, and decides whether the shard is ready to vote.
+ * Thread-safe; rounds synchronize on the instance.
  */
 final class InPlaceBuild {
+  private static final ResumableWork NO_WORK = () -> {};
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   /** Concurrent builds wait for old snapshots, and concurrent drops for every reader. */
@@ -48,6 +54,7 @@ final class InPlaceBuild {
   private final InPlacePlanner planner;
   private final ChangeConnections connections;
   private final TemporaryIndexes indexes;
+  private final EarlyObjects earlyObjects;
   private final Throttle throttle;
   private final BuildFailures failures;
   private final IndexScheduler scheduler;
@@ -61,18 +68,24 @@ final class InPlaceBuild {
   private volatile boolean ready;
   private volatile @Nullable String waitReason;
 
+  // Used only by the background thread.
+  private boolean columnsAdded;
+  private boolean tasksScheduled;
+
   InPlaceBuild(
       InPlacePlanner planner,
       TemporaryIndexes indexes,
+      EarlyObjects earlyObjects,
       Throttle throttle,
       BuildFailures failures,
       TableHosting hosting) {
     this.planner = planner;
     this.connections = indexes.connections();
     this.indexes = indexes;
+    this.earlyObjects = earlyObjects;
     this.throttle = throttle;
     this.failures = failures;
-    this.scheduler = new IndexScheduler(indexes, throttle, failures, roundRequested::release);
+    this.scheduler = new IndexScheduler(throttle, failures, roundRequested::release);
     this.hosting = hosting;
     this.blockers = hosting.createBlockerMonitor(Strategy.IN_PLACE);
     this.thread =
@@ -104,6 +117,7 @@ final class InPlaceBuild {
         failure == null && ready,
         failure,
         Optional.ofNullable(waitReason)
+            .or(earlyObjects.locks()::findWait)
             .or(throttle::findWait)
             .or(failures::findRetryReason)
             .orElse(null),
@@ -115,14 +129,16 @@ final class InPlaceBuild {
    *
    * @throws SQLException with state 55000 otherwise
    */
-  synchronized InPlacePlan verifyPlan(Connection connection) throws SQLException {
+  synchronized InPlacePlan verifyPlan(Connection connection)
+      throws SQLException, InterruptedException {
     InPlacePlan current = plan;
     if (current != null && getProgress().ready()) {
       Map<String, Boolean> expected =
           current.indexes().stream()
               .collect(Collectors.toMap(PartitionIndex::temporaryName, _ -> true));
       if (planner.isCurrent(connection, current)
-          && indexes.readValidity(connection).equals(expected)) {
+          && indexes.readValidity(connection).equals(expected)
+          && earlyObjects.readUnvalidatedPartitions().isEmpty()) {
         blockers.checkUnblocked(connection, planner.getLockMode(), waitsForClients());
         return current;
       }
@@ -162,7 +178,7 @@ final class InPlaceBuild {
     failures.runWithRetries(
         () -> {
           while (failures.getPermanentFailure() == null) {
-            runRound();
+            runRound().run();
             var _ = roundRequested.tryAcquire(POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
           }
         });
@@ -172,18 +188,46 @@ final class InPlaceBuild {
     }
   }
 
-  private synchronized void runRound() throws SQLException, InterruptedException {
+  /** Returns the work that can wait long for a lock, and so must not delay a new partition. */
+  private synchronized ResumableWork runRound() throws SQLException, InterruptedException {
     // While the vote stands, each partition change maintains the indexes itself.
     if (connections.callWithConnection(new VoteRecord(planner.layout())::isWritten)) {
-      return;
+      return NO_WORK;
     }
     if (plan == null) {
       if (!tryDropObsoleteIndexes()) {
         waitReason = "long transactions that use an index of an earlier change to end";
-        return;
+        return NO_WORK;
       }
-      updatePlan();
+      plan = connections.callInTransaction(Durability.ASYNCHRONOUS, planner::planPartitions);
+      tasksScheduled = false;
     }
+    InPlacePlan current = requireNonNull(plan);
+    if (!columnsAdded) {
+      return () -> addColumns(current);
+    } else if (!tasksScheduled) {
+      scheduleTasks(current);
+    }
+    if (scheduler.isComplete() && earlyObjects.lacksChecks(current)) {
+      scheduler.stopBuilds(_ -> true);
+      tasksScheduled = false;
+      waitReason = null;
+      return () -> earlyObjects.addChecks(current);
+    }
+    updateReadiness();
+    return NO_WORK;
+  }
+
+  private void addColumns(InPlacePlan current) throws SQLException, InterruptedException {
+    waitReason = "open write transactions to end";
+    earlyObjects.publishMask(current);
+    waitReason = null;
+    earlyObjects.addColumns(current);
+    columnsAdded = true;
+    roundRequested.release();
+  }
+
+  private void updateReadiness() throws SQLException, InterruptedException {
     Optional<String> blockerWait =
         connections.callWithConnection(
             connection -> blockers.findWait(connection, planner.getLockMode(), waitsForClients()));
@@ -226,13 +270,43 @@ final class InPlaceBuild {
     }
   }
 
-  private void updatePlan() throws SQLException, InterruptedException {
-    InPlacePlan current =
-        connections.callInTransaction(Durability.ASYNCHRONOUS, planner::planPartitions);
+  /**
+   * Rows are checked once before their constraint is added, so that a rule which they already
+   * violate never rejects a write.
+   */
+  private void scheduleTasks(InPlacePlan current) throws SQLException, InterruptedException {
     List<PartitionSize> sizes =
         connections.callWithConnection(
             connection -> ChangeEstimator.readPartitionSizes(connection, planner.layout()));
-    scheduler.startBuilds(current, sizes, connections.callWithConnection(indexes::readValidity));
-    plan = current;
+    Map<String, Boolean> validity = connections.callWithConnection(indexes::readValidity);
+    boolean checksAdded = !earlyObjects.lacksChecks(current);
+    Set<String> unvalidatedNames = Set.copyOf(earlyObjects.readUnvalidatedPartitions());
+    scheduler.startBuilds(
+        current,
+        sizes,
+        name ->
+            Stream.concat(
+                    current.checks().stream()
+                        .filter(_ -> !checksAdded || unvalidatedNames.contains(name))
+                        .map(
+                            check ->
+                                new IndexScheduler.Task(
+                                    false,
+                                    (_, _) ->
+                                        earlyObjects.scanPartition(name, check, checksAdded))),
+                    current.getIndexes(name).stream()
+                        .filter(index -> !validity.getOrDefault(index.temporaryName(), false))
+                        .map(this::createIndexTask))
+                .toList());
+    tasksScheduled = true;
+  }
+
+  private IndexScheduler.Task createIndexTask(PartitionIndex index) {
+    return new IndexScheduler.Task(
+        true,
+        (size, workerCount) -> {
+          throttle.checkFreeDisk(size.rowCount() * ChangeEstimator.ESTIMATED_INDEX_ENTRY_BYTES);
+          indexes.buildIndex(index, workerCount);
+        });
   }
 }

@@ -13,6 +13,7 @@ import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.TableMasks;
 import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
@@ -25,10 +26,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The strategy for DDL that reads no row except to build non-unique indexes. The indexes are built
- * on the live partitions under temporary names. The swap runs the user's statements on the live
- * table, where CREATE INDEX attaches them instead of building its own. Steps synchronize on the
- * instance.
+ * The strategy for DDL that rewrites no row. Indexes, validated constraints and the new columns
+ * that they use are added to the live table under temporary names. The swap gives them their names
+ * and runs the remaining DDL. Steps synchronize on the instance.
  */
 public final class InPlaceChange implements ChangeExecution {
   private final TableLayout layout;
@@ -37,6 +37,8 @@ public final class InPlaceChange implements ChangeExecution {
   private final WriterLocks locks;
   private final InPlacePlanner planner;
   private final TemporaryIndexes indexes;
+  private final MaskPublisher mask;
+  private final EarlyObjects earlyObjects;
   private final VoteRecord vote;
   private final InPlaceBuild build;
   private @Nullable InPlacePlan votedPlan;
@@ -46,21 +48,30 @@ public final class InPlaceChange implements ChangeExecution {
       Intent intent,
       TableLayout layout,
       ChangeConnections connections,
-      TableHosting hosting) {
+      TableHosting hosting,
+      TableMasks masks) {
     this.layout = layout;
     this.connections = connections;
     this.hosting = hosting;
     this.locks = new WriterLocks(connections);
     this.planner = new InPlacePlanner(layout, intent.plan());
     this.indexes = new TemporaryIndexes(layout, connections);
+    this.mask = new MaskPublisher(intent, layout, masks);
+    this.earlyObjects = new EarlyObjects(layout, connections, locks, mask);
     this.vote = new VoteRecord(layout);
     this.build =
         new InPlaceBuild(
             planner,
             indexes,
+            earlyObjects,
             new Throttle(environment, connections),
             new BuildFailures(intent),
             hosting);
+  }
+
+  /** Publishes the mask of a change that has hidden objects. Call it before the primary serves. */
+  public void restoreMask(Connection connection) throws SQLException {
+    mask.reloadMask(connection);
   }
 
   @Override
@@ -110,11 +121,12 @@ public final class InPlaceChange implements ChangeExecution {
             layout.getLiveTable(),
             planner.getLockMode(),
             Durability.LOCAL,
-            hook.andThen(vote::dropRecord),
+            hook.andThen(vote::dropRecord).andBeforeCommit(mask::dropRowType),
             _ -> {},
             planSwap()),
         connections.callWithConnection(build::selectSwapPolicy),
         gate);
+    var _ = mask.removeMask();
   }
 
   private Action planSwap() throws SQLException, InterruptedException {
@@ -160,6 +172,7 @@ public final class InPlaceChange implements ChangeExecution {
   @Override
   public synchronized void addPartition(String partitionName, TransactionHook hook)
       throws SQLException, InterruptedException {
+    mask.addPartition(partitionName);
     modifyPartition(partitionName, hook);
   }
 
@@ -167,13 +180,16 @@ public final class InPlaceChange implements ChangeExecution {
   public synchronized void dropPartition(String partitionName, TransactionHook hook)
       throws SQLException, InterruptedException {
     modifyPartition(partitionName, hook);
+    mask.removePartition(partitionName);
   }
 
   @Override
   public synchronized void cleanUp() throws SQLException, InterruptedException {
     build.stopBuild();
     indexes.awaitBuilderExit();
+    earlyObjects.dropChecks();
     indexes.dropIndexes(indexes::isOwnIndex);
+    earlyObjects.dropColumns();
   }
 
   @Override

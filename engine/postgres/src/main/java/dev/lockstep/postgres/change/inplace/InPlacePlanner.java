@@ -1,24 +1,28 @@
 package dev.lockstep.postgres.change.inplace;
 
-import static dev.lockstep.core.Sql.quoteIdentifier;
+import static dev.lockstep.core.Sql.qualifyName;
 
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
+import dev.lockstep.postgres.change.inplace.StatementEffect.NewColumn;
+import dev.lockstep.postgres.change.inplace.StatementEffect.NewPartitionIndex;
 import dev.lockstep.postgres.change.plan.DdlStatement;
 import dev.lockstep.postgres.change.plan.HierarchyDefinition;
-import dev.lockstep.postgres.change.plan.IndexDefinition;
+import dev.lockstep.postgres.change.plan.PlanConstants;
 import dev.lockstep.postgres.change.plan.RelationDefinition;
 import dev.lockstep.postgres.change.plan.ReservedNames;
 import dev.lockstep.postgres.change.plan.SwapObstacles;
+import dev.lockstep.postgres.definition.RelationDescription;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Derives an {@link InPlacePlan} by running the DDL on an empty copy of the hierarchy. The copy has
@@ -29,17 +33,9 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
   /** Writers wait while the swap alters every partition; see journal/in-place-strategy.md. */
   static final int MAX_PARTITION_COUNT = 200;
 
-  /** Throws {@link CopyRequiredException} unless the DDL is eligible on a new partition. */
-  void checkEligibility(Connection connection) throws SQLException {
-    HierarchyDefinition hierarchy = readHierarchy(connection).withoutPartitions();
-    TableLayout scratch = hierarchy.layout();
-    planOnCopy(
-        connection,
-        hierarchy,
-        List.of(
-            "CREATE TABLE %s PARTITION OF %s DEFAULT"
-                .formatted(
-                    scratch.qualifyShadow("lockstep_probe_partition"), scratch.getShadowTable())));
+  /** Plans for one new partition, or throws {@link CopyRequiredException}. */
+  InPlacePlan planNewPartition(Connection connection) throws SQLException {
+    return planOnCopy(connection, readHierarchy(connection).withoutPartitions());
   }
 
   /** Plans for the current partitions, or throws {@link CopyRequiredException}. */
@@ -50,7 +46,7 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
 
   /** Plans without regard to objects such as views, which can make the statements fail. */
   InPlacePlan planDespiteDependents(Connection connection) throws SQLException {
-    return planOnCopy(connection, readHierarchy(connection), List.of());
+    return planOnCopy(connection, readHierarchy(connection));
   }
 
   /** Returns whether the live definitions are those for which {@code inPlacePlan} was derived. */
@@ -87,12 +83,18 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
     return hierarchy;
   }
 
-  private InPlacePlan planOnCopy(
-      Connection connection, HierarchyDefinition hierarchy, List<String> setupStatements)
+  private InPlacePlan planOnCopy(Connection connection, HierarchyDefinition hierarchy)
       throws SQLException {
     Jdbc.execute(connection, "SAVEPOINT empty_copy; " + WriterLocks.SET_LONG_LOCK_TIMEOUT);
     hierarchy.createShadow(connection);
-    VerbatimSql.executeAll(connection, setupStatements);
+    if (hierarchy.getPartitions().isEmpty()) {
+      // The early objects must be those that a later partition needs.
+      Jdbc.execute(
+          connection,
+          "CREATE TABLE %s PARTITION OF %s DEFAULT"
+              .formatted(
+                  layout.qualifyShadow("lockstep_probe_partition"), layout.getShadowTable()));
+    }
     ReservedNames reserved = ReservedNames.readFrom(plan.constants());
     VerbatimSql.executeAll(
         connection,
@@ -103,30 +105,81 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
     Map<String, Long> partitionOids =
         hierarchy.getPartitions().stream()
             .collect(Collectors.toMap(RelationDefinition::name, RelationDefinition::oid));
-    StatementProbe probe = new StatementProbe(connection, layout);
-    List<PartitionIndex> indexes = new ArrayList<>();
+    StatementProbe probe =
+        new StatementProbe(connection, layout, PlanConstants.readFromPlan(plan), partitionOids);
+    Jdbc.execute(connection, "SAVEPOINT unaltered_copy");
+    List<StatementEffect> effects = new ArrayList<>();
+    for (DdlStatement statement : DdlStatement.parseStatements(plan.statements(), layout)) {
+      effects.add(probe.applyStatement(statement, effects.size()));
+    }
+    probe.checkNewNames();
+    // If one new column is added early then all are, which keeps their order.
+    boolean addsColumnsEarly =
+        effects.stream()
+            .flatMap(StatementEffect::streamEarlyDefinitions)
+            .anyMatch(sql -> sql.contains(layout.getEarlyName("")));
+    List<NewColumn> earlyColumns =
+        addsColumnsEarly
+            ? effects.stream().flatMap(effect -> effect.columns().stream()).toList()
+            : List.of();
+    List<StatementEffect> liveEffects =
+        effects.stream()
+            .map(effect -> effect.restrictToPartitions(partitionOids.keySet()))
+            .toList();
     List<String> swapStatements =
         new ArrayList<>(placeholders.buildCreateStatements(layout.liveNamespace()));
-    List<DdlStatement> statements = DdlStatement.parseStatements(plan.statements(), layout);
-    for (int statementIndex = 0; statementIndex < statements.size(); statementIndex++) {
-      DdlStatement statement = statements.get(statementIndex);
-      // The line break ends a trailing comment.
-      swapStatements.add(statement.redirectTo(layout.liveNamespace()) + "\n");
-      for (IndexDefinition index : probe.applyStatement(statement)) {
-        Long oid = partitionOids.get(index.tableName());
-        if (oid != null) {
-          String name = layout.getTemporaryName("index_" + statementIndex + "_" + oid);
-          indexes.add(new PartitionIndex(oid, index.tableName(), name, index.method()));
-          swapStatements.add(
-              "ALTER INDEX %s RENAME TO %s"
-                  .formatted(layout.qualifyLive(name), quoteIdentifier(index.name())));
-        }
-      }
-    }
+    swapStatements.addAll(
+        buildSwapStatements(liveEffects, layout.liveNamespace(), addsColumnsEarly));
     swapStatements.addAll(placeholders.buildDropStatements(layout.liveNamespace()));
-    probe.checkNewNames();
+    InPlacePlan result =
+        new InPlacePlan(
+            hierarchy.computeFingerprints(),
+            hierarchy.getPartitions(),
+            listIndexes(liveEffects),
+            listIndexes(effects).stream().anyMatch(PartitionIndex::unique),
+            earlyColumns.stream().map(NewColumn::buildEarlyAddAction).toList(),
+            effects.stream().flatMap(effect -> effect.checks().stream()).toList(),
+            probe.getEnforcedRules(),
+            swapStatements);
+    EarlyVisibility.checkPlan(hierarchy, result, earlyColumns);
+    if (effects.stream().anyMatch(effect -> effect.requiresRehearsal(addsColumnsEarly))
+        || !result.enforcedRules().isEmpty()) {
+      List<RelationDescription> expected =
+          RelationDescription.readHierarchy(connection, layout.getShadowTable());
+      Jdbc.execute(connection, "ROLLBACK TO unaltered_copy");
+      new PlanRehearsal(connection, layout)
+          .checkPlan(
+              result,
+              listIndexes(effects),
+              buildSwapStatements(effects, layout.shadowNamespace(), addsColumnsEarly),
+              expected);
+    }
     Jdbc.execute(connection, "ROLLBACK TO empty_copy; RELEASE empty_copy");
-    return new InPlacePlan(
-        hierarchy.computeFingerprints(), hierarchy.getPartitions(), indexes, swapStatements);
+    return result;
+  }
+
+  private static List<PartitionIndex> listIndexes(List<StatementEffect> effects) {
+    return effects.stream()
+        .flatMap(effect -> effect.partitionIndexes().stream())
+        .map(NewPartitionIndex::early)
+        .toList();
+  }
+
+  /** The validation of the parent skips the partitions that are already validated. */
+  private List<String> buildSwapStatements(
+      List<StatementEffect> effects, String namespace, boolean addsColumnsEarly) {
+    return Stream.concat(
+            effects.stream()
+                .flatMap(effect -> effect.checks().stream())
+                .map(
+                    check ->
+                        check.buildValidateStatement(qualifyName(namespace, layout.tableName()))),
+            effects.stream()
+                .flatMap(
+                    effect ->
+                        effect
+                            .buildSwapStatements(namespace, layout.tableName(), addsColumnsEarly)
+                            .stream()))
+        .toList();
   }
 }

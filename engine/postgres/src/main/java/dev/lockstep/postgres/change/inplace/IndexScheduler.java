@@ -7,7 +7,6 @@ import dev.lockstep.postgres.change.BuildProgress.PartitionState;
 import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.copy.BuildFailures;
-import dev.lockstep.postgres.change.plan.ChangeEstimator;
 import dev.lockstep.postgres.change.plan.ChangeEstimator.PartitionSize;
 import dev.lockstep.postgres.change.plan.RelationDefinition;
 import java.sql.SQLException;
@@ -19,13 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Builds the temporary indexes of every partition, largest first, as fast as the throttle admits
- * them. Each build has a virtual thread. {@link #getPartitionStates} and {@link #isComplete} are
- * thread-safe; the caller serializes the other methods.
+ * Runs the index builds and validation scans of every partition, largest first, as fast as the
+ * throttle admits them. Each build has a virtual thread. {@link #getPartitionStates} and {@link
+ * #isComplete} are thread-safe; the caller serializes the other methods.
  */
 final class IndexScheduler {
   /** Partitions up to this size are indexed one at a time: a new backend costs more than each. */
@@ -36,9 +36,17 @@ final class IndexScheduler {
 
   private static final Duration RATE_INTERVAL = Duration.ofMillis(100);
 
+  /** Work that reads a whole partition, and that is idempotent. */
+  @FunctionalInterface
+  interface Scan {
+    void run(PartitionSize size, int workerCount) throws SQLException, InterruptedException;
+  }
+
+  /** {@code isParallel} tells whether {@code scan} can use more than one worker. */
+  record Task(boolean isParallel, Scan scan) {}
+
   private record Build(long partitionOid, Thread thread) {}
 
-  private final TemporaryIndexes indexes;
   private final Throttle throttle;
   private final BuildFailures failures;
   private final Runnable completionListener;
@@ -47,12 +55,8 @@ final class IndexScheduler {
   private final Map<String, Build> builds = new HashMap<>();
   private final Map<String, PartitionState> states = new ConcurrentHashMap<>();
 
-  IndexScheduler(
-      TemporaryIndexes indexes,
-      Throttle throttle,
-      BuildFailures failures,
-      Runnable completionListener) {
-    this.indexes = indexes;
+  IndexScheduler(Throttle throttle, BuildFailures failures, Runnable completionListener) {
+
     this.throttle = throttle;
     this.failures = failures;
     this.completionListener = completionListener;
@@ -67,10 +71,9 @@ final class IndexScheduler {
     return states.values().stream().allMatch(state -> state.phase() == PartitionPhase.READY);
   }
 
-  /**
-   * Starts a build for each partition of {@code plan} that lacks an index and has no running build.
-   */
-  void startBuilds(InPlacePlan plan, List<PartitionSize> sizes, Map<String, Boolean> validity) {
+  /** Starts a build for each partition of {@code plan} that has tasks and no running build. */
+  void startBuilds(
+      InPlacePlan plan, List<PartitionSize> sizes, Function<String, List<Task>> tasksByPartition) {
     Map<Long, String> names =
         plan.partitions().stream()
             .collect(Collectors.toMap(RelationDefinition::oid, RelationDefinition::name));
@@ -86,10 +89,7 @@ final class IndexScheduler {
       if (name == null || builds.containsKey(name)) {
         continue;
       }
-      List<PartitionIndex> missing =
-          plan.getIndexes(name).stream()
-              .filter(index -> !validity.getOrDefault(index.temporaryName(), false))
-              .toList();
+      List<Task> missing = tasksByPartition.apply(name);
       if (missing.isEmpty()) {
         states.put(
             name, new PartitionState(PartitionPhase.READY, size.rowCount(), size.rowCount()));
@@ -116,24 +116,24 @@ final class IndexScheduler {
             .toList());
   }
 
-  private void buildPartition(String name, PartitionSize size, List<PartitionIndex> missing)
+  private void buildPartition(String name, PartitionSize size, List<Task> missing)
       throws SQLException, InterruptedException {
     Semaphore permits =
         size.totalBytes() <= SMALL_PARTITION_BYTES ? smallBuildPermits : largeBuildPermits;
     permits.acquire();
     try {
       long chargedRowCount = awaitRateLimit(name, size.rowCount());
-      for (PartitionIndex index : missing) {
+      for (Task task : missing) {
+        long parallelRowCount = task.isParallel() ? size.rowCount() : 0;
         throttle.runTask(
             Math.clamp(
-                size.rowCount() / MAX_ROWS_PER_WORKER, 1, (throttle.getMaxWorkerCount() + 1) / 2),
-            computeWorkerShare(size.rowCount()),
+                parallelRowCount / MAX_ROWS_PER_WORKER, 1, (throttle.getMaxWorkerCount() + 1) / 2),
+            computeWorkerShare(parallelRowCount),
             workerCount -> {
-              throttle.checkFreeDisk(size.rowCount() * ChangeEstimator.ESTIMATED_INDEX_ENTRY_BYTES);
               states.put(
                   name,
                   new PartitionState(PartitionPhase.INDEXING, chargedRowCount, size.rowCount()));
-              indexes.buildIndex(index, workerCount);
+              task.scan().run(size, workerCount);
               return true;
             });
       }

@@ -11,10 +11,11 @@ import dev.lockstep.postgres.change.TableLayout;
  * @param method the text of CREATE INDEX from the USING keyword on
  */
 record PartitionIndex(
-    long partitionOid, String partitionName, String temporaryName, String method) {
+    long partitionOid, String partitionName, String temporaryName, boolean unique, String method) {
   String buildCreateStatement(TableLayout layout, boolean concurrently) {
-    return "CREATE INDEX %s%s ON %s %s"
+    return "CREATE %sINDEX %s%s ON %s %s"
         .formatted(
+            unique ? "UNIQUE " : "",
             concurrently ? "CONCURRENTLY " : "",
             quoteIdentifier(temporaryName),
             layout.qualifyLive(partitionName),

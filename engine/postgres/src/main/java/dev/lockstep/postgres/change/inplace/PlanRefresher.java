@@ -60,7 +60,7 @@ record PlanRefresher(InPlacePlanner planner, ChangeConnections connections) {
           .buildIndex(connections);
     }
     statements.addAll(plan.swapStatements());
-    return new InPlacePlan(plan.fingerprints(), plan.partitions(), plan.indexes(), statements);
+    return plan.withSwapStatements(statements);
   }
 
   /** Renames the indexes that {@code plan} lacks, and returns the statements that drop them. */

@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.change.inplace;
 
 import static dev.lockstep.core.Sql.quoteIdentifier;
+import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
@@ -8,38 +9,31 @@ import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.inplace.StatementEffect.NewColumn;
+import dev.lockstep.postgres.change.inplace.StatementEffect.NewPartitionIndex;
 import dev.lockstep.postgres.change.plan.AlterAction;
+import dev.lockstep.postgres.change.plan.CheckConstraint;
 import dev.lockstep.postgres.change.plan.ColumnDefinition;
 import dev.lockstep.postgres.change.plan.DdlStatement;
 import dev.lockstep.postgres.change.plan.IndexDefinition;
+import dev.lockstep.postgres.change.plan.PlanConstants;
+import dev.lockstep.sql.mask.TableMask;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
 /**
  * Applies statements to the empty copy in the shadow namespace, and observes whether PostgreSQL
  * could apply them to the live table without reading rows. An instance is used by one thread.
  */
 final class StatementProbe {
-  /** Every rewrite, validation and index build starts a heap scan, even of an empty table. */
-  private static final String QUERY_COUNTERS =
-      """
-      SELECT coalesce(sum(pg_stat_get_xact_numscans(oid)) FILTER (WHERE relkind = 'r'), 0),
-        coalesce(sum(relfilenode::bigint) FILTER (WHERE relkind = 'r'), 0),
-        coalesce(sum(oid::bigint) FILTER (WHERE relkind = 'S'), 0),
-        max(relnatts) FILTER (WHERE relkind = 'p'), array_agg(relname::text) AS names
-      FROM pg_class WHERE oid = ANY (ARRAY(
-        SELECT objid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass
-          AND refobjid = ?::regnamespace AND classid = 'pg_class'::regclass
-        UNION SELECT indexrelid FROM pg_index
-          WHERE indrelid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass)))))
-      """;
-
   /**
    * Tests whether a stored expression has a function for which a condition fails, or a node type
    * that can run code without naming a function.
@@ -59,9 +53,8 @@ final class StatementProbe {
   /** A leakproof function raises no error that depends on its arguments. */
   private static final String QUERY_INDEX =
       """
-      SELECT indexprs IS NOT NULL OR indpred IS NOT NULL AND %s, indkey::text,
-        ARRAY(SELECT attname::text FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
-              WHERE classid = 'pg_class'::regclass AND objid = indexrelid AND refclassid = classid) AS columns
+      SELECT indexprs IS NOT NULL OR indpred IS NOT NULL AND %s, concat(indkey, pg_get_expr(indexprs, indrelid)),
+        ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = indexrelid) AS columns
       FROM pg_index WHERE indexrelid = ?::regclass
       """
           .formatted(HAS_UNSAFE_NODE.formatted("indpred", "proleakproof"));
@@ -79,71 +72,101 @@ final class StatementProbe {
 
   /** The copy has no dropped columns, but on the live table they count towards the limit. */
   private static final String QUERY_LIVE_COLUMN_COUNT =
-      "SELECT max(relnatts) FROM pg_class WHERE oid = ANY (ARRAY(SELECT relid::oid FROM"
-          + " pg_partition_tree(?::regclass)))";
+      """
+      SELECT max(relnatts - (SELECT count(*) FROM pg_attribute WHERE attrelid = oid AND starts_with(attname, ?)))
+      FROM pg_class WHERE oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass)))
+      """;
+
+  private static final String QUERY_NOT_NULL_NAME =
+      "SELECT conname FROM pg_constraint WHERE conrelid = ?::regclass AND contype = 'n' AND"
+          + " conkey[1] = ?";
 
   private static final int MAX_COLUMN_COUNT = 1600;
 
-  private record Counters(
-      long scanCount,
-      long fileNodeSum,
-      long sequenceOidSum,
-      int columnCount,
-      Set<String> relationNames) {}
-
   private record IndexProperties(boolean canRaiseError, String key, List<String> columns) {}
-
-  private record ColumnIdentity(int number, String name, String type, @Nullable String collation) {}
 
   private final Connection connection;
   private final TableLayout layout;
-  private final List<ColumnIdentity> liveColumns;
-  private final Set<String> liveNames;
+  private final PlanConstants constants;
+  private final Map<String, Long> partitionOids;
+  private final EarlyColumnNames earlyNames;
+  private final CopyCounters initialCounters;
   private final List<String> liveDependencies;
   private final Set<String> usedNames = new HashSet<>();
   private final Set<String> newIndexKeys = new HashSet<>();
-  private Counters counters;
+  private final List<String> enforcedRules = new ArrayList<>();
+  private CopyCounters counters;
+  private List<ColumnDefinition> columns;
+  private List<CheckConstraint> constraints;
 
-  StatementProbe(Connection connection, TableLayout layout) throws SQLException {
+  /** {@code partitionOids} has the oid of each live partition, by name. */
+  StatementProbe(
+      Connection connection,
+      TableLayout layout,
+      PlanConstants constants,
+      Map<String, Long> partitionOids)
+      throws SQLException {
     this.connection = connection;
     this.layout = layout;
+    this.constants = constants;
+    this.partitionOids = partitionOids;
     if (!Jdbc.queryOne(connection, "SHOW track_counts", row -> row.getBoolean(1))) {
       throw new CopyRequiredException("track_counts is off, so table scans cannot be detected");
     }
-    this.liveColumns = readColumns();
-    this.counters = readCounters();
-    this.liveNames = counters.relationNames();
+    this.columns = ColumnDefinition.readColumns(connection, layout.getShadowTable());
+    this.constraints = readConstraints();
+    this.earlyNames = new EarlyColumnNames(connection, layout, columns);
+    this.counters = CopyCounters.readCounters(connection, layout);
+    this.initialCounters = counters;
     this.liveDependencies = readDependencies();
   }
 
   /**
-   * Applies {@code statement} and returns the indexes that it created.
+   * Applies {@code statement}, which has the position {@code statementIndex} in its change.
    *
    * @throws CopyRequiredException if the statement cannot run in place
    */
-  List<IndexDefinition> applyStatement(DdlStatement statement) throws SQLException {
-    Counters before = counters;
+  StatementEffect applyStatement(DdlStatement statement, int statementIndex) throws SQLException {
+    CopyCounters before = counters;
+    List<ColumnDefinition> previousColumns = columns;
+    List<CheckConstraint> previousConstraints = constraints;
     ClientSearchPath.executeScript(
         connection, layout, statement.redirectTo(layout.shadowNamespace()));
-    counters = readCounters();
+    counters = CopyCounters.readCounters(connection, layout);
+    columns = ColumnDefinition.readColumns(connection, layout.getShadowTable());
+    constraints = readConstraints();
+    earlyNames.recordColumns(columns);
     usedNames.addAll(counters.relationNames());
-    if (statement.kind() != DdlStatement.Kind.CREATE_INDEX) {
-      checkCounters(before);
-      checkNewColumns(statement, before.columnCount());
-      checkDependencies();
-      return List.of();
-    }
+    checkCounters(statement, before);
     checkDependencies();
-    List<IndexDefinition> indexes =
-        IndexDefinition.readIndexes(connection, layout.getShadowTable()).stream()
-            .filter(index -> !before.relationNames().contains(index.name()))
-            .toList();
-    for (IndexDefinition index : indexes) {
-      if (index.partitioned()) {
-        checkNewIndex(index);
+
+    boolean readsRows = counters.scanCount() != before.scanCount();
+    List<IndexDefinition> indexes = readsRows ? readNewIndexes(before) : List.of();
+    boolean hasMutableDefault =
+        counters.columnCount() > before.columnCount()
+            && hasMutableDefault(statement, before.columnCount());
+    List<NewColumn> newColumns = new ArrayList<>();
+    for (ColumnDefinition column : columns) {
+      if (column.number() > before.columnCount()) {
+        newColumns.add(describeNewColumn(column, statementIndex, hasMutableDefault));
       }
     }
-    return indexes;
+    return new StatementEffect(
+        statement,
+        newColumns,
+        readsRows ? deriveChecks(previousColumns, previousConstraints) : List.of(),
+        constraints.stream()
+            .filter(check -> !check.validated() && !previousConstraints.contains(check))
+            .toList(),
+        indexes.stream().filter(IndexDefinition::partitioned).toList(),
+        derivePartitionIndexes(indexes, before, statementIndex),
+        readsRows,
+        hasMutableDefault);
+  }
+
+  /** Describes the constraints and indexes that can refuse a write before the change commits. */
+  List<String> getEnforcedRules() {
+    return List.copyOf(enforcedRules);
   }
 
   /** Throws 42P07 if the DDL uses the name of a relation that the copy does not include. */
@@ -154,7 +177,9 @@ final class StatementProbe {
             "SELECT relname FROM pg_class WHERE relname = ANY (?::name[]) AND relnamespace ="
                 + " ?::regnamespace",
             row -> row.getString(1),
-            usedNames.stream().filter(name -> !liveNames.contains(name)).toArray(String[]::new),
+            usedNames.stream()
+                .filter(name -> !initialCounters.relationNames().contains(name))
+                .toArray(String[]::new),
             quoteIdentifier(layout.liveNamespace()));
     if (conflict.isPresent()) {
       throw new SQLException(
@@ -183,50 +208,152 @@ final class StatementProbe {
         connection, QUERY_DEPENDENCIES, row -> row.getString(1), table, table, table);
   }
 
-  private void checkCounters(Counters before) throws CopyRequiredException {
+  private void checkCounters(DdlStatement statement, CopyCounters before) throws SQLException {
     if (counters.fileNodeSum() != before.fileNodeSum()) {
       throw new CopyRequiredException("the change rewrites every row");
     }
-    if (counters.scanCount() != before.scanCount()) {
-      throw new CopyRequiredException(
-          "the change reads every row to validate a constraint or rebuild an index");
+    boolean altersValues =
+        statement.actions().stream()
+            .anyMatch(
+                action ->
+                    action instanceof AlterAction.ChangeType
+                        || action instanceof AlterAction.ChangeExpression);
+    if (altersValues && counters.scanCount() != before.scanCount()) {
+      throw new CopyRequiredException(CopyCounters.SCAN_REASON);
     }
     if (counters.sequenceOidSum() != before.sequenceOidSum()) {
       throw new CopyRequiredException("the change creates or drops a sequence");
     }
-  }
-
-  private void checkNewColumns(DdlStatement statement, int previousColumnCount)
-      throws SQLException {
-    if (counters.columnCount() == previousColumnCount) {
-      return;
-    }
-    int liveColumnCount =
-        Jdbc.queryOne(
-            connection, QUERY_LIVE_COLUMN_COUNT, row -> row.getInt(1), layout.getLiveTable());
-    if (liveColumnCount + counters.columnCount() - liveColumns.size() > MAX_COLUMN_COUNT) {
+    if (counters.columnCount() > before.columnCount()
+        && Jdbc.queryOne(
+                    connection,
+                    QUERY_LIVE_COLUMN_COUNT,
+                    row -> row.getInt(1),
+                    layout.getEarlyName(""),
+                    layout.getLiveTable())
+                + counters.columnCount()
+                - initialCounters.columnCount()
+            > MAX_COLUMN_COUNT) {
       throw new CopyRequiredException(
           "with its dropped columns the table would exceed " + MAX_COLUMN_COUNT + " columns");
     }
-    // SET DEFAULT replaces the expression that existing rows received.
-    if (statement.actions().stream().anyMatch(AlterAction.ChangeDefault.class::isInstance)) {
-      throw new CopyRequiredException("one statement has both ADD COLUMN and SET DEFAULT");
-    }
-    Optional<String> expression =
-        Jdbc.queryOptional(
-            connection,
-            QUERY_MUTABLE_DEFAULT,
-            row -> row.getString(1),
-            layout.getShadowTable(),
-            previousColumnCount);
-    if (expression.isPresent()) {
-      throw new CopyRequiredException(
-          "the default %s could have a different value on each shard".formatted(expression.get()));
-    }
   }
 
-  /** The index is maintained before the change commits, so it must accept the old schema's rows. */
-  private void checkNewIndex(IndexDefinition index) throws SQLException {
+  /** SET DEFAULT replaces the expression that existing rows received, which is then unknown. */
+  private boolean hasMutableDefault(DdlStatement statement, int previousColumnCount)
+      throws SQLException {
+    return statement.actions().stream().anyMatch(AlterAction.ChangeDefault.class::isInstance)
+        || !Jdbc.queryList(
+                connection,
+                QUERY_MUTABLE_DEFAULT,
+                row -> row.getString(1),
+                layout.getShadowTable(),
+                previousColumnCount)
+            .isEmpty();
+  }
+
+  private NewColumn describeNewColumn(
+      ColumnDefinition column, int statementIndex, boolean hasMutableDefault) throws SQLException {
+    Optional<String> literal = constants.findDefault(statementIndex, column.name());
+    return new NewColumn(
+        column,
+        earlyNames.getEarlyName(column),
+        hasMutableDefault
+            ? literal.map(text -> text + "::" + column.type()).orElse(null)
+            : column.expression(),
+        literal.orElse("").contains(TableMask.VALUE_SEPARATOR),
+        Jdbc.queryOptional(
+                connection,
+                QUERY_NOT_NULL_NAME,
+                row -> row.getString(1),
+                layout.getShadowTable(),
+                column.number())
+            .orElse(null));
+  }
+
+  private List<EarlyCheck> deriveChecks(
+      List<ColumnDefinition> previousColumns, List<CheckConstraint> previousConstraints)
+      throws SQLException {
+    List<EarlyCheck> checks = new ArrayList<>();
+    for (ColumnDefinition column : columns) {
+      if (column.notNull()
+          && previousColumns.stream()
+              .anyMatch(previous -> previous.number() == column.number() && !previous.notNull())) {
+        checks.add(
+            createCheck(
+                quoteIdentifier(earlyNames.getEarlyName(column)) + " IS NOT NULL",
+                column.name(),
+                true));
+      }
+    }
+    for (CheckConstraint constraint : constraints) {
+      if (constraint.validated() && !previousConstraints.contains(constraint)) {
+        String expression =
+            earlyNames.callWithEarlyNames(
+                _ ->
+                    Jdbc.queryOne(
+                        connection,
+                        "SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE conrelid ="
+                            + " ?::regclass AND conname = ?",
+                        row -> row.getString(1),
+                        layout.getShadowTable(),
+                        constraint.name()));
+        checks.add(createCheck(expression, constraint.name(), false));
+      }
+    }
+    return checks;
+  }
+
+  private EarlyCheck createCheck(String expression, String name, boolean provesNotNull)
+      throws CopyRequiredException {
+    EarlyCheck check =
+        new EarlyCheck(
+            layout.getEarlyName("check_" + enforcedRules.size()), expression, name, provesNotNull);
+    earlyNames.checkUnaltered(expression, check.describeRule());
+    enforcedRules.add(check.describeRule());
+    return check;
+  }
+
+  private List<NewPartitionIndex> derivePartitionIndexes(
+      List<IndexDefinition> indexes, CopyCounters before, int statementIndex) throws SQLException {
+    if (indexes.isEmpty()) {
+      return List.of();
+    }
+    Map<String, String> earlyMethods =
+        earlyNames.callWithEarlyNames(_ -> readNewIndexes(before)).stream()
+            .collect(Collectors.toMap(IndexDefinition::name, IndexDefinition::method));
+    List<NewPartitionIndex> partitionIndexes = new ArrayList<>();
+    List<IndexDefinition> parents = indexes.stream().filter(IndexDefinition::partitioned).toList();
+    for (IndexDefinition parent : parents) {
+      Map<String, String> columnNames =
+          earlyNames.mapEarlyNames(
+              checkNewIndex(parent, requireNonNull(earlyMethods.get(parent.name()))).columns());
+      String prefix =
+          "index_"
+              + statementIndex
+              + "_"
+              + (parents.size() == 1 ? "" : parents.indexOf(parent) + "_");
+      for (IndexDefinition index : indexes) {
+        if (parent.name().equals(index.parentName())) {
+          long oid = partitionOids.getOrDefault(index.tableName(), 0L);
+          partitionIndexes.add(
+              new NewPartitionIndex(
+                  new PartitionIndex(
+                      oid,
+                      index.tableName(),
+                      layout.getTemporaryName(prefix + oid),
+                      index.unique(),
+                      requireNonNull(earlyMethods.get(index.name()))),
+                  index,
+                  columnNames));
+        }
+      }
+    }
+    return partitionIndexes;
+  }
+
+  private IndexProperties checkNewIndex(IndexDefinition index, String earlyMethod)
+      throws SQLException {
     IndexProperties properties =
         Jdbc.queryOne(
             connection,
@@ -235,46 +362,32 @@ final class StatementProbe {
                 new IndexProperties(
                     row.getBoolean(1), row.getString(2), VerbatimSql.getStrings(row, "columns")),
             layout.qualifyShadow(index.name()));
-    if (index.unique() || properties.canRaiseError()) {
-      throw new CopyRequiredException(
-          "index \"%s\" %s, so it could reject writes before the change commits"
-              .formatted(index.name(), index.unique() ? "is unique" : "evaluates an expression"));
+    String description = "index \"" + index.name() + "\"";
+    if (index.constraintType().equals("x")
+        || !index.deferral().isEmpty()
+        || index.constraint().contains("WITHOUT OVERLAPS")) {
+      throw new CopyRequiredException(description + " cannot be built concurrently");
     }
-    for (ColumnIdentity column : readColumns()) {
-      if (properties.columns().contains(column.name()) && !liveColumns.contains(column)) {
-        throw new CopyRequiredException(
-            "index \"%s\" uses column \"%s\", which the same change adds or alters"
-                .formatted(index.name(), column.name()));
-      }
-    }
+    earlyNames.checkUnaltered(earlyMethod, description);
     // CREATE INDEX attaches the first partition index on the same columns, whatever its sort order.
     if (!newIndexKeys.add(properties.key())) {
-      throw new CopyRequiredException(
-          "index \"%s\" has the same columns as another new index".formatted(index.name()));
+      throw new CopyRequiredException(description + " has the same columns as another new index");
     }
+    if (index.unique() || properties.canRaiseError()) {
+      enforcedRules.add((index.unique() ? "unique " : "the expression of ") + description);
+    }
+    return properties;
   }
 
-  private List<ColumnIdentity> readColumns() throws SQLException {
-    return ColumnDefinition.readColumns(connection, layout.getShadowTable()).stream()
-        .map(
-            column ->
-                new ColumnIdentity(
-                    column.number(), column.name(), column.type(), column.collation()))
+  private List<IndexDefinition> readNewIndexes(CopyCounters before) throws SQLException {
+    return IndexDefinition.readIndexes(connection, layout.getShadowTable()).stream()
+        .filter(index -> !before.relationNames().contains(index.name()))
         .toList();
   }
 
-  private Counters readCounters() throws SQLException {
-    return Jdbc.queryOne(
-        connection,
-        QUERY_COUNTERS,
-        row ->
-            new Counters(
-                row.getLong(1),
-                row.getLong(2),
-                row.getLong(3),
-                row.getInt(4),
-                Set.copyOf(VerbatimSql.getStrings(row, "names"))),
-        quoteIdentifier(layout.shadowNamespace()),
-        layout.getShadowTable());
+  private List<CheckConstraint> readConstraints() throws SQLException {
+    return CheckConstraint.readConstraints(connection, layout.getShadowTable()).stream()
+        .filter(check -> check.tableName().equals(layout.tableName()))
+        .toList();
   }
 }

@@ -26,8 +26,20 @@ public final class StrategySelector {
       return copyPlan;
     }
     try (Connection connection = openTransaction(source, layout, copyPlan)) {
-      new InPlacePlanner(layout.withScratchNamespace(), copyPlan).checkEligibility(connection);
-      return copyPlan.withStrategy(Strategy.IN_PLACE, "no row is rewritten or validated");
+      InPlacePlan plan =
+          new InPlacePlanner(layout.withScratchNamespace(), copyPlan).planNewPartition(connection);
+      if (plan.hasUniqueIndex() && requested != Strategy.IN_PLACE) {
+        return copyPlan.withStrategy(
+            Strategy.COPY,
+            "a new index is unique; with --strategy in-place it would reject duplicates before the"
+                + " change commits");
+      }
+      return copyPlan.withStrategy(
+          Strategy.IN_PLACE,
+          plan.enforcedRules().isEmpty()
+              ? "no row is rewritten"
+              : "no row is rewritten; before the commit, a write can already be rejected by "
+                  + String.join(", ", plan.enforcedRules()));
     } catch (CopyRequiredException refusal) {
       if (requested == Strategy.IN_PLACE) {
         throw refusal;

@@ -5,6 +5,7 @@ import static dev.lockstep.core.Sql.quoteIdentifier;
 import static dev.lockstep.core.Sql.quoteLiteral;
 
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.TableLayout;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -22,7 +23,7 @@ public record CheckConstraint(
         pg_get_constraintdef(oid), convalidated, obj_description(oid, 'pg_constraint')
       FROM pg_constraint
       WHERE conrelid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass)))
-        AND coninhcount = 0 AND (contype = 'c' OR contype = 'n' AND NOT convalidated)
+        AND conname !~ ? AND coninhcount = 0 AND (contype = 'c' OR contype = 'n' AND NOT convalidated)
       ORDER BY oid
       """;
 
@@ -39,7 +40,8 @@ public record CheckConstraint(
                 row.getString(3),
                 row.getBoolean(4),
                 row.getString(5)),
-        table);
+        table,
+        TableLayout.EARLY_NAME_PATTERN);
   }
 
   public List<String> buildAddStatements(String namespace) {

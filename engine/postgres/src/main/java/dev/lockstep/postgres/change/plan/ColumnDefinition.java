@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change.plan;
 import static dev.lockstep.core.Sql.qualifyName;
 
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.TableLayout;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -75,11 +76,13 @@ public record ColumnDefinition(
           WHERE t.typtype = 'd' OR t.typcategory = 'A')
         SELECT typname, typmod, is_array, typnamespace = 'pg_catalog'::regnamespace AS is_builtin
         FROM (SELECT * FROM chain ORDER BY depth DESC LIMIT 1) leaf JOIN pg_type ON oid = type) base
-      WHERE a.attrelid = ?::regclass AND a.attnum > 0 AND NOT a.attisdropped
+      WHERE a.attrelid = ?::regclass AND a.attnum > 0 AND NOT a.attisdropped AND a.attname !~ ?
       ORDER BY a.attnum
       """;
 
-  /** Reads the columns of {@code table}, a quoted and qualified name, in attribute order. */
+  /**
+   * Reads the visible columns of {@code table}, a quoted and qualified name, in attribute order.
+   */
   public static List<ColumnDefinition> readColumns(Connection connection, String table)
       throws SQLException {
     return Jdbc.queryList(
@@ -102,13 +105,18 @@ public record ColumnDefinition(
                     : null,
                 KeyRole.valueOf(row.getString("key_role")),
                 row.getBoolean("is_partition_key")),
-        table);
+        table,
+        TableLayout.EARLY_NAME_PATTERN);
   }
 
   /** Returns the names of those {@code columns} that satisfy {@code filter}. */
   public static List<String> selectNames(
       List<ColumnDefinition> columns, Predicate<ColumnDefinition> filter) {
     return columns.stream().filter(filter).map(ColumnDefinition::name).toList();
+  }
+
+  public String getCollatedType() {
+    return type + (collation == null ? "" : " COLLATE " + collation);
   }
 
   public boolean isGenerated() {
@@ -132,6 +140,6 @@ public record ColumnDefinition(
                   : "%1$s((%2$s)::%1$s, %3$d, false)")
               .formatted(baseType, value, lengthLimit.typeModifier());
     }
-    return "(" + checked + ")::" + type + (collation == null ? "" : " COLLATE " + collation);
+    return "(" + checked + ")::" + getCollatedType();
   }
 }

@@ -2,6 +2,7 @@ package dev.lockstep.postgres.change.plan;
 
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
@@ -44,6 +45,11 @@ public record HierarchyDefinition(
       FROM pg_constraint k JOIN pg_description ON objoid = k.oid AND classoid = k.tableoid
       WHERE conrelid = ANY (?::oid[]) AND contype = 'c' AND coninhcount > 0
       """;
+
+  private static final String QUERY_EARLY_COLUMNS =
+      "SELECT attname FROM pg_attribute WHERE attrelid = ?::regclass AND attname ~ ?";
+  private static final String QUERY_EARLY_CONSTRAINTS =
+      "SELECT conname FROM pg_constraint WHERE conrelid = ?::regclass AND conname ~ ?";
 
   /** Reads the live hierarchy of {@code layout}. */
   public static HierarchyDefinition readHierarchy(Connection connection, TableLayout layout)
@@ -105,6 +111,7 @@ public record HierarchyDefinition(
 
   /** Creates the shadow namespace and in it an empty hierarchy with the same names. */
   public void createShadow(Connection connection) throws SQLException {
+    checkPreviousCleanup(connection);
     List<String> statements = new ArrayList<>();
     statements.add(IndexDefinition.CLEAR_DEFAULT_TABLESPACE);
     statements.add("CREATE SCHEMA " + quoteIdentifier(layout.shadowNamespace()));
@@ -149,6 +156,33 @@ public record HierarchyDefinition(
     statements.add("SET LOCAL default_tablespace TO DEFAULT");
     statements.removeIf(SET_ATTRIBUTE_VERSION.asMatchPredicate());
     VerbatimSql.executeAll(connection, statements);
+    // LIKE also copies the columns that an in-place change hides.
+    for (String column : readEarlyNames(connection, QUERY_EARLY_COLUMNS, layout.getShadowTable())) {
+      Jdbc.execute(
+          connection,
+          "ALTER TABLE " + layout.getShadowTable() + " DROP " + quoteIdentifier(column));
+    }
+  }
+
+  /** Throws 55P03 if a change would build on a table that has early objects of an aborted one. */
+  private void checkPreviousCleanup(Connection connection) throws SQLException {
+    boolean isScratch = layout.shadowNamespace().equals(layout.workNamespace());
+    for (String query :
+        isScratch ? List.<String>of() : List.of(QUERY_EARLY_COLUMNS, QUERY_EARLY_CONSTRAINTS)) {
+      if (readEarlyNames(connection, query, layout.getLiveTable()).stream()
+          .anyMatch(name -> !name.startsWith(layout.getEarlyName("")))) {
+        throw new SQLException(
+            "the cleanup of an aborted change of table \"%s\" has not finished"
+                .formatted(layout.tableName()),
+            SqlState.LOCK_NOT_AVAILABLE);
+      }
+    }
+  }
+
+  private static List<String> readEarlyNames(Connection connection, String query, String table)
+      throws SQLException {
+    return Jdbc.queryList(
+        connection, query, row -> row.getString(1), table, TableLayout.EARLY_NAME_PATTERN);
   }
 
   private List<String> buildDependentStatements(

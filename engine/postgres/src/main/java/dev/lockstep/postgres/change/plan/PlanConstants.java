@@ -67,7 +67,7 @@ public final class PlanConstants {
   Optional<String> resolveDefault(
       Connection connection, TableLayout layout, int statementIndex, ColumnDefinition column)
       throws SQLException {
-    String key = "default:" + statementIndex + ":" + column.name();
+    String key = getDefaultKey(statementIndex, column.name());
     String expression = requireNonNull(column.expression());
     if (planning
         && !ClientSearchPath.callWithPath(
@@ -79,7 +79,16 @@ public final class PlanConstants {
               layout,
               _ -> evaluateLiteral(connection, column.buildAssignmentCast(expression))));
     }
-    return Optional.ofNullable(literals.get(key));
+    return findDefault(statementIndex, column.name());
+  }
+
+  /** Returns the literal that {@link #resolveDefault} has recorded. */
+  public Optional<String> findDefault(int statementIndex, String columnName) {
+    return Optional.ofNullable(literals.get(getDefaultKey(statementIndex, columnName)));
+  }
+
+  private static String getDefaultKey(int statementIndex, String columnName) {
+    return "default:" + statementIndex + ":" + columnName;
   }
 
   /**

@@ -40,8 +40,9 @@ public record RelationDefinition(
            WHERE oid = c.reltablespace)) AS storage_clauses,
         concat((SELECT string_agg(concat_ws(' ', attname, atttypid, atttypmod, attcollation,
                                             attnotnull, attidentity), ',' ORDER BY attnum)
-                FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0),
-               ARRAY(SELECT oid FROM pg_attrdef WHERE adrelid = c.oid ORDER BY adnum)) AS signature,
+                FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND attname !~ '{early name}'),
+          ARRAY(SELECT oid FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+            WHERE adrelid = c.oid AND attname !~ '{early name}' ORDER BY adnum)) AS signature,
         {default revocations} || array_remove(ARRAY[
           CASE WHEN pg_get_userbyid(c.relowner) <> current_user
                THEN format('ALTER TABLE %s OWNER TO %s', copy, c.relowner::regrole) END,
@@ -56,7 +57,7 @@ public record RelationDefinition(
                 format('ALTER TABLE ONLY %s ALTER %I SET (', copy, attname)
                   || array_to_string(attoptions, ', ') || ')'], NULL) || {column grants})
               FROM pg_attribute
-              WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+              WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attname !~ '{early name}'
                 AND (attstattarget >= 0 OR attoptions IS NOT NULL OR attacl IS NOT NULL)
               ORDER BY 1) AS column_statements
       FROM pg_class c, format('%I.%I', ?::text, c.relname) copy
@@ -67,6 +68,7 @@ public record RelationDefinition(
               "{default revocations}",
               Privileges.buildDefaultRevokeArray(
                   "quote_ident(current_user)::regrole", "'r'", "copy"))
+          .replace("{early name}", TableLayout.EARLY_NAME_PATTERN)
           .replace(
               "{table grants}",
               Privileges.buildGrantArray("c.relacl", "c.relowner", "'ON ' || copy"))

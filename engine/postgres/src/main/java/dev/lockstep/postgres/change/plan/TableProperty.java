@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.change.plan;
 
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.TableLayout;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -28,7 +29,7 @@ public record TableProperty(String tableName, String setStatement, String resetS
       SELECT m.relname, property.* FROM member m, LATERAL (
         WITH attribute AS (
           SELECT *, format('%s ALTER %I', alter_table, attname) AS alter_column
-          FROM pg_attribute WHERE attrelid = m.oid AND attnum > 0 AND NOT attisdropped),
+          FROM pg_attribute WHERE attrelid = m.oid AND attnum > 0 AND NOT attisdropped AND attname !~ ?),
         index AS (
           SELECT *, (SELECT quote_ident(relname) FROM pg_class WHERE oid = indexrelid) AS name
           FROM pg_index WHERE indrelid = m.oid),
@@ -83,7 +84,8 @@ public record TableProperty(String tableName, String setStatement, String resetS
         connection,
         QUERY,
         row -> new TableProperty(row.getString(1), row.getString(2), row.getString(3)),
-        table);
+        table,
+        TableLayout.EARLY_NAME_PATTERN);
   }
 
   /** Returns the statements that turn the properties {@code actual} into {@code expected}. */

@@ -1,0 +1,45 @@
+# Hidden columns and early constraints
+
+## Problem
+
+A new column with an index on it copied the whole table, although PostgreSQL rewrites no row for it. The index
+can be built only on a column that exists, and no client may see that column before the commit.
+
+## Decision 1: the agent hides the column
+
+Only the last option was built; the others were rejected by reasoning.
+
+| Option | Assessment |
+|---|---|
+| A view per schema version | Breaks COPY FROM, system columns and grouping by primary key for every statement, and needs a view per partition. |
+| The gateway rewrites, after the catalog announces the column | Needs a catalog version at submission and a minimum version on each shard. The metadata does not learn when an abort's cleanup ends, so the rewriting could not stop. |
+| The agent rewrites from the parse tree | It knows exactly when its own table has the column. No metadata or protocol changes, and a shard that copies does nothing. The busiest host parses each distinct statement once. |
+
+The column has a temporary name, so a reference by its final name fails as it would anyway, and catalog filters
+need no state. The price is that the swap still takes ACCESS EXCLUSIVE for the rename.
+
+The order is: commit a composite type of the visible columns, publish the mask, wait for the current holders of
+the gate, add the columns. The type is the durable record from which a new primary restores the mask.
+
+## Decision 2: rehearse instead of enumerating
+
+The swap can no longer run the user's ADD COLUMN. Its replacement is derived from the catalog of the empty copy,
+and the whole plan then runs on that copy. A scan in the swap, an error, or any difference from the user's
+statements plans a copy. `COMPRESSION` on a hidden column is one such case, and has no rule of its own.
+
+## Decision 3: scan before enforcing
+
+PostgreSQL enforces a NOT VALID constraint at once. For `ADD a int; ALTER a SET NOT NULL` that would reject every
+insert until the validation failed. Each partition is therefore scanned first. A constraint costs two reads of
+the table instead of one.
+
+## What failed
+
+- The Flyway test hung once its migration ran in place. Flyway holds its lock in an idle transaction, whose
+  completed portal retained a snapshot, and CREATE INDEX CONCURRENTLY waited for it. Closing the client's portal
+  was not enough: the agent's own write probe left another.
+- PostgreSQL 15 lists a NOT NULL column in `table_constraints` under a name made of numbers, which the filter by
+  name missed. The differential test found it.
+
+As a further check, `QueryDifferentialTest` ran once with a hidden column on its three main tables and on the
+grammar fuzzer's four, and found no difference.

@@ -1,0 +1,138 @@
+package dev.lockstep.sql.mask;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.SqlState;
+import dev.lockstep.sql.QualifiedName;
+import dev.lockstep.sql.SqlEditor;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Token;
+import dev.lockstep.sql.TokenCursor;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.Words;
+import dev.lockstep.sql.query.ParsedQuery;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed shape of a table on a shard where an in-place change has already added columns or
+ * unique indexes. A masked statement has the same result whether or not those objects exist.
+ *
+ * @param relationNames the table and its local partitions
+ * @param builtInTypeNames those relation names that, as a type, denote one of pg_catalog
+ * @param columns the visible columns, which precede the hidden ones
+ * @param copiedColumns those of them that are not generated
+ * @param rowType the quoted, qualified name of a composite type with {@code columns}
+ * @param isKeyOnlyArbiter whether the primary key is the only committed unique index
+ */
+public record TableMask(
+    String namespace,
+    Set<String> relationNames,
+    Set<String> builtInTypeNames,
+    List<String> columns,
+    List<String> copiedColumns,
+    int hiddenColumnCount,
+    String rowType,
+    List<String> primaryKey,
+    boolean isKeyOnlyArbiter) {
+  /** Separates the values of a row in the detail of an error. No hidden value may contain it. */
+  public static final String VALUE_SEPARATOR = ", ";
+
+  private static final Set<String> QUERY_STARTS = Words.parseSet("select with values table");
+
+  /**
+   * Returns {@code sql} in a form that cannot observe the uncommitted objects.
+   *
+   * @throws SqlException 0A000 if there is no such form, or the error that the committed table
+   *     gives
+   */
+  public String maskStatement(String sql) {
+    TokenRange tokens = TokenRange.tokenize(sql);
+    if (tokens.asList().stream()
+        .noneMatch(token -> token.isIdentifier() && relationNames.contains(token.value()))) {
+      return sql;
+    }
+    for (Token token : tokens.asList()) {
+      if (token.isIdentifier() && token.value().startsWith(namespace + "_w")) {
+        throw new SqlException(
+            SqlState.UNDEFINED_COLUMN, "column \"" + token.value() + "\" does not exist", null);
+      }
+    }
+    SqlEditor editor = new SqlEditor(tokens);
+    TokenRange statement =
+        tokens.sliceFrom(tokens.findTopLevel(index -> !tokens.get(index).isSymbol(";")));
+    if (statement.get(0).isWord("copy") && !statement.get(1).isSymbol("(")) {
+      maskCopy(statement, editor);
+    } else {
+      TokenRange query = findQuery(statement);
+      if (!query.isEmpty()) {
+        new QueryMasker(this, ParsedQuery.parseQuery(query), editor).maskQuery();
+      }
+    }
+    return editor.hasEdits() ? editor.renderText() : sql;
+  }
+
+  /** Removes the hidden values from the detail of a constraint violation. */
+  public String maskErrorDetail(String detail) {
+    int end = detail.length();
+    for (int count = 0; count < hiddenColumnCount && end > 0; count++) {
+      end = detail.lastIndexOf(VALUE_SEPARATOR, end - 1);
+    }
+    return detail.startsWith("Failing row contains (") && end > 0 && end < detail.length()
+        ? detail.substring(0, end) + ")."
+        : detail;
+  }
+
+  public TableMask withRelationNames(Set<String> names) {
+    return new TableMask(
+        namespace,
+        Set.copyOf(names),
+        builtInTypeNames,
+        columns,
+        copiedColumns,
+        hiddenColumnCount,
+        rowType,
+        primaryKey,
+        isKeyOnlyArbiter);
+  }
+
+  static SqlException createRefusal(String construct) {
+    return new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        construct
+            + " is not supported while an in-place change hides a column or a unique index of the"
+            + " table; list the columns by name",
+        null);
+  }
+
+  boolean matchesName(@Nullable String schema, String name) {
+    return relationNames.contains(name) && (schema == null || schema.equals(namespace));
+  }
+
+  private void maskCopy(TokenRange statement, SqlEditor editor) {
+    TokenCursor cursor = new TokenCursor(statement.sliceFrom(1));
+    QualifiedName table = cursor.readName();
+    if (matchesName(table.schema(), table.name()) && !cursor.peekToken().isSymbol("(")) {
+      editor.replaceText(
+          table.end(), table.end(), " (" + Sql.joinIdentifiers(copiedColumns) + ") ");
+    }
+  }
+
+  /** Returns the statement, or the query of a COPY, CREATE TABLE AS or DECLARE; else no tokens. */
+  private static TokenRange findQuery(TokenRange statement) {
+    if (ParsedQuery.startsQuery(statement.get(0))) {
+      return statement;
+    } else if (statement.get(0).isWord("copy")) {
+      return statement.getGroupContent(1);
+    }
+    int keywordIndex =
+        statement.findTopLevel(
+            index ->
+                (statement.isKeyword(index, "as") || statement.isKeyword(index, "for"))
+                    && statement.get(index + 1).isAnyWord(QUERY_STARTS));
+    int end =
+        statement.size()
+            - (statement.matchesWords(statement.size() - 3, "with", "no", "data") ? 3 : 0);
+    return statement.slice(keywordIndex + 1, end);
+  }
+}
