@@ -13,6 +13,8 @@ import java.util.Map;
  * @param constants values evaluated once at planning time; the engine defines the keys
  * @param moves the partitions that are built on other shards. No shard is both a source and a
  *     target.
+ * @param shardPlans the plans of a convergence, whose shards start from different schemas. If there
+ *     are any, {@code statements} is only display text.
  */
 public record ChangePlan(
     List<String> statements,
@@ -21,7 +23,11 @@ public record ChangePlan(
     String strategyReason,
     Map<String, String> constants,
     TableSchema resultingSchema,
-    @OptionalField List<Move> moves) {
+    @OptionalField List<Move> moves,
+    @OptionalField List<ShardPlan> shardPlans) {
+  /** The plan that the shards {@code shardIds} run. */
+  public record ShardPlan(List<Integer> shardIds, ChangePlan plan) {}
+
   /** The plan of a tombstone. */
   public static final ChangePlan EMPTY =
       new ChangePlan(List.of(), Map.of(), Strategy.COPY, "", Map.of(), TableSchema.EMPTY);
@@ -37,14 +43,56 @@ public record ChangePlan(
     this(statements, settings, strategy, strategyReason, constants, resultingSchema, List.of());
   }
 
+  /** Creates a plan whose statements all shards run. */
+  public ChangePlan(
+      List<String> statements,
+      Map<String, String> settings,
+      Strategy strategy,
+      String strategyReason,
+      Map<String, String> constants,
+      TableSchema resultingSchema,
+      List<Move> moves) {
+    this(
+        statements,
+        settings,
+        strategy,
+        strategyReason,
+        constants,
+        resultingSchema,
+        moves,
+        List.of());
+  }
+
+  /** Returns what {@code shardId} runs: no statement if it already has a convergence's schema. */
+  public ChangePlan selectShardPlan(int shardId) {
+    if (shardPlans.isEmpty()) {
+      return this;
+    }
+    return shardPlans.stream()
+        .filter(group -> group.shardIds().contains(shardId))
+        .map(ShardPlan::plan)
+        .findFirst()
+        .orElseGet(
+            () ->
+                new ChangePlan(
+                    List.of(), settings, strategy, strategyReason, Map.of(), resultingSchema));
+  }
+
   public ChangePlan withStrategy(Strategy newStrategy, String reason) {
     return new ChangePlan(
-        statements, settings, newStrategy, reason, constants, resultingSchema, moves);
+        statements, settings, newStrategy, reason, constants, resultingSchema, moves, shardPlans);
   }
 
   public ChangePlan withMoves(List<Move> newMoves) {
     return new ChangePlan(
-        statements, settings, strategy, strategyReason, constants, resultingSchema, newMoves);
+        statements,
+        settings,
+        strategy,
+        strategyReason,
+        constants,
+        resultingSchema,
+        newMoves,
+        shardPlans);
   }
 
   /** Returns whether the shard must hand off before the COMMIT, even if its moves are cancelled. */

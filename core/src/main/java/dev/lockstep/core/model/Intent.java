@@ -19,6 +19,19 @@ public record Intent(
     long targetVersion,
     ChangePlan plan,
     List<Partition> partitions) {
+  /** Returns this intent with the plan that its shard runs. */
+  public Intent withShardPlan() {
+    return new Intent(
+        changeId,
+        shardId,
+        tableId,
+        tableName,
+        sourceVersion,
+        targetVersion,
+        plan.selectShardPlan(shardId),
+        partitions);
+  }
+
   /** Returns the partitions whose new version this shard builds. */
   public List<Partition> listBuiltPartitions() {
     List<Partition> moving = plan.listMoves(shardId).stream().map(Move::partition).toList();

@@ -45,6 +45,11 @@ public record Table(
     return definition.adoptedNamespace() != null;
   }
 
+  /** Returns whether the servers of this adopted table have no common schema yet. */
+  public boolean awaitsConvergence() {
+    return isAdopted() && schema.columns().isEmpty();
+  }
+
   /** Returns the PostgreSQL schema that holds the table on each shard. */
   public String getNamespace() {
     return Namespaces.getLive(tableId, definition.adoptedNamespace());

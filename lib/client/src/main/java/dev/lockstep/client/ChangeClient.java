@@ -21,6 +21,7 @@ import dev.lockstep.rpc.NodeHealth;
 import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.query.NameResolver;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +58,12 @@ public final class ChangeClient {
   /** Validates a change and runs its preflight checks, without submitting it. */
   public ChangePreview previewChange(ChangeRequest request) throws InterruptedException {
     Table table = request.resolveTable(cache.refreshCatalog());
+    checkNoRunningChange(table);
+    NameResolver.checkConverged(table);
+    return preflight.previewChange(table, request);
+  }
+
+  private void checkNoRunningChange(Table table) {
     for (var active : metadata.query(new Query.GetCoordinatorView()).changes()) {
       Change change = active.change();
       if (change.tableId() == table.tableId() && change.state() == ChangeState.RUNNING) {
@@ -66,7 +73,6 @@ public final class ChangeClient {
             "Wait for it to end, or cancel it.");
       }
     }
-    return preflight.previewChange(table, request);
   }
 
   /**
@@ -80,13 +86,39 @@ public final class ChangeClient {
     Optional<ChangeCommand.Submit> repeated = findRepeatedSubmission(request);
     ChangeCommand.Submit submission;
     try {
-      submission = repeated.isPresent() ? repeated.get() : prepareSubmission(request);
+      submission =
+          repeated.isPresent()
+              ? repeated.get()
+              : prepareSubmission(request.changeId(), request.options(), previewChange(request));
     } catch (SqlException refusal) {
       // A concurrent request with the same id can be the cause of the refusal.
       submission = findRepeatedSubmission(request).orElseThrow(() -> refusal);
     }
     beforeSubmit.run();
     return executeCommand(submission, DEFAULT_QUORUM_TIMEOUT);
+  }
+
+  /** Submits the change that commits the first schema of a table that awaits convergence. */
+  public void submitConvergence(
+      String changeId, String tableName, List<ShardScript> scripts, Runnable beforeSubmit)
+      throws InterruptedException {
+    Table table =
+        cache
+            .refreshCatalog()
+            .findTable(tableName)
+            .filter(Table::awaitsConvergence)
+            .orElseThrow(
+                () ->
+                    new IllegalStateException(
+                        "another command has converged or released table \"" + tableName + "\""));
+    checkNoRunningChange(table);
+    ChangeCommand.Submit submission =
+        prepareSubmission(
+            changeId,
+            ChangeOptions.DEFAULT,
+            preflight.previewConvergence(table, changeId, scripts));
+    beforeSubmit.run();
+    executeCommand(submission, DEFAULT_QUORUM_TIMEOUT);
   }
 
   /** Like {@link #submitChange}, for a change that only moves one partition. */
@@ -165,7 +197,7 @@ public final class ChangeClient {
                     null);
               }
               return createSubmission(
-                  request,
+                  request.changeId(),
                   request.options(),
                   change.tableId(),
                   change.sourceVersion(),
@@ -173,9 +205,8 @@ public final class ChangeClient {
             });
   }
 
-  private ChangeCommand.Submit prepareSubmission(ChangeRequest request)
-      throws InterruptedException {
-    ChangePreview preview = previewChange(request);
+  private static ChangeCommand.Submit prepareSubmission(
+      String changeId, ChangeOptions requested, ChangePreview preview) {
     for (ChangePreview.NodeDisk node : preview.nodes()) {
       if (!node.isSufficient()) {
         throw new SqlException(SqlState.DISK_FULL, node.describeShortage(), null);
@@ -183,23 +214,17 @@ public final class ChangeClient {
     }
     Table table = preview.table();
     ChangeOptions options =
-        request
-            .options()
-            .withLatencyBudget(
-                LatencyBudget.deriveBudget(
-                    request.options().controls().latencyBudget(), preview.writeRatesByLatency()));
+        requested.withLatencyBudget(
+            LatencyBudget.deriveBudget(
+                requested.controls().latencyBudget(), preview.writeRatesByLatency()));
     return createSubmission(
-        request, options, table.tableId(), table.schemaVersion(), preview.plan());
+        changeId, options, table.tableId(), table.schemaVersion(), preview.plan());
   }
 
   private static ChangeCommand.Submit createSubmission(
-      ChangeRequest request,
-      ChangeOptions options,
-      long tableId,
-      long sourceVersion,
-      ChangePlan plan) {
+      String changeId, ChangeOptions options, long tableId, long sourceVersion, ChangePlan plan) {
     return new ChangeCommand.Submit(
-        request.changeId(), tableId, sourceVersion, plan, options, System.currentTimeMillis());
+        changeId, tableId, sourceVersion, plan, options, System.currentTimeMillis());
   }
 
   /** Applies a control command and returns the resulting status. */

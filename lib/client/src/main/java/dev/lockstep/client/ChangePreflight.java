@@ -3,6 +3,7 @@ package dev.lockstep.client;
 import dev.lockstep.client.ChangePreview.NodeDisk;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.SqlState;
+import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Relocation;
 import dev.lockstep.core.model.ShardEstimate;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Has one shard plan a change and all shards check it. Nothing is modified. Thread-safe. */
@@ -31,9 +33,52 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
 
   ChangePreview previewChange(Table table, ChangeRequest request) throws InterruptedException {
     Topology topology = cache.refreshTopology();
-    ChangePlan plan = planChange(table, request, topology.shards().size());
+    return previewOnShards(
+        table, request, topology, IntStream.range(0, topology.shards().size()).boxed().toList());
+  }
+
+  /** Has the shards of each script plan and check it, and combines the plans into one change. */
+  ChangePreview previewConvergence(Table table, String changeId, List<ShardScript> scripts)
+      throws InterruptedException {
+    Topology topology = cache.refreshTopology();
+    List<ChangePreview> previews = new ArrayList<>();
+    List<ChangePlan.ShardPlan> shardPlans = new ArrayList<>();
+    for (ShardScript script : scripts) {
+      ChangeRequest request =
+          new ChangeRequest(changeId, script.statements(), Map.of(), ChangeOptions.DEFAULT);
+      previews.add(previewOnShards(table, request, topology, script.shardIds()));
+      shardPlans.add(new ChangePlan.ShardPlan(script.shardIds(), previews.getLast().plan()));
+    }
+    ChangePlan first = previews.getFirst().plan();
+    boolean copies =
+        previews.stream().anyMatch(preview -> preview.plan().strategy() == Strategy.COPY);
+    return new ChangePreview(
+        table,
+        new ChangePlan(
+            concatenateLists(scripts, ShardScript::formatStatements),
+            first.settings(),
+            copies ? Strategy.COPY : Strategy.IN_PLACE,
+            "each group of shards selects its own",
+            Map.of(),
+            first.resultingSchema(),
+            List.of(),
+            shardPlans),
+        concatenateLists(previews, ChangePreview::estimates),
+        concatenateLists(previews, ChangePreview::unreachableShardIds),
+        concatenateLists(previews, ChangePreview::nodes),
+        concatenateLists(previews, ChangePreview::writeRatesByLatency));
+  }
+
+  private static <S, T> List<T> concatenateLists(List<S> sources, Function<S, List<T>> accessor) {
+    return sources.stream().map(accessor).flatMap(List::stream).toList();
+  }
+
+  private ChangePreview previewOnShards(
+      Table table, ChangeRequest request, Topology topology, List<Integer> shardIds)
+      throws InterruptedException {
+    ChangePlan plan = planChange(table, request, shardIds);
     try {
-      return estimateChange(table, plan, topology, request.relocation());
+      return estimateChange(table, plan, topology, shardIds, request.relocation());
     } catch (SqlException refusal) {
       // The partitions of any shard can require a copy, and all shards run the same strategy.
       if (request.options().strategy() != Strategy.AUTO
@@ -45,14 +90,18 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
           table,
           plan.withStrategy(Strategy.COPY, String.valueOf(refusal.getMessage())),
           topology,
+          shardIds,
           request.relocation());
     }
   }
 
   private ChangePreview estimateChange(
-      Table table, ChangePlan plan, Topology topology, Relocation relocation)
+      Table table,
+      ChangePlan plan,
+      Topology topology,
+      List<Integer> shardIds,
+      Relocation relocation)
       throws InterruptedException {
-    List<Integer> shardIds = IntStream.range(0, topology.shards().size()).boxed().toList();
     List<Optional<ShardMethods.EstimateResult>> results;
     try {
       results = Parallel.map(shardIds, shardId -> requestEstimate(shardId, table, plan));
@@ -65,7 +114,7 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
     List<Integer> unreachableShardIds = new ArrayList<>();
     Map<String, Long> freeBytes = new HashMap<>();
     for (int shardId : shardIds) {
-      switch (results.get(shardId).orElse(null)) {
+      switch (results.get(shardIds.indexOf(shardId)).orElse(null)) {
         case ShardMethods.Estimated(
                 ShardEstimate estimate,
                 Map<String, Long> standbyFreeBytes,
@@ -94,10 +143,11 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
   }
 
   /** The candidates are spread over the shard ids, because adjacent shards share their nodes. */
-  private ChangePlan planChange(Table table, ChangeRequest request, int shardCount) {
+  private ChangePlan planChange(Table table, ChangeRequest request, List<Integer> shardIds) {
     String lastFailure = "the cluster is not initialized";
-    int stride = Math.ceilDiv(shardCount, MAX_PLANNING_SHARD_COUNT);
-    for (int shardId = 0; shardId < shardCount; shardId += stride) {
+    int stride = Math.ceilDiv(shardIds.size(), MAX_PLANNING_SHARD_COUNT);
+    for (int index = 0; index < shardIds.size(); index += stride) {
+      int shardId = shardIds.get(index);
       var planRequest =
           new ShardMethods.PlanRequest(
               shardId,

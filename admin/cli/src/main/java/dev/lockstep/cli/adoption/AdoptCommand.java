@@ -3,14 +3,18 @@ package dev.lockstep.cli.adoption;
 import dev.lockstep.cli.option.ClusterOption;
 import dev.lockstep.cli.option.ExitCodes;
 import dev.lockstep.cli.option.JsonOption;
+import dev.lockstep.client.ChangeStatus;
+import dev.lockstep.client.ShardScript;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.ClusterInitializer;
 import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.cluster.LocalCluster;
 import dev.lockstep.cluster.PortReservation;
 import dev.lockstep.cluster.adoption.Adoption;
+import dev.lockstep.cluster.adoption.Convergence;
 import dev.lockstep.cluster.adoption.FleetCheck;
 import dev.lockstep.common.ClusterConfig;
+import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.postgres.external.Fleet;
 import dev.lockstep.postgres.table.TableDdl;
 import dev.lockstep.sql.QualifiedName;
@@ -23,6 +27,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,7 +48,9 @@ public final class AdoptCommand implements Callable<Integer> {
       int shardCount,
       int partitionCount,
       List<String> problems,
-      List<String> warnings) {}
+      List<String> warnings,
+      List<ShardScript> scripts,
+      @Nullable ChangeStatus change) {}
 
   @Mixin ClusterOption cluster = new ClusterOption();
   @Mixin JsonOption output = new JsonOption();
@@ -55,6 +63,15 @@ public final class AdoptCommand implements Callable<Integer> {
 
   @Option(names = "--dry-run", description = "Only checks the servers; requires no cluster.")
   boolean dryRun;
+
+  @Option(
+      names = "--converge-to",
+      paramLabel = "SHARD",
+      description = "First gives every server the schema of this shard, in one change.")
+  @Nullable Integer targetShardId;
+
+  @Option(names = "--allow-data-loss", description = "Lets --converge-to drop and narrow columns.")
+  boolean allowsDataLoss;
 
   static TableDdl parseTableName(String text) {
     try {
@@ -70,26 +87,45 @@ public final class AdoptCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Fleet fleet = Fleet.parseFile(shardFile);
+    checkOptions(fleet.servers().size());
     boolean clusterExists =
         (!dryRun || cluster.isPresent())
             && Files.isRegularFile(ClusterConfig.resolveFile(cluster.getPath()));
+    TableDdl table = parseTableName(tableName);
     FleetCheck check =
         FleetCheck.checkFleet(
-            fleet, clusterExists ? readClusterId(fleet) : "", parseTableName(tableName));
-    boolean adopts = check.problems().isEmpty() && !dryRun;
-    if (adopts) {
-      adoptTable(fleet, check, clusterExists);
-    }
+            fleet, clusterExists ? readClusterId(fleet) : "", table, targetShardId != null);
+    Convergence convergence =
+        targetShardId == null
+            ? Convergence.NONE
+            : Convergence.planConvergence(check, table, targetShardId, allowsDataLoss);
+    List<String> problems =
+        Stream.concat(check.problems().stream(), convergence.problems().stream()).toList();
+    boolean adopts = problems.isEmpty() && !dryRun;
+    ChangeStatus change = adopts ? adoptTable(fleet, check, convergence, clusterExists) : null;
+    int exitCode = change == null ? 0 : ExitCodes.getExitCode(change.state());
     output.printReport(
         new Report(
             tableName,
-            adopts,
+            adopts && exitCode == 0,
             fleet.servers().size(),
             check.getPartitions().size(),
-            check.problems(),
-            check.warnings()),
+            problems,
+            check.warnings(),
+            convergence.scripts(),
+            change),
         AdoptCommand::printText);
-    return check.problems().isEmpty() ? 0 : ExitCodes.REFUSED;
+    return problems.isEmpty() ? exitCode : ExitCodes.REFUSED;
+  }
+
+  private void checkOptions(int shardCount) {
+    if (targetShardId == null && allowsDataLoss) {
+      throw new IllegalArgumentException("--allow-data-loss requires --converge-to");
+    } else if (targetShardId != null && (targetShardId < 0 || targetShardId >= shardCount)) {
+      throw new IllegalArgumentException(
+          "--converge-to must be a shard from 0 to %d, but is %d"
+              .formatted(shardCount - 1, targetShardId));
+    }
   }
 
   private String readClusterId(Fleet fleet) throws IOException {
@@ -105,7 +141,9 @@ public final class AdoptCommand implements Callable<Integer> {
     return config.clusterId();
   }
 
-  private void adoptTable(Fleet fleet, FleetCheck check, boolean clusterExists)
+  /** Returns the outcome of the convergence, or null if none is needed. */
+  private @Nullable ChangeStatus adoptTable(
+      Fleet fleet, FleetCheck check, Convergence convergence, boolean clusterExists)
       throws IOException, InterruptedException {
     if (!clusterExists) {
       ClusterLayout layout = ClusterLayout.ofLocalNodes(fleet.servers().size(), 1, 5, 3, 2);
@@ -120,7 +158,12 @@ public final class AdoptCommand implements Callable<Integer> {
         LocalCluster local = new LocalCluster(connection);
         local.startNodes(local.getNodes());
       }
-      new Adoption(connection).adoptTable(check);
+      if (!convergence.scripts().isEmpty()) {
+        return convergence.adoptTable(
+            connection, check, (output.isEnabled() ? System.err : System.out)::println);
+      }
+      new Adoption(connection).adoptTable(check, check.surveys().getFirst().schema());
+      return null;
     }
   }
 
@@ -129,9 +172,17 @@ public final class AdoptCommand implements Callable<Integer> {
         report.adopted()
             ? "is adopted"
             : report.problems().isEmpty() ? "can be adopted" : "cannot be adopted";
+    ChangeStatus change = report.change();
+    if (change != null && !report.adopted()) {
+      System.out.println(change.state() + ": " + change.reason());
+      verdict = change.state() == ChangeState.ABORTED ? "is not adopted" : "awaits its change";
+    }
     System.out.printf(
         "%s %s: %d partitions on %d shards%n",
         report.table(), verdict, report.partitionCount(), report.shardCount());
+    report.scripts().stream()
+        .flatMap(script -> script.formatStatements().stream())
+        .forEach(statement -> System.out.println("  " + statement + ";"));
     report.problems().forEach(problem -> System.out.println("  problem: " + problem));
     report.warnings().forEach(warning -> System.out.println("  warning: " + warning));
   }

@@ -18,9 +18,6 @@ import picocli.CommandLine.Mixin;
 
 /** A command on schema changes. It maps a refusal to exit code 2 and a lost quorum to 3. */
 abstract class ChangeClientCommand implements Callable<Integer> {
-  static final int EXIT_ABORTED = 1;
-  static final int EXIT_UNKNOWN = 3;
-
   @Mixin ClusterOption cluster = new ClusterOption();
   @Mixin JsonOption output = new JsonOption();
 
@@ -62,10 +59,6 @@ abstract class ChangeClientCommand implements Callable<Integer> {
   /** Prints the outcome and returns its exit code. */
   final int reportOutcome(ChangeStatus status) throws IOException {
     output.printReport(status, StatusText::printOutcome);
-    return switch (status.state()) {
-      case COMMITTED, RUNNING -> 0;
-      case ABORTED -> EXIT_ABORTED;
-      case UNKNOWN -> EXIT_UNKNOWN;
-    };
+    return ExitCodes.getExitCode(status.state());
   }
 }

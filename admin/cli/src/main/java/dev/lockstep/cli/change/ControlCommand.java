@@ -105,7 +105,7 @@ public abstract class ControlCommand extends ChangeClientCommand {
         System.err.println("lockstep: change " + changeId + " committed before the cancel request");
         return ExitCodes.REFUSED;
       }
-      return status.state() == ChangeState.UNKNOWN ? EXIT_UNKNOWN : 0;
+      return status.state() == ChangeState.UNKNOWN ? ExitCodes.UNKNOWN : 0;
     }
   }
 }

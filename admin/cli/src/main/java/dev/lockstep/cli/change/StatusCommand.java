@@ -1,5 +1,6 @@
 package dev.lockstep.cli.change;
 
+import dev.lockstep.cli.option.ExitCodes;
 import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.ChangeStatus;
 import dev.lockstep.client.MetadataClient;
@@ -35,6 +36,6 @@ public final class StatusCommand extends ChangeClientCommand {
             submissionOptions.awaitSubmission(
                 client, resolveChangeId(client), MetadataClient.DEFAULT_TIMEOUT));
     output.printReport(status, StatusText::printDetails);
-    return status.state() == ChangeState.UNKNOWN ? EXIT_UNKNOWN : 0;
+    return status.state() == ChangeState.UNKNOWN ? ExitCodes.UNKNOWN : 0;
   }
 }

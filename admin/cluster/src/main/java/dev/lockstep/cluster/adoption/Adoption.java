@@ -30,8 +30,12 @@ import java.util.stream.IntStream;
 public record Adoption(ClusterConnection cluster) {
   private static final Duration SHARD_TIMEOUT = Duration.ofMinutes(2);
 
-  /** Adopts the checked table, or waits until the agents have followed its direct partition DDL. */
-  public void adoptTable(FleetCheck check) throws IOException, InterruptedException {
+  /**
+   * Adopts the checked table with {@code schema}, or waits until the agents have followed its
+   * direct partition DDL.
+   */
+  public void adoptTable(FleetCheck check, TableSchema schema)
+      throws IOException, InterruptedException {
     TableSurvey reference = check.surveys().getFirst();
     awaitCondition(
         () -> !cluster.metadata().query(new Query.GetTopology(), SHARD_TIMEOUT).shards().isEmpty(),
@@ -41,12 +45,9 @@ public record Adoption(ClusterConnection cluster) {
     if (existing == null) {
       executeCommand(
           new CatalogCommand.AdoptTable(
-              UUID.randomUUID().toString(),
-              reference.definition(),
-              reference.schema(),
-              check.getPartitions()));
+              UUID.randomUUID().toString(), reference.definition(), schema, check.getPartitions()));
     } else {
-      checkSameDefinition(existing, reference);
+      checkSameDefinition(existing, reference, schema);
       if (shards
           .followPartitions(cluster.config().shardCount(), SHARD_TIMEOUT)
           .contains(existing.tableId())) {
@@ -79,9 +80,9 @@ public record Adoption(ClusterConnection cluster) {
     return cluster.metadata().query(new Query.GetCatalog(), SHARD_TIMEOUT);
   }
 
-  private static void checkSameDefinition(Table table, TableSurvey reference) {
+  private static void checkSameDefinition(Table table, TableSurvey reference, TableSchema schema) {
     if (!table.definition().equals(reference.definition())
-        || !describeColumns(table.schema()).equals(describeColumns(reference.schema()))) {
+        || !describeColumns(table.schema()).equals(describeColumns(schema))) {
       throw new IllegalStateException(
           "a table named \""
               + table.name()
@@ -108,6 +109,13 @@ public record Adoption(ClusterConnection cluster) {
     executeCommand(new CatalogCommand.DropTable(UUID.randomUUID().toString(), table.tableId()));
     if (cluster.metadata().query(new Query.GetCatalog()).tables().isEmpty()) {
       Parallel.forEach(getShardIds(), this::awaitStateRemoval);
+    }
+  }
+
+  /** Releases the table, unless a concurrent command has converged it. */
+  void releaseUnconverged(String tableName) throws IOException, InterruptedException {
+    if (readCatalog().findTable(tableName).filter(Table::awaitsConvergence).isPresent()) {
+      releaseTable(tableName);
     }
   }
 

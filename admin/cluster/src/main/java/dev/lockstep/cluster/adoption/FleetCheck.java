@@ -33,8 +33,11 @@ import java.util.stream.Stream;
 public record FleetCheck(List<TableSurvey> surveys, List<String> problems, List<String> warnings) {
   private record Member(int shardId, RelationDescription relation, boolean isParent) {}
 
-  /** Reads every server without modifying it. */
-  public static FleetCheck checkFleet(Fleet fleet, String clusterId, TableDdl table)
+  /**
+   * Reads every server without modifying it. If {@code converges}, the parent tables may differ.
+   */
+  public static FleetCheck checkFleet(
+      Fleet fleet, String clusterId, TableDdl table, boolean converges)
       throws IOException, InterruptedException {
     Map<Integer, String> failures = new ConcurrentHashMap<>();
     List<TableSurvey> surveys =
@@ -61,7 +64,19 @@ public record FleetCheck(List<TableSurvey> surveys, List<String> problems, List<
     if (platforms.size() > 1) {
       problems.add("the servers differ: " + String.join("; ", platforms));
     }
-    problems.addAll(findDrift(surveys));
+    List<String> keys =
+        collectMessages(
+            surveys,
+            survey ->
+                List.of(survey.definition().keyColumn() + " " + survey.definition().keyType()));
+    if (keys.size() > 1) {
+      problems.add("the partition keys differ: " + String.join("; ", keys));
+    }
+    if (converges) {
+      surveys.forEach(survey -> problems.addAll(findDrift(List.of(survey))));
+    } else {
+      problems.addAll(findDrift(surveys));
+    }
     collectMessages(
             surveys,
             survey ->
@@ -191,7 +206,7 @@ public record FleetCheck(List<TableSurvey> surveys, List<String> problems, List<
   }
 
   /** Returns one line for each distinct text, prefixed by the shards that it concerns. */
-  private static List<String> groupByText(Stream<Map.Entry<Integer, String>> messages) {
+  static List<String> groupByText(Stream<Map.Entry<Integer, String>> messages) {
     Map<String, Set<Integer>> shardIds = new TreeMap<>();
     messages.forEach(
         message ->

@@ -7,8 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.definition.RelationDescription;
+import dev.lockstep.postgres.external.SchemaDifference;
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.postgres.server.TemporaryPostgres;
+import dev.lockstep.postgres.table.TableDdl;
+import dev.lockstep.postgres.table.TableInspector;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -20,6 +24,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes an adopted table that already has views, triggers, foreign keys and publications. */
 class ProductionTableTest {
@@ -207,6 +212,56 @@ class ProductionTableTest {
     // A repeated insert would violate the subscriber's primary key and stop the replication.
     waitForSubscriber(subscriber, filter);
     Jdbc.execute(subscriber, "DROP SUBSCRIPTION " + name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t ADD \"A NOT NULL\" timestamp(3) with time zone NOT NULL DEFAULT '2020-01-01"
+            + " 00:00Z'",
+        "ALTER TABLE t ALTER label TYPE text COLLATE \"C\", ALTER label SET DEFAULT ' NOT NULL"
+            + " DEFAULT \"', ALTER n DROP DEFAULT",
+        "ALTER TABLE t ADD UNIQUE (day, v), ADD CHECK (id > 0) NOT VALID; ALTER TABLE t RENAME"
+            + " CONSTRAINT t_pkey TO \"Key\"",
+        "CREATE UNIQUE INDEX \"On USING v\" ON t (day, v DESC) WHERE id > 0"
+      })
+  void derivedStatementsReproduceAMigration(String migration) throws Exception {
+    SchemaDifference.Result difference = compareWithMigrated(migration);
+    assertThat(difference.problems()).isEmpty();
+
+    table.commitChange(
+        table.beginChange(runPreflight(Strategy.AUTO, String.join(";", difference.statements()))));
+    table.executeIn(table.getControlNamespace(), migration);
+    table.assertEqualToControl();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          --allow-data-loss      | ALTER TABLE t ALTER label TYPE varchar(4)
+          --allow-data-loss      | ALTER TABLE t ALTER n TYPE smallint
+          --allow-data-loss      | ALTER TABLE t RENAME label TO title
+          column order           | ALTER TABLE t DROP weight CASCADE, ADD weight weight
+          generated column x     | ALTER TABLE t ADD x int GENERATED ALWAYS AS (id) STORED
+          identity of x          | ALTER TABLE t ADD x int NOT NULL DEFAULT 0; ALTER TABLE t ALTER x DROP DEFAULT, ALTER x ADD GENERATED ALWAYS AS IDENTITY
+          unexpected FOREIGN KEY | ALTER TABLE t DROP CONSTRAINT known_code
+          missing PRIMARY KEY    | ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (id, day)
+          """)
+  void unsafeOrUnsupportedDifferenceIsReported(String expectedText, String migration)
+      throws Exception {
+    assertThat(String.join("; ", compareWithMigrated(migration).problems())).contains(expectedText);
+  }
+
+  private SchemaDifference.Result compareWithMigrated(String migration) throws SQLException {
+    TableDdl location = new TableDdl(table.getLiveNamespace(), "t");
+    Connection connection = table.openSession(POSTGRES.getAgentLogin());
+    RelationDescription source = TableInspector.readDescriptions(connection, location).getFirst();
+    Jdbc.execute(connection, "BEGIN; " + migration);
+    RelationDescription target = TableInspector.readDescriptions(connection, location).getFirst();
+    Jdbc.execute(connection, "ROLLBACK");
+    return SchemaDifference.compareTables(location, source, target, false);
   }
 
   private void waitForSubscriber(Connection subscriber, String filter) throws SQLException {

@@ -69,7 +69,21 @@ public final class NameResolver {
 
   public @Nullable ManagedRelation findRelation(QualifiedName name) {
     ManagedRelation relation = relations.get(name.name());
-    return relation != null && name.isInSchemaOf(relation.table()) ? relation : null;
+    if (relation == null || !name.isInSchemaOf(relation.table())) {
+      return null;
+    }
+    checkConverged(relation.table());
+    return relation;
+  }
+
+  /** Throws 55000 if the servers of {@code table} have different schemas. */
+  public static void checkConverged(Table table) {
+    if (table.awaitsConvergence()) {
+      throw new SqlException(
+          SqlState.NOT_IN_PREREQUISITE_STATE,
+          "the servers of table \"%s\" have no common schema yet".formatted(table.name()),
+          "Wait for the change of adopt --converge-to, or run that command again.");
+    }
   }
 
   /** Returns the partition called {@code name}, or the one whose index has that generated name. */

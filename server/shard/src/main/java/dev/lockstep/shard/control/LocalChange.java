@@ -46,7 +46,8 @@ final class LocalChange {
     this.execution =
         intent.plan().isTarget(intent.shardId())
             ? engine.openTargetChange(intent, peers)
-            : engine.openChange(intent, table == null ? null : table.adoptedNamespace());
+            : engine.openChange(
+                intent.withShardPlan(), table == null ? null : table.adoptedNamespace());
   }
 
   ChangeExecution getExecution() {

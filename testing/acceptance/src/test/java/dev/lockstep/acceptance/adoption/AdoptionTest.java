@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.cluster.ClusterLayout;
+import dev.lockstep.cluster.adoption.Adoption;
+import dev.lockstep.cluster.adoption.FleetCheck;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.external.Fleet;
+import dev.lockstep.postgres.table.TableDdl;
 import dev.lockstep.testkit.CommandOutput;
 import dev.lockstep.testkit.TestCluster;
 import java.io.IOException;
@@ -180,6 +184,120 @@ class AdoptionTest {
     runCli(0, "release", "events");
     assertSchemaEqualsNative(
         2, localObjects + DEPENDENT_OBJECTS + (IN_PLACE + REWRITE).formatted("events"));
+  }
+
+  @Test
+  void convergesAPartiallyMigratedFleetDespiteKills() throws Exception {
+    startFleet("public");
+    String retype = "ALTER TABLE events ALTER amount TYPE bigint;";
+    String migration =
+        retype
+            + IN_PLACE.formatted("events")
+            + "ALTER TABLE events ALTER note SET DEFAULT 'it''s?';";
+    servers
+        .get(0)
+        .executeAsAdmin(
+            retype
+                + "ALTER INDEX events_by_note RENAME TO old_name; CREATE INDEX ON events (amount)");
+    servers.get(1).executeAsAdmin(migration);
+    assertThat(runCli(0, "adopt", "--dry-run", "--converge-to", "1", shardFile, "events").stdout())
+        .contains(
+            "shards [0]: ALTER INDEX",
+            "shards [2]: CREATE INDEX events_ticket",
+            "ADD COLUMN priority integer DEFAULT 3")
+        .doesNotContain("shards [1]");
+
+    String queryFileNode = "SELECT pg_relation_filenode('public.events_2')";
+    try (Connection report = servers.get(2).connectAsApplication();
+        Connection migrated = servers.get(1).connectAsAdmin();
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      long fileNode = queryLong(migrated, queryFileNode);
+      // This snapshot delays the vote of the only shard that copies.
+      Jdbc.execute(report, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      Future<?> adoption =
+          executor.submit(() -> runCli(0, "adopt", "--converge-to", "1", shardFile, "events"));
+      try {
+        waitForStatus("snapshots that predate the copy");
+        try (Connection gateway = cluster.connectToGateway()) {
+          assertThatThrownBy(() -> Jdbc.execute(gateway, "SELECT * FROM events"))
+              .hasFieldOrPropertyWithValue("SQLState", "55000");
+        }
+        assertThat(runCli(2, "adopt", "--converge-to", "1", shardFile, "events").stderr())
+            .contains("is running");
+        for (String node :
+            List.of(
+                cluster.findLeader(NodeRole.COORDINATOR).orElseThrow(),
+                "shard-0",
+                "shard-1",
+                "shard-2")) {
+          cluster.getNode(node).kill();
+        }
+        cluster.startNodes("shard-0", "shard-1", "shard-2");
+        servers.get(2).executeAsAdmin("INSERT INTO events (bucket) VALUES (5)");
+      } finally {
+        Jdbc.execute(report, "COMMIT");
+      }
+      adoption.get();
+      assertThat(queryLong(migrated, queryFileNode)).isEqualTo(fileNode);
+    }
+    try (Connection gateway = cluster.connectToGateway()) {
+      assertThat(queryLong(gateway, "SELECT count(*) FROM events WHERE priority = 3"))
+          .isEqualTo(12_001);
+    }
+    String nextChange = "ALTER TABLE events ADD origin text";
+    runCli(0, "alter", "-c", nextChange);
+    runCli(0, "verify");
+    runCli(0, "release", "events");
+    for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
+      assertSchemaEqualsNative(shardId, migration + nextChange);
+    }
+  }
+
+  @Test
+  void convergenceThatIsRefusedAbortedOrInterruptedModifiesNoServer() throws Exception {
+    startFleet("public");
+    String extraColumn = "ALTER TABLE events ADD obsolete int DEFAULT 1";
+    String notNull = "ALTER TABLE events ALTER note SET NOT NULL";
+    servers.get(0).executeAsAdmin(notNull);
+    servers.get(1).executeAsAdmin(extraColumn);
+    servers.get(2).executeAsAdmin("INSERT INTO events (bucket) VALUES (5)");
+    assertThat(runCli(2, "adopt", "--converge-to", "3", shardFile, "events").stderr())
+        .contains("from 0 to 2");
+    assertThat(runCli(2, "adopt", "--converge-to", "0", shardFile, "events").stdout())
+        .contains("shard 1: dropping column obsolete can lose data");
+    String[] command = {
+      "adopt", "--converge-to", "0", "--allow-data-loss", "--json", shardFile, "events"
+    };
+    assertThat(runCli(1, command).parseJson().at("/change/reason").toString()).contains("note");
+    assertSchemaEqualsNative(1, extraColumn);
+    assertSchemaEqualsNative(2, "SELECT");
+
+    // The state that a command leaves if it is killed before it submits the change.
+    new Adoption(cluster.getConnection())
+        .adoptTable(
+            FleetCheck.checkFleet(
+                Fleet.parseFile(Path.of(shardFile)),
+                cluster.getConnection().config().clusterId(),
+                new TableDdl("public", "events"),
+                true),
+            TableSchema.EMPTY);
+    assertThat(runCli(2, "alter", "-c", "ALTER TABLE events ADD x int").stderr())
+        .contains("no common schema");
+    servers.get(2).executeAsAdmin("DELETE FROM events WHERE note IS NULL");
+    for (int shardId : List.of(0, 1)) {
+      servers.get(shardId).saveDataDirectory(directory.resolve("standby" + shardId));
+    }
+    runCli(0, command);
+    runCli(0, "verify");
+
+    // Each agent repeats its own statements after a failover has lost them.
+    for (int shardId : List.of(0, 1)) {
+      servers.get(shardId).restoreDataDirectory(directory.resolve("standby" + shardId));
+    }
+    try (Connection gateway = cluster.connectToGateway()) {
+      assertThat(queryLong(gateway, "SELECT count(*) FROM events")).isEqualTo(12_000);
+    }
+    runCli(0, "verify");
   }
 
   private void insertThroughGateway(int rowCount) throws IOException {
