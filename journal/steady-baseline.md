@@ -77,7 +77,7 @@ writes on a temporary table while it builds.
 |---|--:|--:|
 | `182ac8a`, one index, no warm-up | 2.7 s | 7 |
 | `4652b52b`, change A; the gate was closed for 337 ms, and one load host lost 4 cores | 1.6 s | 5 |
-| Change B at full size; the gate was closed for 213 ms | 0.45 s | 2 |
+| Change B at full size; the gate was closed for 213 ms | 0.5 s | 2 |
 
 The hosts, the replay and the pause differ too, so this does not isolate the warm-up. In the last run the optimizing compiler
 still took 0.6 cores in the 2 s after the swap, and PostgreSQL 3.7.
