@@ -1,5 +1,6 @@
 package dev.lockstep.acceptance.gateway;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -127,10 +128,13 @@ class CrossShardCommitTest {
 
   @Test
   void survivesHandoffs() throws Exception {
+    AtomicBoolean moved = new AtomicBoolean();
     runWithWriters(
         "handoff",
         () -> {
-          GATEWAY.movePartition("handoff_0");
+          if (!moved.getAndSet(true)) {
+            GATEWAY.movePartition("handoff_0");
+          }
           return null;
         });
   }

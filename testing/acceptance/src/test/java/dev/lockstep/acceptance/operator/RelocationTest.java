@@ -1,5 +1,15 @@
 package dev.lockstep.acceptance.operator;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.Queue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import dev.lockstep.core.model.ChangeState;
+import java.time.Duration;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -187,6 +197,7 @@ class RelocationTest {
         moveFirstPartition("stale", 1);
         moveFirstPartition("stale", -1, "--id=reversal", "--postpone", "--detach");
         fixture.waitUntilBlockedOn("reversal", "the cutover command");
+        assertThatThrownBy(() -> queryGateway("TRUNCATE stale")).hasFieldOrPropertyWithValue("SQLState", "55006");
         fixture.cluster().runCli("cancel", "reversal");
         assertThat(queryGateway(increment)).containsExactly("8");
       } finally {
@@ -195,6 +206,7 @@ class RelocationTest {
       assertThat(Jdbc.queryList(stale, increment, row -> row.getString(1))).containsExactly("9");
     }
     assertThat(queryGateway(increment)).containsExactly("10");
+    assertThat(queryGateway("SELECT count(*) FROM stale")).containsExactly("3000");
     waitUntilVerified("stale");
   }
 
@@ -233,18 +245,32 @@ class RelocationTest {
     waitUntilVerified("numbered");
   }
 
+  /** Some reader has always just begun its transaction. */
   @Test
-  void truncateDuringAMoveFailsOnEveryShard() throws Exception {
-    createTable("truncated");
-    moveFirstPartition("truncated", 1, "--id=truncated", "--postpone", "--detach");
-    fixture.waitUntilBlockedOn("truncated", "the cutover command");
+  void moveCommitsBesideOverlappingReaders() throws Exception {
+    createTable("scanned");
+    Queue<Future<?>> reads = new ConcurrentLinkedQueue<>();
+    try (ExecutorService readers = Executors.newCachedThreadPool();
+        ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          scheduler.scheduleWithFixedDelay(
+              () -> reads.add(readers.submit(() -> runLongRead("scanned"))), 0, 20, TimeUnit.MILLISECONDS);
+      moveFirstPartition("scanned", 1, "--id=scanned", "--detach");
+      fixture.waitForStatus("scanned", status -> status.state() == ChangeState.COMMITTED);
+    }
+    for (Future<?> read : reads) {
+      read.get();
+    }
+  }
 
-    assertThatThrownBy(() -> queryGateway("TRUNCATE truncated"))
-        .hasFieldOrPropertyWithValue("SQLState", "55006");
-
-    fixture.runCli(0, "cutover", "truncated");
-    fixture.runCli(0, "wait", "truncated");
-    assertThat(queryGateway("SELECT count(*) FROM truncated")).containsExactly("3000");
+  private static void runLongRead(String table) {
+    try (Connection reader = fixture.cluster().connectToGateway()) {
+      Jdbc.execute(reader, "BEGIN; SELECT id FROM " + table + " WHERE day = 0 AND id = -6");
+      LockSupport.parkNanos(Duration.ofMillis(800).toNanos());
+      Jdbc.execute(reader, "COMMIT");
+    } catch (SQLException failure) {
+      assertThat(failure.getSQLState()).as("%s", failure).isEqualTo("40001");
+    }
   }
 
   private static void moveFirstPartition(String table, int shardOffset, String... options)

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.copy;
 
+import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.Intent;
@@ -28,6 +29,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * change omits them, and its swap retires them.
  */
 public final class MoveSourceChange implements ChangeExecution {
+
+  /** Leaves half of the handoff's time to the drain, even if a reader has just begun. */
+  private static final LockPolicy READER_POLICY =
+      new LockPolicy(Duration.ZERO, Duration.ofMillis(ProtocolTimeouts.HANDOFF_DRAIN_MILLIS / 2), Duration.ZERO, Duration.ZERO);
 
   private final ChangeExecution local;
   private final ChangeConnections connections;
@@ -65,7 +70,7 @@ public final class MoveSourceChange implements ChangeExecution {
             hook,
             this::checkCapture,
             _ -> {}),
-        LockPolicy.terminateAfter(Duration.ZERO),
+        local instanceof PlacementChange ? READER_POLICY : LockPolicy.terminateAfter(Duration.ZERO),
         gate);
   }
 
