@@ -1,15 +1,5 @@
 package dev.lockstep.acceptance.operator;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Future;
-import java.util.Queue;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import dev.lockstep.core.model.ChangeState;
-import java.time.Duration;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,14 +7,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.postgres.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -197,7 +197,8 @@ class RelocationTest {
         moveFirstPartition("stale", 1);
         moveFirstPartition("stale", -1, "--id=reversal", "--postpone", "--detach");
         fixture.waitUntilBlockedOn("reversal", "the cutover command");
-        assertThatThrownBy(() -> queryGateway("TRUNCATE stale")).hasFieldOrPropertyWithValue("SQLState", "55006");
+        assertThatThrownBy(() -> queryGateway("TRUNCATE stale"))
+            .hasFieldOrPropertyWithValue("SQLState", "55006");
         fixture.cluster().runCli("cancel", "reversal");
         assertThat(queryGateway(increment)).containsExactly("8");
       } finally {
@@ -254,7 +255,10 @@ class RelocationTest {
         ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor()) {
       var _ =
           scheduler.scheduleWithFixedDelay(
-              () -> reads.add(readers.submit(() -> runLongRead("scanned"))), 0, 20, TimeUnit.MILLISECONDS);
+              () -> reads.add(readers.submit(() -> runLongRead("scanned"))),
+              0,
+              20,
+              TimeUnit.MILLISECONDS);
       moveFirstPartition("scanned", 1, "--id=scanned", "--detach");
       fixture.waitForStatus("scanned", status -> status.state() == ChangeState.COMMITTED);
     }

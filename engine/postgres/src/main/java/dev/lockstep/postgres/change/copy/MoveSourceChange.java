@@ -1,9 +1,9 @@
 package dev.lockstep.postgres.change.copy;
 
-import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.BuildProgress;
@@ -32,7 +32,11 @@ public final class MoveSourceChange implements ChangeExecution {
 
   /** Leaves half of the handoff's time to the drain, even if a reader has just begun. */
   private static final LockPolicy READER_POLICY =
-      new LockPolicy(Duration.ZERO, Duration.ofMillis(ProtocolTimeouts.HANDOFF_DRAIN_MILLIS / 2), Duration.ZERO, Duration.ZERO);
+      new LockPolicy(
+          Duration.ZERO,
+          Duration.ofMillis(ProtocolTimeouts.HANDOFF_DRAIN_MILLIS / 2),
+          Duration.ZERO,
+          Duration.ZERO);
 
   private final ChangeExecution local;
   private final ChangeConnections connections;
