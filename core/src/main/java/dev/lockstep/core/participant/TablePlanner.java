@@ -2,6 +2,8 @@ package dev.lockstep.core.participant;
 
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.metadata.ShardView;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.ShardPhase;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,9 +81,24 @@ final class TablePlanner {
       return null;
     }
     if (record.decision() != null) {
-      return table.catalogVersion() >= view.catalogVersion() ? planRebuild(change.phase()) : null;
+      return table.catalogVersion() >= view.catalogVersion() || defersCatalog(table, record, view)
+          ? planRebuild(change.phase())
+          : null;
     }
     return step != null && table.catalogVersion() >= step.catalogVersion() ? step.action() : null;
+  }
+
+  /** Returns whether the table gets the catalog's partitions only after the swap of a move. */
+  private static boolean defersCatalog(ObservedTable table, ShardChange record, ShardView view) {
+    Catalog catalog = view.catalog();
+    Intent intent = record.intent();
+    return catalog != null
+        && intent != null
+        && catalog
+            .findTable(intent.tableId())
+            .filter(
+                current -> !current.permitsReconciliation(intent.shardId(), table.schemaVersion()))
+            .isPresent();
   }
 
   /**

@@ -4,15 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.metadata.ShardView;
+import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Decision;
 import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Outcome;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.SchemaRevision;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.Step;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.TableDefinition;
+import dev.lockstep.core.model.TableSchema;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The rules that the simulator's runs do not reach or do not assert directly. */
@@ -37,6 +46,31 @@ class OperationSchedulerTest {
         .containsExactly(ShardAction.SWAP);
     assertThat(runOperations(view, ShardPhase.COMMITTED, CATALOG_VERSION))
         .containsExactly(ShardAction.CLEAN_UP);
+  }
+
+  /** The catalog waits for the swap of a move, so the rebuild must not wait for the catalog. */
+  @Test
+  void rebuildsALostMoveBeforeTheCatalogIsApplied() {
+    Move move = new Move(new Partition(2, "t_0", 0, 1, 0), KeyType.DATE, Map.of(), 1);
+    Table table =
+        new Table(
+            1,
+            new TableDefinition("t", "", Map.of(), "day", KeyType.DATE),
+            2,
+            TableSchema.EMPTY,
+            List.of(new SchemaRevision(2, "c", ChangePlan.EMPTY.withMoves(List.of(move)))),
+            List.of());
+    ShardView view =
+        new ShardView(
+            1,
+            5,
+            null,
+            CATALOG_VERSION,
+            new Catalog(CATALOG_VERSION, List.of(table)),
+            createView(COMMIT, 0).changes());
+
+    assertThat(runOperations(view, ShardPhase.IDLE, CATALOG_VERSION - 1))
+        .containsExactly(ShardAction.BEGIN);
   }
 
   @Test
