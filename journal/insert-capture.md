@@ -32,5 +32,10 @@ so any range can be repeated. That would hide a key collision, so it requires a 
 We expected almost no logged inserts; about a quarter still are, probably because PostgreSQL extends a contended heap
 by 20 or more blocks and fills the last one first.
 
-**Row movement.** An UPDATE that moves a row fires no INSERT statement trigger. Rather than depend on the transition
-tables of UPDATE and MERGE, a `BEFORE UPDATE OF` trigger on the key turns the row mirror back on.
+**The statement mirror was deleted** in `ee2a892`; `373a502` has it. We had assumed that a transition table holds
+the stored rows. For a partition whose attribute numbers differ from its parent's it lacks the generated values, and
+`DROP EXPRESSION` committed them as NULL. A mirrored insert again costs the row mirror's time.
+
+**A position in memory lost rows.** Batches commit asynchronously, and the start block was stored a round later. A
+crash in between discarded the rows and kept the position. Storing it right after the batches is not enough either,
+because the pool can reconnect unnoticed. It is now stored on a connection that was opened before them.

@@ -339,6 +339,15 @@ class CaptureHazardTest {
   }
 
   @Test
+  void copyOfFormatVersion2Resumes() throws Exception {
+    table.startThrottledChange(DDL, 500).close();
+    table.executeIn(
+        table.getLayout().workNamespace(),
+        "ALTER TABLE partitions DROP build_mode; UPDATE change SET format_version = 2");
+    table.commitAndCompare(table.reopenChange());
+  }
+
+  @Test
   void restartsAtArbitraryPointsLoseNothing() throws Exception {
     table.executeOnBoth("INSERT INTO t SELECT i % 3, -i, i FROM generate_series(1, 90000) i");
     ConcurrentWriters writers = ConcurrentWriters.startMixedWrites(table, ROW_COUNT);

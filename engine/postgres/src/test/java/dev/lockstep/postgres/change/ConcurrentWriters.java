@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lockstep.postgres.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Client sessions that run generated statements in a loop until they are closed. */
 public final class ConcurrentWriters implements AutoCloseable {
+  private static final Duration RECONNECT_DELAY = Duration.ofMillis(20);
+
   private final List<Thread> threads = new ArrayList<>();
   private final AtomicLong commitCount = new AtomicLong();
   private final Queue<SQLException> failures = new ConcurrentLinkedQueue<>();
@@ -29,14 +33,19 @@ public final class ConcurrentWriters implements AutoCloseable {
       Predicate<String> isTolerated)
       throws SQLException {
     for (int index = 0; index < writerCount; index++) {
-      Connection client = table.openClient();
+      Connection firstClient = table.openClient();
       Random random = new Random(index);
       threads.add(
           Thread.ofPlatform()
               .start(
                   () -> {
+                    Connection client = firstClient;
                     while (!stopped && failures.isEmpty()) {
                       try {
+                        if (client.isClosed()) {
+                          LockSupport.parkNanos(RECONNECT_DELAY.toNanos());
+                          client = table.openClient();
+                        }
                         Jdbc.execute(client, generator.apply(random));
                         commitCount.incrementAndGet();
                       } catch (SQLException failure) {

@@ -416,7 +416,7 @@ class CutoverLockTest extends CutoverTestBase {
   }
 
   /** Returns SQL that commits {@code delay} after a lock request for {@code relation} blocks. */
-  private static String buildCommitDuringLockWait(String relation, Duration delay) {
+  static String buildCommitDuringLockWait(String relation, Duration delay) {
     return """
     DO 'BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND relation = ''%s''::regclass)
       LOOP PERFORM pg_sleep(0.001); END LOOP; PERFORM pg_sleep(%d / 1000.0); END'; COMMIT

@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change;
 import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
 import static dev.lockstep.postgres.change.TableFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.postgres.Jdbc;
 import java.sql.Connection;
@@ -78,7 +79,7 @@ class ReplayBoundsTest extends CutoverTestBase {
 
   @Test
   void replayDoesNotReadUnchangedLargeValues() throws Exception {
-    table.executeOnBoth(ADD_LARGE_VALUES);
+    table.executeOnBoth(ADD_LARGE_VALUES + "; SELECT pg_stat_force_next_flush()");
     long scanCount = closeAndCountToastScans(table.buildChange(DDL));
     Jdbc.execute(table.openClient(), table.duplicateStatement("UPDATE t SET n = 1 WHERE id < 0"));
     ChangeExecution change = table.reopenChange();
@@ -182,6 +183,40 @@ class ReplayBoundsTest extends CutoverTestBase {
     commit.get();
     assertThat(getLargestTransactionRowCount()).isLessThanOrEqualTo(2_000);
     table.swapAndCompare(change);
+  }
+
+  @Test
+  void rowsThatAwaitTheBackfillFollowWritesAndSurviveARestart() throws Exception {
+    table.executeIn(
+        "public",
+        """
+        CREATE FUNCTION fail_if_locked(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE
+        AS 'BEGIN IF pg_try_advisory_xact_lock_shared(n) THEN RETURN n; END IF; RAISE lock_not_available; END'
+        """);
+    ChangeExecution change =
+        table.buildChange(
+            "ALTER TABLE t ALTER n TYPE int USING fail_if_locked(n), ADD UNIQUE (day, v)");
+    Connection blocker = table.openTransaction("SELECT pg_advisory_xact_lock(1)");
+    table.commitDuringLockWaits(
+        "INSERT INTO t SELECT 0, -generate_series(1, 10001)",
+        "UPDATE t SET n = 1, v = -id WHERE id IN (1, 4, 7, 10)");
+    assertThatThrownBy(() -> change.prepare(NO_HOOK)).isInstanceOf(SQLException.class);
+    change.close();
+
+    table.executeOnBoth("UPDATE t SET n = 2, v = '7' WHERE id = 1; DELETE FROM t WHERE id = 4");
+    String copiedIds =
+        "SELECT id FROM %s WHERE id <= 10".formatted(table.getLayout().qualifyShadow("p1"));
+    assertThat(table.queryValues(copiedIds)).containsExactly("1");
+    Connection staleWriter =
+        table.openTransaction("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    blocker.close();
+    ChangeExecution resumed = table.reopenChange();
+    resumed.startBuild();
+    waitUntil(() -> table.queryValues(copiedIds).size() == 3);
+    assertThatThrownBy(() -> Jdbc.execute(staleWriter, "DELETE FROM t WHERE id = 7"))
+        .hasFieldOrPropertyWithValue("SQLState", "40001");
+    staleWriter.close();
+    table.commitAndCompare(resumed);
   }
 
   @Test

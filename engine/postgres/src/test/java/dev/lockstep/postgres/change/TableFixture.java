@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -127,6 +129,11 @@ public final class TableFixture implements AutoCloseable {
     return change.getProgress().failure();
   }
 
+  /** Returns whether a crash of the server can have caused {@code sqlState}. */
+  static boolean isDisconnection(String sqlState) {
+    return sqlState.startsWith("08") || sqlState.startsWith("57P");
+  }
+
   public static long countCopiedRows(ChangeExecution change) {
     return change.getProgress().partitions().values().stream()
         .mapToLong(BuildProgress.PartitionState::copiedRows)
@@ -213,6 +220,14 @@ public final class TableFixture implements AutoCloseable {
             plan,
             List.of());
     return reopenChange();
+  }
+
+  /** Makes the begun change build p0 incrementally, whatever its size and update rate. */
+  void selectIncrementalBuild() throws SQLException {
+    Jdbc.execute(
+        connection,
+        "UPDATE %s SET build_mode = 'INCREMENTAL' WHERE name = 'p0'"
+            .formatted(getLayout().qualifyWork("partitions")));
   }
 
   /** Begins a change and waits until it is ready. */
@@ -355,6 +370,32 @@ public final class TableFixture implements AutoCloseable {
     client.setAutoCommit(false);
     Jdbc.execute(client, sql);
     return client;
+  }
+
+  /**
+   * Runs {@code firstWrite} on both tables, and commits it when a lock request for t waits. Then
+   * does the same with {@code secondWrite}, in the background.
+   */
+  void commitDuringLockWaits(String firstWrite, String secondWrite) throws SQLException {
+    Connection writer = openTransaction(duplicateStatement(firstWrite));
+    String commit = CutoverLockTest.buildCommitDuringLockWait("t", Duration.ZERO);
+    String script =
+        "%1$s; BEGIN; LOCK t IN ROW EXCLUSIVE MODE; %2$s; %1$s"
+            .formatted(commit, duplicateStatement(secondWrite));
+    FutureTask<Boolean> task =
+        new FutureTask<>(
+            () -> {
+              try {
+                Jdbc.execute(writer, script);
+              } catch (SQLException failure) {
+                if (!isDisconnection(failure.getSQLState())) {
+                  throw failure;
+                }
+              }
+              return true;
+            });
+    Thread.startVirtualThread(task);
+    registerResource(() -> task.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS));
   }
 
   public Connection openSession(ConnectionSource login) throws SQLException {

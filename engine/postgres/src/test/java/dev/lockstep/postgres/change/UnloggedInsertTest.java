@@ -262,20 +262,10 @@ class UnloggedInsertTest {
     table.executeOnBoth(
         "ALTER TABLE t ADD score float8 DEFAULT 0.1::float8 + 0.2, DROP CONSTRAINT t_pkey, ADD"
             + " PRIMARY KEY (day, score, id);"
-            + buildInsert(500_000));
-    ConcurrentWriters writer =
-        new ConcurrentWriters(
-            table,
-            1,
-            _ ->
-                "SET LOCAL synchronous_commit = off; SELECT pg_sleep(0.01);"
-                    + table.duplicateStatement("UPDATE t SET n = n + 1 WHERE day > 0"),
-            _ -> false);
-    writer.waitForCommits(100);
+            + buildInsert(60_000));
     change = table.beginChange(table.planChange(DDL, Map.of("extra_float_digits", "0")));
-    table.prepareChange(change);
-    writer.close();
-    table.swapAndCompare(change);
+    table.selectIncrementalBuild();
+    table.commitAndCompare(change);
   }
 
   @Test

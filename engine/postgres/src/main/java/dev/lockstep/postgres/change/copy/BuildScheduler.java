@@ -262,7 +262,8 @@ final class BuildScheduler {
               .connections()
               .callInTransaction(
                   Durability.ASYNCHRONOUS,
-                  new CaptureLifecycle(context.layout(), context.checkpoints())::initializeCapture);
+                  new CaptureLifecycle(context.layout(), context.checkpoints())
+                      ::upgradeAndLockStage);
       if (stage == Checkpoints.Stage.BUILDING) {
         new ShadowMaintenance(context).repeatSkippedVacuums();
       }

@@ -15,24 +15,25 @@ import java.util.Set;
  * runs in the caller's transaction.
  */
 record CaptureLifecycle(TableLayout layout, Checkpoints checkpoints) {
-  /**
-   * Creates the objects that all partitions share, and returns the stage. Begin writes format
-   * version 1, so a new change and one of an earlier release take the same path. Idempotent.
-   */
-  Stage initializeCapture(Connection connection) throws SQLException {
-    boolean upgraded = checkpoints.upgradeFormat(connection);
+  /** Creates the objects that all partitions share. */
+  void createSharedObjects(Connection connection) throws SQLException {
+    MirrorFunctions.setRetired(connection, layout, false);
+    new ShadowGuard(layout).guardParent(connection);
+  }
+
+  /** Upgrades a change that an earlier release began, and locks and returns its stage. */
+  Stage upgradeAndLockStage(Connection connection) throws SQLException {
+    int previousVersion = checkpoints.upgradeFormat(connection);
     Stage stage = checkpoints.lockStage(connection, Set.of(Stage.BUILDING, Stage.PREPARED));
-    if (upgraded) {
-      MirrorFunctions.setRetired(connection, layout, false);
-      ShadowGuard guard = new ShadowGuard(layout);
-      guard.guardParent(connection);
+    if (previousVersion == 1) {
+      createSharedObjects(connection);
       List<PartitionTables> verified =
           checkpoints.readPartitions(connection).stream()
               .filter(checkpoint -> checkpoint.phase() == PartitionPhase.READY)
               .map(PartitionCheckpoint::tables)
               .toList();
       if (stage == Stage.BUILDING) {
-        guard.guardPartitions(connection, verified);
+        new ShadowGuard(layout).guardPartitions(connection, verified);
       } else {
         // Clients already write to these shadows, so CREATE TRIGGER would block them.
         new MirrorFunctions(layout, readLineage(connection)).startMirroring(connection, verified);
@@ -58,7 +59,7 @@ record CaptureLifecycle(TableLayout layout, Checkpoints checkpoints) {
    * shadow accept them. It runs under the swap's lock, before the tables are exchanged.
    */
   void retireCapture(Connection connection) throws SQLException {
-    if (checkpoints.hasCurrentFormat(connection)) {
+    if (checkpoints.readFormatVersion(connection) > 1) {
       MirrorFunctions.setRetired(connection, layout, true);
       new ShadowGuard(layout).removeGuards(connection);
     } else {

@@ -21,8 +21,8 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * The durable state of a copy-and-swap change: three tables in its work namespace. Every method
- * runs in the caller's transaction, so a checkpoint commits with the work that it describes.
+ * The durable state of a copy-and-swap change: tables in its work namespace. Every method runs in
+ * the caller's transaction, so a checkpoint commits with the work that it describes.
  */
 @SuppressWarnings("InlineFormatString") // The SQL templates are too long to inline.
 final class Checkpoints {
@@ -32,6 +32,14 @@ final class Checkpoints {
     PREPARED,
     SWAPPED,
     ABORTED
+  }
+
+  /** How a partition that does not fit in one transaction is built. */
+  enum BuildMode {
+    /** Its index builds and its verification each hold one snapshot. */
+    BULK,
+    /** See {@link IncrementalBuild}. */
+    INCREMENTAL
   }
 
   /**
@@ -78,11 +86,6 @@ final class Checkpoints {
     }
   }
 
-  /** The version that Begin writes. {@link #upgradeFormat} raises it before the first capture. */
-  private static final int BASE_FORMAT_VERSION = 1;
-
-  static final int FORMAT_VERSION = 2;
-
   /** A chunk's range is offset by its partition's oid times 2^32. No block is ever copied twice. */
   private static final String CREATE_TABLES =
       """
@@ -98,16 +101,20 @@ final class Checkpoints {
       CREATE TABLE %1$s.chunks (blocks int8range, EXCLUDE USING gist (blocks WITH &&))
       """;
 
-  private static final String UPGRADE_TABLES =
-      """
-      ALTER TABLE %1$s.change ADD shadow_signature text;
-      ALTER TABLE %1$s.partitions ADD shadow_signature text, ADD mirror_order bigint;
-      CREATE INDEX ON %1$s.partitions (partition_oid);
-      CREATE INDEX ON %1$s.partitions (name);
-      CREATE INDEX ON %1$s.partitions (mirror_order);
-      CREATE TABLE %1$s.tails (partition_oid bigint PRIMARY KEY, token uuid, filenode oid, start_block bigint);
-      UPDATE %1$s.change SET format_version = %2$d
-      """;
+  /** The script at index i turns format version i + 1 into the next. */
+  private static final List<String> MIGRATIONS =
+      List.of(
+          """
+          ALTER TABLE %1$s.change ADD shadow_signature text;
+          ALTER TABLE %1$s.partitions ADD shadow_signature text, ADD mirror_order bigint;
+          CREATE INDEX ON %1$s.partitions (partition_oid);
+          CREATE INDEX ON %1$s.partitions (name);
+          CREATE INDEX ON %1$s.partitions (mirror_order);
+          CREATE TABLE %1$s.tails (partition_oid bigint PRIMARY KEY, token uuid, filenode oid, start_block bigint)
+          """,
+          "ALTER TABLE %1$s.partitions ADD build_mode text");
+
+  private static final int FORMAT_VERSION = MIGRATIONS.size() + 1;
 
   private static final String IS_EMPTY_AND_PENDING =
       "phase = 'PENDING' AND pg_relation_size(partition_oid::oid) = 0";
@@ -127,10 +134,11 @@ final class Checkpoints {
   void createTables(Connection connection, ChangeDefinition definition) throws SQLException {
     RowMapping mapping = definition.mapping();
     Jdbc.execute(connection, CREATE_TABLES.formatted(quoteIdentifier(layout.workNamespace())));
+    runMigrations(connection, 1);
     Jdbc.update(
         connection,
         "INSERT INTO " + changeTable + " VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
-        BASE_FORMAT_VERSION,
+        FORMAT_VERSION,
         Stage.BUILDING.name(),
         definition.fingerprint(),
         toArray(definition.swapStatements()),
@@ -146,26 +154,27 @@ final class Checkpoints {
         mapping.requiresLocatorIndex());
   }
 
-  boolean hasCurrentFormat(Connection connection) throws SQLException {
+  int readFormatVersion(Connection connection) throws SQLException {
     return Jdbc.queryOne(
-        connection,
-        "SELECT format_version FROM " + changeTable,
-        row -> row.getInt(1) != BASE_FORMAT_VERSION);
+        connection, "SELECT format_version FROM " + changeTable, row -> row.getInt(1));
   }
 
-  /** Adds the columns of the current format. Returns false if the tables already had them. */
-  boolean upgradeFormat(Connection connection) throws SQLException {
-    if (hasCurrentFormat(connection)) {
-      return false;
+  /** Migrates the tables of an earlier release, and returns the format version that they had. */
+  int upgradeFormat(Connection connection) throws SQLException {
+    int version = readFormatVersion(connection);
+    if (version < FORMAT_VERSION) {
+      Jdbc.execute(connection, WriterLocks.SET_LONG_LOCK_TIMEOUT + "; LOCK TABLE " + changeTable);
+      version = readFormatVersion(connection);
+      runMigrations(connection, version);
+      Jdbc.update(connection, "UPDATE " + changeTable + " SET format_version = ?", FORMAT_VERSION);
     }
-    Jdbc.execute(connection, WriterLocks.SET_LONG_LOCK_TIMEOUT + "; LOCK TABLE " + changeTable);
-    if (hasCurrentFormat(connection)) {
-      return false;
+    return version;
+  }
+
+  private void runMigrations(Connection connection, int version) throws SQLException {
+    for (String script : MIGRATIONS.subList(version - 1, MIGRATIONS.size())) {
+      Jdbc.execute(connection, script.formatted(quoteIdentifier(layout.workNamespace())));
     }
-    Jdbc.execute(
-        connection,
-        UPGRADE_TABLES.formatted(quoteIdentifier(layout.workNamespace()), FORMAT_VERSION));
-    return true;
   }
 
   ChangeDefinition readDefinition(Connection connection) throws SQLException {
@@ -380,6 +389,26 @@ final class Checkpoints {
             + " WHERE partition_oid = ?"
             + lockClause,
         row -> row.getBoolean(1),
+        partition.oid());
+  }
+
+  Optional<BuildMode> findBuildMode(Connection connection, PartitionTables partition)
+      throws SQLException {
+    return Jdbc.queryOptional(
+        connection,
+        "SELECT build_mode FROM "
+            + partitionTable
+            + " WHERE partition_oid = ? AND build_mode IS NOT NULL",
+        row -> BuildMode.valueOf(row.getString(1)),
+        partition.oid());
+  }
+
+  void recordBuildMode(Connection connection, PartitionTables partition, BuildMode mode)
+      throws SQLException {
+    Jdbc.update(
+        connection,
+        "UPDATE " + partitionTable + " SET build_mode = ? WHERE partition_oid = ?",
+        mode.name(),
         partition.oid());
   }
 

@@ -7,12 +7,14 @@ import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.LockPolicy;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
+import dev.lockstep.postgres.change.copy.Checkpoints.BuildMode;
 import dev.lockstep.postgres.change.copy.Checkpoints.PartitionCheckpoint;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -206,9 +208,27 @@ final class PartitionBuild {
     new StaleRowRemoval(context, partition).removeStaleRows();
   }
 
+  /** Selects the build mode at its first call, and stores it for all later phases and attempts. */
   private boolean requiresShortSnapshots(PartitionCheckpoint checkpoint)
       throws SQLException, InterruptedException {
-    return supportsShortSnapshots(checkpoint) && updateRate.isHigh();
+    Checkpoints checkpoints = context.checkpoints();
+    Optional<BuildMode> storedMode =
+        context
+            .connections()
+            .callWithConnection(connection -> checkpoints.findBuildMode(connection, partition));
+    if (storedMode.isPresent()) {
+      return storedMode.get() == BuildMode.INCREMENTAL;
+    }
+    BuildMode mode =
+        supportsShortSnapshots(checkpoint) && updateRate.isHigh()
+            ? BuildMode.INCREMENTAL
+            : BuildMode.BULK;
+    context
+        .connections()
+        .runInTransaction(
+            Durability.ASYNCHRONOUS,
+            connection -> checkpoints.recordBuildMode(connection, partition, mode));
+    return mode == BuildMode.INCREMENTAL;
   }
 
   private boolean supportsShortSnapshots(PartitionCheckpoint checkpoint)

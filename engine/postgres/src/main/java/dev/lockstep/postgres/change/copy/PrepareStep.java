@@ -178,7 +178,7 @@ final class PrepareStep {
                 Durability.ASYNCHRONOUS,
                 connection -> {
                   new CaptureLifecycle(context.layout(), context.checkpoints())
-                      .initializeCapture(connection);
+                      .upgradeAndLockStage(connection);
                   return listUnfinishedReplayers(connection);
                 });
     int quietCount = Math.max(0, logging.size() - GROUP_SIZE);

@@ -74,6 +74,7 @@ final class ShadowHierarchy {
         connection, buildEmptyShadow(connection, live, fingerprints, plan, environment));
     checkpoints.addPartitions(
         connection, live.getPartitions(), fingerprints, PartitionPhase.PENDING);
+    new CaptureLifecycle(layout, checkpoints).createSharedObjects(connection);
   }
 
   /** Clones {@code live} into the shadow namespace and applies the DDL of {@code plan}. */
@@ -118,7 +119,7 @@ final class ShadowHierarchy {
    */
   void addPartition(Connection connection, String name) throws SQLException {
     CaptureLifecycle capture = new CaptureLifecycle(layout, checkpoints);
-    Stage stage = capture.initializeCapture(connection);
+    Stage stage = capture.upgradeAndLockStage(connection);
     if (checkpoints.findPartition(connection, name).isPresent()) {
       return;
     }
