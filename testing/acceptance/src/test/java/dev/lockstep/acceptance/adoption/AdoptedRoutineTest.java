@@ -226,6 +226,7 @@ class AdoptedRoutineTest {
       textBlock =
           """
           UPDATE events SET amount = 0 | ALTER TABLE events ADD CHECK (count_directly() > 0) NOT VALID
+          UPDATE events SET amount = 0 | ALTER TABLE events_0 ADD CHECK (count_directly() > 0) NOT VALID
           UPDATE events SET amount = 0 | CREATE RULE counted AS ON UPDATE TO events WHERE count_directly() < 8000 DO INSTEAD NOTHING
           SELECT id FROM events | CREATE POLICY counted ON events USING (count_directly() > 0)
           SELECT md5(note) FROM events | CREATE FUNCTION md5(varchar) RETURNS bigint RETURN count_directly()
