@@ -19,7 +19,9 @@ import java.util.stream.Collectors;
 final class LatencyController {
   static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
 
-  private static final long MIN_LIMIT_MICROS = 2_000;
+  /** Even the least bulk work raises p99 above 10 ms, so a lower default only prolongs a change. */
+  private static final long MIN_LIMIT_MICROS = 16_000;
+
   private static final long DEFAULT_BASELINE_MICROS = 10_000;
 
   /** Under an operator's rate limit, only overload slows the change further. */
