@@ -17,7 +17,12 @@ public record BulkGrant(double level) {
     return level <= other.level ? this : other;
   }
 
+  /** On a large host the disk limits the level, so each unit gets more of the idle processors. */
   int computeWorkerCount(int maxWorkerCount) {
+    return Math.clamp(Math.round(level * Math.max(1, maxWorkerCount / 16.0)), 1, maxWorkerCount);
+  }
+
+  int computeStreamCount(int maxWorkerCount) {
     return Math.clamp(Math.round(level), 1, maxWorkerCount);
   }
 

@@ -35,8 +35,8 @@ public final class HostScheduler {
   /** The workers that fit into the connections which a server reserves for changes. */
   public static final int RESERVED_WORKER_COUNT = 8;
 
-  /** Twice as many copied no faster, and delayed commits for 0.5 s. */
-  static final int MAX_STREAM_COUNT = 16;
+  /** With 16 or 32, single WAL flushes took over a second. */
+  static final int MAX_STREAM_COUNT = 10;
 
   /** The default of max_parallel_workers. A server starts no more, whatever its tasks request. */
   private static final int MAX_PARALLEL_WORKER_COUNT = 8;

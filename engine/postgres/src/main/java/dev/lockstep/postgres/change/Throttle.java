@@ -92,7 +92,7 @@ public final class Throttle {
 
   /** Returns the number of backends that may copy at once, as of the last {@link #sampleLoad}. */
   public int getStreamCount() {
-    return host.computeStreamShare(workerLimit);
+    return host.computeStreamShare(grant.computeStreamCount(workerLimit));
   }
 
   /** Returns the number of rows that the rate limit permits in {@code duration}. */

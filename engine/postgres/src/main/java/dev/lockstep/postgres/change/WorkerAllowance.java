@@ -13,7 +13,7 @@ final class WorkerAllowance {
   private static final double MAX_LEVEL_PER_WORKER = 1.5;
 
   /** The rate of {@link HostScheduler#MAX_STREAM_COUNT} streams. */
-  private static final double MAX_LEVEL = 20;
+  private static final double MAX_LEVEL = 12;
 
   /**
    * A running index build cannot slow down, so a busy host starts with an eighth of its workers.
@@ -56,7 +56,7 @@ final class WorkerAllowance {
     this.maxLevel = Math.min(MAX_LEVEL, maxWorkerCount * MAX_LEVEL_PER_WORKER);
     this.level =
         Math.clamp(
-            Math.min(MAX_LEVEL / 2, maxLevel * initialFraction),
+            maxLevel * initialFraction,
             Math.max(1, maxWorkerCount * MIN_INITIAL_LEVEL_PER_WORKER),
             maxLevel);
   }
