@@ -68,7 +68,12 @@ class HostSchedulerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"40000, false, 30, 3, 8", "40000, false, 3, 90, 1", "4000, true, 5, 3, 1", "4000, false, 12, 3, 8"})
+  @CsvSource({
+    "40000, false, 30, 3, 8",
+    "40000, false, 3, 90, 1",
+    "4000, true, 5, 3, 1",
+    "4000, false, 12, 3, 8"
+  })
   void grantFollowsTheBudgetOnAllPrimariesOfTheHost(
       long limitMicros,
       boolean explicit,

@@ -24,16 +24,9 @@ import java.util.stream.Stream;
  * Removes the indexes of a shadow partition for the bulk copy, and rebuilds them afterwards. The
  * partition is detached in between, because an attached one must have its parent's indexes.
  */
-@SuppressWarnings("InlineFormatString") // The SQL template is too long to inline.
 final class ShadowIndexes {
-  /**
-   * Each worker sorts in 64 MiB, or in up to 256 MiB within the server's own limit for one build.
-   */
-  private static final String SET_SORT_MEMORY =
-      """
-      SELECT set_config(name, greatest(%1$d << 16, least(%1$d << 18, setting::int))::text, true)
-      FROM pg_settings WHERE name = 'maintenance_work_mem'
-      """;
+  /** A larger sort exceeds the processor caches, and is slower: see journal/host-scheduler.md. */
+  private static final int SORT_MEMORY_MIB_PER_WORKER = 64;
 
   private final BuildContext context;
   private final PartitionTables partition;
@@ -157,7 +150,9 @@ final class ShadowIndexes {
                       connection,
                       List.of(
                           "SET LOCAL max_parallel_maintenance_workers = " + (workerCount - 1),
-                          SET_SORT_MEMORY.formatted(workerCount),
+                          "SET LOCAL maintenance_work_mem = '"
+                              + (workerCount * SORT_MEMORY_MIB_PER_WORKER)
+                              + "MB'",
                           IndexDefinition.CLEAR_DEFAULT_TABLESPACE,
                           statement));
                   return true;
