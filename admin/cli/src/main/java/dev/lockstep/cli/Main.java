@@ -19,6 +19,7 @@ import dev.lockstep.cli.cluster.ClusterCommand;
 import dev.lockstep.cli.cluster.MetadataCommand;
 import dev.lockstep.cli.cluster.NodeCommand;
 import dev.lockstep.cli.option.ExitCodes;
+import dev.lockstep.common.Release;
 import dev.lockstep.rpc.RpcException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,7 +35,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "lockstep",
     description = "Atomic online schema changes across the shards of a PostgreSQL table.",
-    version = "lockstep 0.1.0",
+    version = "lockstep " + Release.VERSION,
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = ScopeType.INHERIT)

@@ -1,5 +1,6 @@
 package dev.lockstep.cluster;
 
+import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.Parallel;
@@ -12,6 +13,7 @@ import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.participant.BlockedOperation;
 import dev.lockstep.rpc.NodeHealth;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -44,7 +46,8 @@ public record ClusterStatus(
       String dataDirectory,
       String metricsUrl,
       @Nullable String problem,
-      List<BlockedOperation> blocked) {}
+      List<BlockedOperation> blocked,
+      @Nullable String version) {}
 
   /**
    * A shard; its primary is null during a failover and without a metadata quorum.
@@ -64,6 +67,13 @@ public record ClusterStatus(
   /** Probes every node and reads the topology. */
   public static ClusterStatus readStatus(ClusterConnection connection, boolean includePasswords)
       throws IOException, InterruptedException {
+    return readStatus(connection, includePasswords, MetadataClient.DEFAULT_TIMEOUT);
+  }
+
+  /** Probes every node, and reads the topology if a quorum answers within {@code quorumTimeout}. */
+  public static ClusterStatus readStatus(
+      ClusterConnection connection, boolean includePasswords, Duration quorumTimeout)
+      throws IOException, InterruptedException {
     List<Node> nodes =
         Parallel.map(connection.config().nodes(), node -> readNode(connection, node));
     return new ClusterStatus(
@@ -72,7 +82,7 @@ public record ClusterStatus(
         formatUrls(connection.getGatewayEndpoints(ClientLogin.READER), includePasswords),
         connection.getDashboardUrls(),
         nodes,
-        readShards(connection, nodes, includePasswords));
+        readShards(connection, nodes, readPlacements(connection, quorumTimeout), includePasswords));
   }
 
   private static List<String> formatUrls(List<SqlEndpoint> endpoints, boolean includePasswords) {
@@ -94,13 +104,16 @@ public record ClusterStatus(
         health.map(NodeHealth::dataDirectory).orElse(local.getDataDirectory().toString()),
         "http://" + node.host() + ":" + node.getHttpPort() + "/metrics",
         health.map(NodeHealth::problem).orElse(null),
-        health.map(NodeHealth::blocked).orElse(List.of()));
+        health.map(NodeHealth::blocked).orElse(List.of()),
+        health.map(NodeHealth::version).orElse(null));
   }
 
   private static List<Shard> readShards(
-      ClusterConnection connection, List<Node> nodes, boolean includePasswords)
+      ClusterConnection connection,
+      List<Node> nodes,
+      List<ShardPlacement> placements,
+      boolean includePasswords)
       throws IOException, InterruptedException {
-    List<ShardPlacement> placements = readPlacements(connection);
     Set<String> upNames =
         nodes.stream().filter(Node::up).map(Node::name).collect(Collectors.toSet());
     return Parallel.map(
@@ -130,9 +143,10 @@ public record ClusterStatus(
     return Election.findUnprovenCopy(placement, statuses).orElse(null);
   }
 
-  private static List<ShardPlacement> readPlacements(ClusterConnection connection) {
+  private static List<ShardPlacement> readPlacements(
+      ClusterConnection connection, Duration timeout) {
     try {
-      return connection.metadata().query(new Query.GetTopology()).shards();
+      return connection.metadata().query(new Query.GetTopology(), timeout).shards();
     } catch (MetadataUnavailableException _) {
       return List.of();
     }

@@ -119,13 +119,14 @@ final class ChangeDriver {
         callShard(report.shardId(), step, nowMillis);
       }
     }
-    progressTracker.recordSample(nowMillis, reports);
+    progressTracker.recordSample(nowMillis, active.change().controls(), reports);
     copyingShardCount =
         reports.stream().filter(report -> report.phase().compareTo(ShardPhase.READY) < 0).count();
   }
 
   ChangeProgress summarizeProgress(boolean includeShards) {
-    return progressTracker.summarizeProgress(changeId, reports, transition, includeShards);
+    return progressTracker.summarizeProgress(
+        changeId, reports, unreachableShardIds, transition, includeShards);
   }
 
   /** Delays a planned vote until every shard has repeated READY, which depends on its backlog. */

@@ -12,6 +12,7 @@ import dev.lockstep.core.model.RecoveryPolicy;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.ShardReport;
 import dev.lockstep.core.model.Step;
+import dev.lockstep.core.model.Strategy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +90,8 @@ final class ChangePlanner {
     }
     List<Integer> copying = findShardsNotIn(ShardPhase.READY, active, observations);
     if (!copying.isEmpty()) {
-      return new Transition.Wait("the copy and index builds", copying);
+      boolean isCopy = active.change().plan().strategy() == Strategy.COPY;
+      return new Transition.Wait(isCopy ? "the copy and index builds" : "the preparation", copying);
     }
     if (controls.postponed()) {
       return new Transition.Wait("the cutover command", List.of());

@@ -1,30 +1,36 @@
 package dev.lockstep.core.coordinator;
 
 import dev.lockstep.core.model.AbortReasons;
+import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.core.model.ChangeProgress.SlowShard;
 import dev.lockstep.core.model.PartitionProgress;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.ShardReport;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 
 /** Derives percentage, copy rate and remaining time from shard reports. Not thread-safe. */
 final class ProgressTracker {
   private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
-  private static final int MAX_SAMPLES = 15;
+  private static final int RATE_SAMPLE_COUNT = 15;
+
+  /** The ETA needs a longer window than the rate, because an index build reports no progress. */
+  private static final int ETA_SAMPLE_COUNT = 600;
+
+  private static final double MAX_UNFINISHED_PERCENT = 99.9;
   private static final int MAX_SLOW_SHARDS = 5;
 
   /** The share of a partition's work that is done when its rows are copied. */
   private static final double COPY_FRACTION = 0.8;
 
-  private final Deque<Sample> samples = new ArrayDeque<>();
+  private final List<Sample> samples = new ArrayList<>();
+  private ChangeControls controls = ChangeControls.DEFAULT;
 
   /** Work is measured in rows; an empty partition counts as one row. */
   private record Work(long copiedRows, long totalRows, double completed, double total) {
@@ -39,72 +45,91 @@ final class ProgressTracker {
     }
 
     double getPercent() {
-      return total == 0 ? 0 : 100 * completed / total;
+      return total == 0 ? 100 : 100 * completed / total;
     }
   }
 
   private record Sample(long timeMillis, List<Work> shards) {}
 
-  void recordSample(long nowMillis, List<ShardReport> reports) {
+  void recordSample(long nowMillis, ChangeControls currentControls, List<ShardReport> reports) {
+    if (controls.paused() != currentControls.paused()
+        || controls.maxRowsPerSecond() != currentControls.maxRowsPerSecond()) {
+      samples.clear();
+    }
+    controls = currentControls;
     if (samples.isEmpty() || nowMillis - samples.getLast().timeMillis() >= SAMPLE_INTERVAL_MILLIS) {
       samples.add(
           new Sample(nowMillis, reports.stream().map(ProgressTracker::measureShard).toList()));
-      if (samples.size() > MAX_SAMPLES) {
+      if (samples.size() > ETA_SAMPLE_COUNT) {
         samples.removeFirst();
       }
     }
   }
 
   ChangeProgress summarizeProgress(
-      String changeId, List<ShardReport> reports, Transition transition, boolean includeShards) {
+      String changeId,
+      List<ShardReport> reports,
+      Set<Integer> unreachableShardIds,
+      Transition transition,
+      boolean includeShards) {
     Work sum = Work.NONE;
     double rowsPerSecond = 0;
     double etaSeconds = 0;
-    int unmeasuredCount = 0;
     Map<ShardPhase, Integer> shardCounts = new EnumMap<>(ShardPhase.class);
     List<SlowShard> unfinished = new ArrayList<>();
+    List<Integer> unknownShardIds = new ArrayList<>();
     for (ShardReport report : reports) {
+      int shardId = report.shardId();
       Work work = measureShard(report);
       sum = sum.add(work);
       shardCounts.merge(report.phase(), 1, Integer::sum);
-      if (report.phase() == ShardPhase.IDLE || report.phase() == ShardPhase.COPYING) {
+      boolean isIdle = report.phase() == ShardPhase.IDLE;
+      if (isIdle || report.phase() == ShardPhase.COPYING) {
         unfinished.add(
             new SlowShard(
-                report.shardId(),
-                work.getPercent(),
+                shardId,
+                isIdle ? 0 : Math.min(work.getPercent(), MAX_UNFINISHED_PERCENT),
                 work.totalRows() - work.copiedRows(),
                 report.waitingFor()));
-        unmeasuredCount += report.partitions().isEmpty() ? 1 : 0;
-        rowsPerSecond += computeRate(report.shardId(), Work::copiedRows);
-        double workPerSecond = computeRate(report.shardId(), Work::completed);
-        if (workPerSecond > 0) {
-          // Shards copy in parallel, so the slowest one determines the remaining time.
-          etaSeconds = Math.max(etaSeconds, (work.total() - work.completed()) / workPerSecond);
-        }
+      }
+      if (isIdle || unreachableShardIds.contains(shardId)) {
+        unknownShardIds.add(shardId);
+      } else if (report.phase() == ShardPhase.COPYING && work.completed() < work.total()) {
+        rowsPerSecond += computeRate(shardId, Work::copiedRows, RATE_SAMPLE_COUNT);
+        // Shards work in parallel, so the slowest one determines the time. Rate 0 gives infinity.
+        double workPerSecond = computeRate(shardId, Work::completed, ETA_SAMPLE_COUNT);
+        etaSeconds = Math.max(etaSeconds, (work.total() - work.completed()) / workPerSecond);
       }
     }
+    unfinished.sort(
+        Comparator.comparingDouble(SlowShard::percent)
+            .thenComparing(SlowShard::remainingRows, Comparator.reverseOrder()));
+    boolean hasEta =
+        etaSeconds > 0
+            && Double.isFinite(etaSeconds)
+            && unknownShardIds.isEmpty()
+            && !controls.paused();
+    // A shard that has not listed its partitions counts as one of average size, at 0%.
+    int measuredCount = reports.size() - shardCounts.getOrDefault(ShardPhase.IDLE, 0);
     return new ChangeProgress(
         changeId,
-        // A shard that has not listed its partitions counts as one of average size, at 0%.
-        unfinished.isEmpty()
-            ? 100
-            : sum.getPercent() * (reports.size() - unmeasuredCount) / reports.size(),
+        unfinished.isEmpty() ? 100 : unfinished.getFirst().percent(),
         sum.copiedRows(),
         sum.totalRows(),
         rowsPerSecond,
-        etaSeconds > 0 ? Long.valueOf((long) Math.ceil(etaSeconds)) : null,
+        hasEta ? Long.valueOf((long) Math.ceil(etaSeconds)) : null,
         describeWait(transition, reports),
         shardCounts,
-        unfinished.stream()
-            .sorted(Comparator.comparingLong(SlowShard::remainingRows).reversed())
-            .limit(MAX_SLOW_SHARDS)
-            .toList(),
-        includeShards ? List.copyOf(reports) : List.of());
+        unfinished.stream().limit(MAX_SLOW_SHARDS).toList(),
+        includeShards ? List.copyOf(reports) : List.of(),
+        unfinished.isEmpty() ? 100 : sum.getPercent() * measuredCount / reports.size(),
+        unknownShardIds);
   }
 
   /** Returns a rate per second, ignoring samples from before the shard's first report. */
-  private double computeRate(int shardId, ToDoubleFunction<Work> measure) {
-    for (Sample first : samples) {
+  private double computeRate(int shardId, ToDoubleFunction<Work> measure, int sampleCount) {
+    for (Sample first :
+        samples.subList(Math.max(0, samples.size() - sampleCount), samples.size())) {
       Sample last = samples.getLast();
       if (first.shards().get(shardId).total() > 0 && first.timeMillis() < last.timeMillis()) {
         double increase =

@@ -3,6 +3,7 @@ package dev.lockstep.client;
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.Decision;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a client is told about a change. In state UNKNOWN, only the id and the reason are known.
  *
+ * @param percent that of the slowest shard; a lower bound unless {@link #isPercentKnown}
  * @param reason the cause of the state ABORTED or UNKNOWN
  * @param waitingFor what a running change needs for its next transition
  * @param submittedAt an ISO 8601 instant, as is {@code decidedAt}
@@ -112,6 +114,29 @@ public record ChangeStatus(
         events,
         newBlocked,
         moves);
+  }
+
+  public boolean isPercentKnown() {
+    return isFinal()
+        || phase.equals(ChangePhase.SUBMITTED.name())
+        || (progress != null && progress.unknownShardIds().isEmpty());
+  }
+
+  /**
+   * Returns the phase for display. The protocol's phase COPYING lasts until the vote, whether or
+   * not rows are being copied.
+   */
+  public String getActivity() {
+    if (!phase.equals(ChangePhase.COPYING.name())) {
+      return phase;
+    } else if (controls != null && controls.paused()) {
+      return "PAUSED";
+    } else if (progress == null || !progress.unknownShardIds().isEmpty()) {
+      return "WAITING";
+    } else if (progress.slowestShards().isEmpty()) {
+      return "READY";
+    }
+    return strategy == Strategy.IN_PLACE && moves.isEmpty() ? "PREPARING" : phase;
   }
 
   public boolean isFinal() {

@@ -3,6 +3,7 @@ package dev.lockstep.rpc;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.lockstep.common.Json;
+import dev.lockstep.common.Release;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -29,7 +30,8 @@ public final class MonitoringServer implements AutoCloseable {
                 node instanceof BlockedOperationSource source
                     ? source.listBlockedOperations()
                     : List.of(),
-                Runtime.getRuntime().availableProcessors());
+                Runtime.getRuntime().availableProcessors(),
+                Release.VERSION);
     server = HttpServer.create(context.node().getBindAddress(context.node().getHttpPort()), 0);
     server.setExecutor(Thread::startVirtualThread);
     server.createContext(

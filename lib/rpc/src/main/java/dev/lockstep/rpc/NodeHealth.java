@@ -14,7 +14,8 @@ public record NodeHealth(
     String dataDirectory,
     @OptionalField @Nullable String problem,
     @OptionalField List<BlockedOperation> blocked,
-    @OptionalField int processorCount) {
+    @OptionalField int processorCount,
+    @OptionalField @Nullable String version) {
   /** The request is the name of the node. */
   public static final RpcMethod<String, NodeHealth> METHOD =
       new RpcMethod<>("GetHealth", String.class, NodeHealth.class, Set.of(NodeRole.values()));
@@ -31,6 +32,7 @@ public record NodeHealth(
         dataDirectory,
         problem,
         blocked.stream().map(BlockedOperation::redactFailure).toList(),
-        processorCount);
+        processorCount,
+        version);
   }
 }

@@ -13,7 +13,7 @@ record ChangeMetrics(PrometheusRegistry registry, Supplier<List<ChangeProgress>>
   void registerGauges() {
     registerChangeGauge(
         "lockstep_change_progress_ratio",
-        "Completed fraction of the work",
+        "Completed fraction of the slowest shard's work",
         change -> change.percent() / 100);
     registerChangeGauge(
         "lockstep_change_copied_rows",

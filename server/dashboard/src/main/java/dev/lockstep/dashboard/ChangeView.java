@@ -1,37 +1,35 @@
 package dev.lockstep.dashboard;
 
 import dev.lockstep.client.ChangeStatus;
+import dev.lockstep.client.MoveSummary;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.TimelineEvent;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One change as the dashboard displays it.
  *
- * @param partitions the table's current partitions in key order
- * @param events the events of the change and the shard failovers during it, oldest first
+ * @param partitions the table's current partitions in key order; for a plain move, its partition
  * @param endMillis the time of the last event, or the current time if the change is running
  */
 record ChangeView(
     ChangeStatus status,
+    String activity,
+    boolean percentKnown,
     List<PartitionLabel> partitions,
-    List<TimelineEvent> events,
     long startMillis,
     long endMillis) {
+  /** A moving partition has its target shard, which reports its progress. */
   record PartitionLabel(long partitionId, String name, int shardId) {}
 
   static ChangeView of(
-      Change change,
-      @Nullable ChangeProgress progress,
-      Catalog catalog,
-      List<TimelineEvent> clusterEvents,
-      long nowMillis) {
+      Change change, @Nullable ChangeProgress progress, Catalog catalog, long nowMillis) {
     // The timestamps come from the clocks of several hosts, so they are not monotonic.
     var times =
         change.events().stream().mapToLong(TimelineEvent::timestampMillis).summaryStatistics();
@@ -40,22 +38,24 @@ record ChangeView(
         change.state() == ChangeState.RUNNING
             ? Math.max(nowMillis, times.getMax())
             : times.getMax();
-    Stream<TimelineEvent> failovers =
-        clusterEvents.stream()
-            .filter(event -> event.kind() == TimelineEvent.Kind.FAILOVER)
-            .filter(event -> event.timestampMillis() >= startMillis)
-            .filter(event -> event.timestampMillis() <= endMillis);
+    ChangeStatus status = ChangeStatus.of(change, progress);
+    Map<String, Integer> targetsByName =
+        status.moves().stream()
+            .collect(Collectors.toMap(MoveSummary::partition, MoveSummary::targetShardId));
+    boolean isPlainMove = status.statements().isEmpty();
     return new ChangeView(
-        ChangeStatus.of(change, progress),
+        status,
+        status.getActivity(),
+        status.isPercentKnown(),
         catalog.findTable(change.tableId()).stream()
             .flatMap(table -> table.partitions().stream())
+            .filter(partition -> !isPlainMove || targetsByName.containsKey(partition.name()))
             .map(
                 partition ->
                     new PartitionLabel(
-                        partition.partitionId(), partition.name(), partition.shardId()))
-            .toList(),
-        Stream.concat(change.events().stream(), failovers)
-            .sorted(Comparator.comparingLong(TimelineEvent::timestampMillis))
+                        partition.partitionId(),
+                        partition.name(),
+                        targetsByName.getOrDefault(partition.name(), partition.shardId())))
             .toList(),
         startMillis,
         endMillis);

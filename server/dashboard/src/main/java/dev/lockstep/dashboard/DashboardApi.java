@@ -14,11 +14,15 @@ import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.CoordinatorLease;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The resources under {@code /api}. None writes to the metadata. Each is read on demand and at most
@@ -28,7 +32,8 @@ final class DashboardApi {
   private static final Duration CACHE_LIFETIME = Duration.ofSeconds(1);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_CACHED_RESOURCE_COUNT = 32;
-  private static final int HISTORY_LIMIT = 50;
+  private static final int HISTORY_PAGE_SIZE = 20;
+  private static final Pattern HISTORY_PATH = Pattern.compile("history/([0-9]{1,6})");
   private static final String CHANGE_PREFIX = "changes/";
 
   private final ClusterConnection connection;
@@ -40,8 +45,15 @@ final class DashboardApi {
           .maximumSize(MAX_CACHED_RESOURCE_COUNT)
           .build();
 
-  /** The newest changes, newest first and without their progress. */
-  record History(CoordinatorLease lease, List<ChangeStatus> changes) {}
+  /**
+   * One page of changes, newest first, and all unfinished changes, oldest first. They have no
+   * progress.
+   */
+  record History(
+      CoordinatorLease lease,
+      List<ChangeStatus> changes,
+      boolean hasOlderPage,
+      List<ChangeStatus> activeChanges) {}
 
   DashboardApi(ClusterConnection connection) {
     this.connection = connection;
@@ -60,19 +72,35 @@ final class DashboardApi {
     if (path.startsWith(CHANGE_PREFIX)) {
       return readChange(path.substring(CHANGE_PREFIX.length()));
     }
+    Matcher historyPath = HISTORY_PATH.matcher(path);
+    if (historyPath.matches()) {
+      return readHistory(Integer.parseInt(historyPath.group(1)));
+    }
     return switch (path) {
-      case "changes" -> readHistory();
+      case "ping" -> Map.of();
       case "cluster" -> readClusterStatus();
       case "writes" -> readWrites();
       default -> throw new NoSuchElementException("resource " + path + " does not exist");
     };
   }
 
-  private History readHistory() {
+  private History readHistory(int pageIndex) {
+    int startIndex = pageIndex * HISTORY_PAGE_SIZE;
+    int endIndex = startIndex + HISTORY_PAGE_SIZE;
+    List<Change> newest = queryMetadata(new Query.ListChanges(endIndex + 1)).changes();
+    var view = queryMetadata(new Query.GetCoordinatorView());
     return new History(
-        queryMetadata(new Query.GetSummary()).lease(),
-        queryMetadata(new Query.ListChanges(HISTORY_LIMIT)).changes().stream()
+        view.lease(),
+        newest.stream()
+            .limit(endIndex)
+            .skip(startIndex)
             .map(change -> ChangeStatus.of(change, null))
+            .toList(),
+        newest.size() > endIndex,
+        view.changes().stream()
+            .map(active -> ChangeStatus.of(active.change(), null))
+            .sorted(
+                Comparator.comparingLong(status -> status.events().getFirst().timestampMillis()))
             .toList());
   }
 
@@ -87,7 +115,6 @@ final class DashboardApi {
         change,
         change.state() == ChangeState.RUNNING ? changes.readProgress(changeId, true) : null,
         catalog.refreshCatalog(),
-        queryMetadata(new Query.GetTimeline()).events(),
         System.currentTimeMillis());
   }
 
@@ -97,7 +124,7 @@ final class DashboardApi {
 
   private ClusterStatus readClusterStatus() {
     try {
-      return ClusterStatus.readStatus(connection, false);
+      return ClusterStatus.readStatus(connection, false, CALL_TIMEOUT);
     } catch (IOException | InterruptedException failure) {
       throw new CompletionException(failure);
     }

@@ -97,16 +97,18 @@ record RequestHandler(LoginSessions sessions, DashboardApi api) implements HttpH
       return Response.ofJson(HTTP_OK, api.getResource(path).join());
     } catch (CompletionException failure) {
       Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-      int statusCode =
-          switch (cause) {
-            case NoSuchElementException _ -> HTTP_NOT_FOUND;
-            case MetadataUnavailableException _ -> HTTP_UNAVAILABLE;
-            default -> {
-              LOG.warn("dashboard request failed", cause);
-              yield HTTP_INTERNAL_ERROR;
-            }
-          };
-      return Response.ofError(statusCode, String.valueOf(cause.getMessage()));
+      String message = String.valueOf(cause.getMessage());
+      return switch (cause) {
+        case NoSuchElementException _ -> Response.ofError(HTTP_NOT_FOUND, message);
+        case MetadataUnavailableException _ ->
+            Response.ofError(
+                HTTP_UNAVAILABLE,
+                "no metadata quorum answers, so the state of unfinished changes is UNKNOWN");
+        default -> {
+          LOG.warn("dashboard request failed", cause);
+          yield Response.ofError(HTTP_INTERNAL_ERROR, message);
+        }
+      };
     }
   }
 

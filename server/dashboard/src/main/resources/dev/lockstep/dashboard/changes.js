@@ -1,43 +1,83 @@
-// The summary of the selected change, and the list of all changes.
+// The summary of the selected change.
 
-import {
-  createElement,
-  createRow,
-  formatConstant,
-  formatCount,
-  formatDateTime,
-  formatDuration,
-  getElement,
-  setChildren,
-} from './dom.js';
+import {createElement, formatConstant, formatCount, formatDuration, getElement, setChildren} from './dom.js';
+import {describeBlockedOperation} from './nodes.js';
 
-const MAX_SUMMARY_LENGTH = 70;
+export const isFinal = ({state}) => state === 'COMMITTED' || state === 'ABORTED';
 
-export function renderChange(view) {
-  const {status} = view;
-  document.title = `${Math.floor(status.percent)}% ${status.state} · Lockstep`;
-  getElement('state').className = `badge ${status.state}`;
-  Object.assign(getElement('percent'), {className: status.state, value: status.percent});
-  setChildren('state', status.state);
-  setChildren('table', status.table ?? '');
-  setChildren('change-id', status.id);
-  setChildren('statements', status.statements.map((sql) => `${sql};`).join('\n'));
-  setChildren('figures', ...listFigures(view).filter(([, value]) => value).map(createFigure));
-  setChildren('condition', describeCondition(status));
+/** Returns what remains valid of `lastView`, which may be null, when it cannot be refreshed. */
+export function createUnknownView(changeId, lastView) {
+  if (lastView && isFinal(lastView.status)) {
+    return lastView;
+  }
+  const status = lastView?.status ?? {id: changeId, statements: [], moves: []};
+  return {...lastView, status: {...status, state: 'UNKNOWN', percent: 0, progress: null, waitingFor: null}};
 }
 
-function listFigures({status, startMillis, endMillis}) {
-  const {progress, controls} = status;
-  const isRunning = status.state === 'RUNNING';
+/** Returns the SQL of a change, or a description of a plain move, which has no statements. */
+export function describeRequest({statements, moves}) {
+  const lines = statements.length > 0
+    ? statements.map((sql) => `${sql};`)
+    : moves.map((move) => `Move ${move.partition} from shard ${move.sourceShardId} to shard ${move.targetShardId}`);
+  return lines.join('\n');
+}
+
+export function renderChange(view, cluster) {
+  getElement('change').hidden = view === null;
+  // A hidden page does not poll, so its title must not have a state.
+  document.title = view === null || document.hidden ? 'Lockstep' : `${formatTitle(view)} · Lockstep`;
+  if (view === null) {
+    return;
+  }
+  const {status} = view;
+  const blocked = (cluster?.nodes ?? []).flatMap((node) => node.blocked).filter(({changeId}) => changeId === status.id);
+  const hasPercent = status.percent > 0 || (status.state === 'RUNNING' && view.percentKnown);
+  getElement('state').className = `badge ${status.state}`;
+  Object.assign(getElement('percent'), {className: hasPercent ? status.state : 'invisible', value: status.percent});
+  setChildren('state', status.state);
+  setChildren('table', status.table ?? '');
+  setChildren('change-id', status.id ?? '');
+  setChildren('statements', describeRequest(status));
+  setChildren('figures', ...listFigures(view).filter(([, value]) => value).map(createFigure));
+  setChildren(
+    'condition',
+    status.state === 'UNKNOWN' ? 'The current state cannot be read.' : describeCondition(status),
+  );
+  setChildren('blocked', blocked.map(describeBlockedOperation).join('\n'));
+}
+
+function formatTitle({status, percentKnown}) {
+  return status.state === 'RUNNING' && percentKnown ? `${Math.floor(status.percent)}% RUNNING` : status.state;
+}
+
+function formatPercent(percent, isKnown) {
+  if (isKnown) {
+    return `${percent.toFixed(1)}%`;
+  }
+  return percent === 0 ? 'unknown' : `at least ${percent.toFixed(1)}%`;
+}
+
+function listFigures({status, activity, percentKnown, startMillis, endMillis}) {
+  const {progress, controls, moves} = status;
+  const duration = formatDuration((endMillis - startMillis) / 1000);
+  const planFigures = [
+    ['Strategy', status.strategy && (status.statements.length > 0 ? formatConstant(status.strategy) : 'move')],
+    ['Moves', moves.length > 0 && formatCount(moves.length)],
+  ];
+  if (status.state !== 'RUNNING') {
+    return [...planFigures, ['Duration', isFinal(status) && duration]];
+  }
+  const hasRows = percentKnown && progress?.totalRows > 0;
+  const isBuilding = ['COPYING', 'PREPARING', 'WAITING'].includes(activity);
   return [
-    ['Progress', isRunning && progress && `${status.percent.toFixed(1)}%`],
-    ['Phase', formatConstant(status.phase)],
-    ['Strategy', status.strategy && formatConstant(status.strategy)],
-    ['Rows', progress && `${formatCount(progress.copiedRows)} of ${formatCount(progress.totalRows)}`],
-    ['Rate', progress && `${formatCount(progress.rowsPerSecond)} rows/s`],
-    [isRunning ? 'Elapsed' : 'Duration', formatDuration((endMillis - startMillis) / 1000)],
-    ['Remaining', progress?.etaSeconds && formatDuration(progress.etaSeconds)],
-    ['Controls', isRunning && describeControls(controls)],
+    ['Progress', formatPercent(status.percent, percentKnown)],
+    ['Phase', formatConstant(activity)],
+    ...planFigures,
+    ['Rows', hasRows && `${formatCount(progress.copiedRows)} of ${formatCount(progress.totalRows)}`],
+    ['Rate', hasRows && isBuilding && progress.rowsPerSecond > 0 && `${formatCount(progress.rowsPerSecond)} rows/s`],
+    ['Elapsed', duration],
+    ['Remaining', isBuilding && (progress?.etaSeconds ? formatDuration(progress.etaSeconds) : 'unknown')],
+    ['Controls', describeControls(controls)],
   ];
 }
 
@@ -54,28 +94,12 @@ function describeControls({paused, maxRowsPerSecond, postponed}) {
 
 function describeCondition({reason, waitingFor, progress}) {
   const slowestShards = (progress?.slowestShards ?? [])
-    .map((shard) => `${shard.shardId} (${shard.percent.toFixed(0)}%)`)
+    .map(({shardId, percent}) =>
+      `${shardId} (${progress.unknownShardIds.includes(shardId) ? 'unknown' : `${Math.floor(percent)}%`})`)
     .join(', ');
   return [
     reason && `Reason: ${reason}`,
     waitingFor && `Waiting for ${waitingFor}`,
     slowestShards && `Slowest shards: ${slowestShards}`,
   ].filter(Boolean).join('\n');
-}
-
-export function renderHistory({lease, changes}) {
-  getElement('no-change').hidden = changes.length > 0;
-  setChildren('lease', lease.holder ? `epoch ${lease.epoch}, lease granted to ${lease.holder}` : '');
-  setChildren('history', ...changes.map(createHistoryRow));
-}
-
-function createHistoryRow({id, state, submittedAt, statements}) {
-  const sql = statements.join('; ');
-  const summary = sql.length > MAX_SUMMARY_LENGTH ? `${sql.slice(0, MAX_SUMMARY_LENGTH)}…` : sql;
-  return createRow(
-    createElement('span', {class: `badge ${state}`}, state),
-    createElement('a', {href: `#${new URLSearchParams({change: id})}`, title: id}, id),
-    formatDateTime(submittedAt),
-    createElement('code', {}, summary),
-  );
 }

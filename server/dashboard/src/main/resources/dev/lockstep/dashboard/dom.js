@@ -31,6 +31,13 @@ export function setChildren(id, ...children) {
   }
 }
 
+/** Sets one SVG unit to one pixel, so that labels keep their size, and returns the width. */
+export function resizeChart(id, height) {
+  const chart = getElement(id);
+  chart.setAttribute('height', height);
+  return chart.clientWidth;
+}
+
 /** Returns the linear function that maps the domain to the range, clamped to the range. */
 export function createScale([domainStart, domainEnd], [rangeStart, rangeEnd]) {
   return (value) => {

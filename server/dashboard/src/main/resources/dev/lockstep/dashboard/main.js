@@ -1,114 +1,162 @@
-// Signs in, and polls each API resource independently so that a slow one delays no other panel.
+// Signs in, polls each resource independently, and renders the page from their latest values.
 
-import {renderChange, renderHistory} from './changes.js';
+import {Resource, closeSession, getToken, openSession} from './api.js';
+import {createUnknownView, renderChange} from './changes.js';
 import {getElement, setChildren} from './dom.js';
+import {renderHistory} from './history.js';
 import {renderLatency} from './latency.js';
-import {renderNodes} from './nodes.js';
+import {renderLease, renderNodes} from './nodes.js';
 import {renderPartitions} from './partitions.js';
 import {renderTimeline} from './timeline.js';
 
-const TOKEN_KEY = 'lockstep-token';
-const REQUEST_TIMEOUT_MILLIS = 30_000;
-const POLL_INTERVAL_MILLIS = 1_000;
-const CLUSTER_POLL_INTERVAL_MILLIS = 5_000;
+const UPDATE_INTERVAL_MILLIS = 250;
 
-const errorsBySource = new Map();
+const resources = {
+  ping: new Resource(1_000, 4_000, updatePage),
+  history: new Resource(1_000, 8_000, renderPage),
+  change: new Resource(1_000, 8_000, renderPage),
+  writes: new Resource(1_000, 8_000, renderPage),
+  cluster: new Resource(4_000, 15_000, renderPage),
+};
+const {ping, history, change, writes, cluster} = resources;
+const main = document.querySelector('main');
+const emptyMain = main.cloneNode(true);
+
+let historyPageIndex = 0;
+let defaultChangeId = null;
 let newestChangeId = null;
-let selectedView = null;
+let renderedStaleness = '';
 
-async function sendRequest(method, path, body) {
-  const response = await fetch(path, {
-    method,
-    body: JSON.stringify(body),
-    headers: {Authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}`},
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
-  }).catch(() => {
-    throw new Error(`the gateway at ${location.host} is unreachable`);
-  });
-  if (response.status === 401 && method === 'GET') {
-    discardSession();
+const getLinkedChangeId = () => new URLSearchParams(location.hash.slice(1)).get('change');
+const getSelectedChangeId = () => getLinkedChangeId() ?? defaultChangeId;
+const isStale = (resource) => resource.isStale || ping.isStale;
+const getCurrentValue = (resource) => (isStale(resource) ? null : resource.value);
+const getStaleness = () => Object.values(resources).map(isStale).join();
+
+/** Prefers a running change. Its outcome stays selected until another change is submitted. */
+function selectDefaultChange({changes, activeChanges}) {
+  const activeIds = activeChanges.map(({id}) => id);
+  const newestId = historyPageIndex === 0 ? (changes[0]?.id ?? null) : newestChangeId;
+  if (!activeIds.includes(defaultChangeId)) {
+    defaultChangeId = activeIds[0] ?? (newestId === newestChangeId ? defaultChangeId : newestId);
   }
-  const result = await response.json();
-  if (!response.ok) {
-    throw new Error(result.error);
+  newestChangeId = newestId;
+}
+
+function pollResources() {
+  if (history.value) {
+    selectDefaultChange(history.value);
   }
-  return result;
+  const changeId = getSelectedChangeId();
+  ping.pollPath('api/ping');
+  history.pollPath(`api/history/${historyPageIndex}`);
+  change.pollPath(changeId === null ? null : `api/changes/${encodeURIComponent(changeId)}`);
+  writes.pollPath('api/writes');
+  cluster.pollPath('api/cluster');
 }
 
-function discardSession() {
-  localStorage.removeItem(TOKEN_KEY);
-  location.reload();
-}
-
-const getPanels = (source) => document.querySelectorAll(`[data-source=${source}]`);
-
-/** Runs `refreshPanels` repeatedly. While it fails, the panels of `source` are marked stale. */
-async function pollSource(source, intervalMillis, refreshPanels) {
-  if (!document.hidden) {
-    await refreshPanels().then(
-      () => errorsBySource.delete(source),
-      (error) => errorsBySource.set(source, `Dimmed panels are stale: ${error.message}`),
-    );
-    getPanels(source).forEach((panel) => panel.classList.toggle('stale', errorsBySource.has(source)));
-    setChildren('errors', [...new Set(errorsBySource.values())].join('\n'));
+/** Sends the due requests, and renders if a resource has become stale or current. */
+function updatePage() {
+  if (main.hidden) {
+    return;
   }
-  setTimeout(() => pollSource(source, intervalMillis, refreshPanels), intervalMillis);
-}
-
-async function refreshHistory() {
-  const history = await sendRequest('GET', 'api/changes');
-  newestChangeId = history.changes[0]?.id ?? null;
-  renderHistory(history);
-}
-
-async function refreshChange() {
-  const changeId = new URLSearchParams(location.hash.slice(1)).get('change') ?? newestChangeId;
-  if (changeId !== null) {
-    selectedView = await sendRequest('GET', `api/changes/${encodeURIComponent(changeId)}`);
-    renderChange(selectedView);
-    renderPartitions(selectedView);
-    renderTimeline(selectedView);
-    getPanels('change').forEach((panel) => (panel.hidden = false));
+  if (getToken() === null) {
+    showLogin('The session has expired.');
+    return;
+  }
+  pollResources();
+  if (renderedStaleness !== getStaleness()) {
+    renderPage();
   }
 }
 
-async function refreshWrites() {
-  renderLatency(await sendRequest('GET', 'api/writes'), selectedView);
+function renderPage() {
+  if (main.hidden || getToken() === null) {
+    return;
+  }
+  pollResources();
+  renderedStaleness = getStaleness();
+  const view = getSelectedView();
+  for (const panel of main.querySelectorAll('[data-source]')) {
+    panel.classList.toggle('stale', isStale(resources[panel.dataset.source]));
+    panel.hidden = panel.dataset.source === 'change' && change.value === null;
+  }
+  setChildren('errors', describeErrors());
+  renderChange(view, getCurrentValue(cluster));
+  if (change.value) {
+    renderPartitions(view);
+    renderTimeline(view);
+  }
+  renderHistory(history.value, historyPageIndex, isStale(history), getSelectedChangeId());
+  renderLatency(writes.value, isStale(writes), change.value);
+  renderNodes(cluster.value, isStale(cluster), cluster.updateMillis);
+  renderLease(isStale(change) ? null : getCurrentValue(history)?.lease, getCurrentValue(cluster));
 }
 
-async function refreshCluster() {
-  renderNodes(await sendRequest('GET', 'api/cluster'));
+function getSelectedView() {
+  const changeId = getSelectedChangeId();
+  return isStale(changeId === null ? history : change) ? createUnknownView(changeId, change.value) : change.value;
 }
 
-async function showDashboard() {
-  getElement('login').hidden = true;
-  getElement('sign-out').hidden = false;
-  document.querySelector('main').hidden = false;
-  pollSource('cluster', CLUSTER_POLL_INTERVAL_MILLIS, refreshCluster);
-  pollSource('writes', POLL_INTERVAL_MILLIS, refreshWrites);
-  await pollSource('history', POLL_INTERVAL_MILLIS, refreshHistory);
-  pollSource('change', POLL_INTERVAL_MILLIS, refreshChange);
+function describeErrors() {
+  const causes = ping.isStale
+    ? [ping.error ?? `the gateway at ${location.host} is not responding`]
+    : Object.values(resources).filter(isStale).map(({error}) => error ?? 'a response is overdue');
+  return [...new Set(causes)].map((cause) => `Not current: ${cause}.`).join('\n');
+}
+
+function setSignedIn(isSignedIn) {
+  getElement('login').hidden = isSignedIn;
+  getElement('sign-out').hidden = main.hidden = !isSignedIn;
+  renderPage();
+}
+
+function showLogin(message) {
+  setSignedIn(false);
+  Object.values(resources).forEach((resource) => resource.pollPath(null));
+  historyPageIndex = 0;
+  main.replaceChildren(...emptyMain.cloneNode(true).childNodes);
+  document.title = 'Lockstep';
+  setChildren('lease');
+  setChildren('login-error', message);
+  getElement('login').elements.password.focus();
 }
 
 getElement('login').addEventListener('submit', async (event) => {
   event.preventDefault();
   try {
-    const login = Object.fromEntries(new FormData(event.target));
-    localStorage.setItem(TOKEN_KEY, (await sendRequest('POST', 'session', login)).token);
+    await openSession(Object.fromEntries(new FormData(event.target)));
     event.target.reset();
-    showDashboard();
+    setSignedIn(true);
   } catch (error) {
     setChildren('login-error', error.message);
   }
 });
 
 getElement('sign-out').addEventListener('click', () => {
-  sendRequest('DELETE', 'session').finally(discardSession);
+  closeSession();
+  showLogin('');
 });
 
-if (localStorage.getItem(TOKEN_KEY) === null) {
-  getElement('login').hidden = false;
-  getElement('login').elements.password.focus();
+main.addEventListener('click', ({target}) => {
+  if (target.matches('a')) {
+    getElement('top').focus();
+    scrollTo(0, 0);
+  } else if (target.dataset.pageStep) {
+    historyPageIndex += Number(target.dataset.pageStep);
+  } else if (target.dataset.partition) {
+    getElement('partition-search').value = target.dataset.partition;
+  }
+  renderPage();
+});
+main.addEventListener('input', renderPage);
+addEventListener('hashchange', renderPage);
+addEventListener('resize', renderPage);
+document.addEventListener('visibilitychange', renderPage);
+setInterval(updatePage, UPDATE_INTERVAL_MILLIS);
+
+if (getToken() === null) {
+  showLogin('');
 } else {
-  showDashboard();
+  setSignedIn(true);
 }

@@ -7,17 +7,18 @@ import {
   createTimeLabels,
   formatConstant,
   formatTime,
+  resizeChart,
   setChildren,
 } from './dom.js';
 
-const X_RANGE = [6, 634];
+const MARGIN = 6;
+const HEIGHT = 64;
 const MIN_LABELLED_BAND_WIDTH = 62;
 
-export function renderTimeline({status, events, startMillis, endMillis}) {
-  const scaleX = createScale([startMillis, endMillis], X_RANGE);
-  const epochStarts = status.events.filter(
-    (event, index) => event.epoch !== status.events[index - 1]?.epoch,
-  );
+export function renderTimeline({status, startMillis, endMillis}) {
+  const {events} = status;
+  const scaleX = createScale([startMillis, endMillis], [MARGIN, resizeChart('timeline', HEIGHT) - MARGIN]);
+  const epochStarts = events.filter((event, index) => event.epoch !== events[index - 1]?.epoch);
   const bands = epochStarts.flatMap(({epoch, timestampMillis}, index) => {
     const bandEndMillis = epochStarts[index + 1]?.timestampMillis ?? endMillis;
     return createBand(epoch, scaleX(timestampMillis), scaleX(bandEndMillis));

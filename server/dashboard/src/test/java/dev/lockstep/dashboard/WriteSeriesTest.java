@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 import dev.lockstep.dashboard.WriteSampler.Sample;
 import dev.lockstep.dashboard.WriteSampler.Samples;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -31,13 +32,13 @@ class WriteSeriesTest {
     Samples samples = createSamples(LATENCY_BOUNDS_SECONDS.size(), 1);
 
     assertThat(WriteSeries.mergeSamples(List.of(samples), 1).points())
-        .containsExactly(new WriteSeries.Point(100_000, 1, 30_000.0, 30_000.0));
+        .containsExactly(new WriteSeries.Point(100_000, 1, 30_000.0, 30_000.0, 0, 0, Map.of()));
   }
 
   @Test
   void secondWithoutWritesHasNoQuantiles() {
     assertThat(WriteSeries.mergeSamples(List.of(createSamples(0, 0)), 1).points())
-        .containsExactly(new WriteSeries.Point(100_000, 0, null, null));
+        .containsExactly(new WriteSeries.Point(100_000, 0, null, null, 0, 0, Map.of()));
   }
 
   /** Returns second 100 with one non-empty bucket, followed by a second that the merge omits. */
@@ -46,6 +47,7 @@ class WriteSeriesTest {
         IntStream.rangeClosed(0, LATENCY_BOUNDS_SECONDS.size())
             .mapToObj(index -> index == bucketIndex ? writeCount : 0)
             .toList();
-    return new Samples(List.of(new Sample(100, counts), new Sample(101, counts)));
+    return new Samples(
+        List.of(new Sample(100, counts, 0, 0, Map.of()), new Sample(101, counts, 0, 0, Map.of())));
   }
 }

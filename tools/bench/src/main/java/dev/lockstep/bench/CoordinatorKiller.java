@@ -39,8 +39,11 @@ final class CoordinatorKiller {
   /** Does not wait for a kill during the vote, which would add to the change's measured time. */
   void observeStatus(ChangeStatus status) {
     double thresholdPercent = 100.0 * (kills.size() + 1) / (targetCount + 2);
-    if (!status.isFinal() && kills.size() < targetCount && status.percent() >= thresholdPercent) {
-      killHolder("at %.0f%%".formatted(status.percent()));
+    // The slowest shard's percentage can pass every threshold just before the vote.
+    double workPercent =
+        Math.max(status.percent(), status.progress() == null ? 0 : status.progress().workPercent());
+    if (!status.isFinal() && kills.size() < targetCount && workPercent >= thresholdPercent) {
+      killHolder("at %.0f%% of the work".formatted(workPercent));
     }
   }
 

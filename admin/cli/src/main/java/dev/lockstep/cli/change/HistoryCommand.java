@@ -32,7 +32,11 @@ public final class HistoryCommand extends ChangeClientCommand {
     String format = "%-36s  %-9s  %-24s  %-16s  %s%n";
     System.out.printf(format, "ID", "STATE", "SUBMITTED", "TABLE", "STATEMENTS");
     for (ChangeStatus change : changes) {
-      String statements = StatusText.toSingleLine(String.join("; ", change.statements()));
+      List<String> requests =
+          change.statements().isEmpty()
+              ? change.moves().stream().map(move -> "move " + move.formatText()).toList()
+              : change.statements();
+      String statements = StatusText.toSingleLine(String.join("; ", requests));
       String table = StatusText.toSingleLine(String.valueOf(change.table()));
       System.out.printf(
           format, change.id(), change.state(), change.submittedAt(), table, statements);

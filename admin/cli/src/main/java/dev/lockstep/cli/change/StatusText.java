@@ -1,6 +1,7 @@
 package dev.lockstep.cli.change;
 
 import dev.lockstep.client.ChangeStatus;
+import dev.lockstep.core.model.AbortReasons;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.core.model.ChangeState;
@@ -8,6 +9,7 @@ import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.TimelineEvent;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -47,27 +49,31 @@ final class StatusText {
   }
 
   private static void printShards(ChangeProgress progress) {
-    printField(
-        "rows",
-        String.format(Locale.ROOT, "%,d of %,d", progress.copiedRows(), progress.totalRows()));
-    printField("shards", progress.shardCounts().toString());
-    for (ChangeProgress.SlowShard shard : progress.slowestShards()) {
+    List<Integer> unknownShardIds = progress.unknownShardIds();
+    if (unknownShardIds.isEmpty()) {
       printField(
-          "slowest",
-          String.format(Locale.ROOT, "shard %d at %.1f%%", shard.shardId(), shard.percent())
-              + formatWait(shard.waitingFor()));
+          "rows",
+          String.format(Locale.ROOT, "%,d of %,d", progress.copiedRows(), progress.totalRows()));
+      printField("shards", progress.shardCounts().toString());
+    } else {
+      printField(
+          "shards", "no current report from " + AbortReasons.formatShardIds(unknownShardIds));
+    }
+    for (ChangeProgress.SlowShard shard : progress.slowestShards()) {
+      if (!unknownShardIds.contains(shard.shardId())) {
+        printField(
+            "slowest",
+            String.format(Locale.ROOT, "shard %d at %.1f%%", shard.shardId(), shard.percent())
+                + formatWait(shard.waitingFor()));
+      }
     }
   }
 
   static String formatProgress(ChangeStatus status) {
     StringBuilder text =
         new StringBuilder(
-            String.format(
-                Locale.ROOT,
-                "%.1f%% %s, epoch %d",
-                status.percent(),
-                status.phase(),
-                status.epoch()));
+            "%s %s, epoch %d"
+                .formatted(formatPercent(status), status.getActivity(), status.epoch()));
     ChangeProgress progress = status.progress();
     if (progress != null && progress.rowsPerSecond() >= 1) {
       text.append(String.format(Locale.ROOT, ", %,.0f rows/s", progress.rowsPerSecond()));
@@ -76,6 +82,14 @@ final class StatusText {
       text.append(", ETA ").append(formatSeconds(progress.etaSeconds()));
     }
     return toSingleLine(text + formatWait(status.waitingFor()));
+  }
+
+  private static String formatPercent(ChangeStatus status) {
+    String percent = String.format(Locale.ROOT, "%.1f%%", status.percent());
+    if (status.isPercentKnown()) {
+      return percent;
+    }
+    return status.percent() == 0 ? "percentage unknown," : "at least " + percent;
   }
 
   private static String formatWait(@Nullable String waitingFor) {

@@ -45,9 +45,11 @@ final class MessageLoop {
 
   /** Runs until the client terminates; a fatal error is thrown as {@link PostgresException}. */
   void serveMessages() {
+    session.getRequestTimer().registerTimer();
     try {
       readMessages();
     } finally {
+      session.getRequestTimer().unregisterTimer();
       extended.releasePortals();
       executor.getCursors().close();
     }
@@ -198,6 +200,7 @@ final class MessageLoop {
       error = session.getTransaction().translateFailure(earlierFailure);
     }
     session.getServices().metrics().recordError(error.getSqlState());
+    session.getRequestTimer().markError();
     if (error.isFatal()) {
       channel.flush();
       throw error;

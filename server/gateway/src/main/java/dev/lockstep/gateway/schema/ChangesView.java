@@ -25,7 +25,7 @@ public final class ChangesView {
       var row = rows.addObject();
       row.put("id", status.id()).put("table", status.table()).put("state", status.state().name());
       row.put("phase", status.phase())
-          .put("percent", status.percent())
+          .put("percent", status.isPercentKnown() ? Double.valueOf(status.percent()) : null)
           .put("epoch", status.epoch());
       row.put("reason", status.reason()).put("waiting_for", status.waitingFor());
       row.putPOJO("strategy", status.strategy()).putPOJO("statements", status.statements());

@@ -6,6 +6,7 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -17,10 +18,14 @@ public final class RequestMetrics {
   /** A client can raise any SQLSTATE, so the number of label values requires a limit. */
   private static final int MAX_SQL_STATE_COUNT = 200;
 
+  private static final long BLOCKED_WRITE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final DistributionDataPoint reads;
   private final DistributionDataPoint writes;
   private final DistributionDataPoint others;
   private final Counter errors;
+  private final Counter failedWrites;
+  private final Set<Timer> timers = ConcurrentHashMap.newKeySet();
   private final Set<String> sqlStates = ConcurrentHashMap.newKeySet();
 
   public RequestMetrics(PrometheusRegistry registry) {
@@ -40,6 +45,17 @@ public final class RequestMetrics {
             .labelNames("sqlstate")
             .withoutExemplars()
             .register(registry);
+    failedWrites =
+        Counter.builder()
+            .name("lockstep_gateway_failed_writes_total")
+            .help("Write requests that ended with an error")
+            .withoutExemplars()
+            .register(registry);
+    Metrics.registerGauge(
+        registry,
+        "lockstep_gateway_blocked_writes",
+        "Write requests that have been running for over 1 s",
+        () -> (double) timers.stream().filter(Timer::isWriteBlocked).count());
   }
 
   public void recordError(String sqlState) {
@@ -53,18 +69,36 @@ public final class RequestMetrics {
     return new Timer();
   }
 
-  /** Times the consecutive requests of one connection. Not thread-safe. */
+  /** Times the consecutive requests of one connection, whose thread alone may call it. */
   public final class Timer {
-    private long startNanos;
+    private volatile long startNanos;
     private boolean hasQuery;
-    private boolean hasWrite;
+    private volatile boolean hasWrite;
+    private boolean hasError;
 
     private Timer() {}
+
+    /** Includes this connection in the count of blocked writes, until {@link #unregisterTimer}. */
+    public void registerTimer() {
+      timers.add(this);
+    }
+
+    public void unregisterTimer() {
+      timers.remove(this);
+    }
+
+    private boolean isWriteBlocked() {
+      return hasWrite && System.nanoTime() - startNanos > BLOCKED_WRITE_NANOS;
+    }
 
     public void startRequest() {
       startNanos = System.nanoTime();
       hasQuery = false;
-      hasWrite = false;
+      hasError = false;
+    }
+
+    public void markError() {
+      hasError = true;
     }
 
     public void markQuery(boolean isWrite) {
@@ -75,6 +109,10 @@ public final class RequestMetrics {
     public void finishRequest() {
       DistributionDataPoint durations = hasWrite ? writes : hasQuery ? reads : others;
       durations.observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
+      if (hasWrite && hasError) {
+        failedWrites.inc();
+      }
+      hasWrite = false;
     }
   }
 }

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.security.auth.module.UnixSystem;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.logging.Level;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Assumptions;
 import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -54,6 +59,32 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
 
   WebElement findElement(String selector) {
     return driver.findElement(By.cssSelector(selector));
+  }
+
+  String getText(String selector) {
+    return findElement(selector).getText();
+  }
+
+  void emulateDevice(int width, int height, String colorScheme) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+    driver.executeCdpCommand(
+        "Emulation.setEmulatedMedia",
+        Map.of("features", List.of(Map.of("name", "prefers-color-scheme", "value", colorScheme))));
+  }
+
+  /** Writes {@code target/screenshots/NAME.png}. */
+  void saveScreenshot(String name) throws IOException {
+    Path directory = Files.createDirectories(Path.of("target", "screenshots"));
+    Files.write(directory.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+  }
+
+  /** Waits until the JavaScript {@code expression} is true. */
+  void waitForCondition(String expression) {
+    POLLING
+        .alias(expression)
+        .until(() -> Boolean.TRUE.equals(driver.executeScript("return " + expression)));
   }
 
   int countElements(String selector) {

@@ -94,7 +94,7 @@ class HttpEndpointTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"api/changes", "api/cluster", "api/writes"})
+  @ValueSource(strings = {"api/history/0", "api/ping", "api/cluster", "api/writes"})
   void dashboardResourceRequiresAnOpenSession(String path) throws Exception {
     Passwords passwords = fixture.cluster().getConnection().credentials().getPasswords();
     assertThat(callDashboard("GET", path, "none", "").statusCode()).isEqualTo(401);
