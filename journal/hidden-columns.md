@@ -33,6 +33,25 @@ PostgreSQL enforces a NOT VALID constraint at once. For `ADD a int; ALTER a SET 
 insert until the validation failed. Each partition is therefore scanned first. A constraint costs two reads of
 the table instead of one.
 
+## Measurements
+
+The engine alone on PostgreSQL 15, without clients or standbys, on a 32-core machine with a load average of 15 to 26.
+
+| 17 partitions of 1,000,000 rows, alternating | Seconds from planning to cleanup |
+|---|--:|
+| A new column, and an index on old columns (text, int) | 14.1, 12.9, 12.3 |
+| A new column, and an index on it (int, int) | 8.9, 10.2, 8.7 |
+
+The key types differ, so this shows only that hiding adds no large cost.
+
+| Empty partitions, one run each | Swap, ms: column only / index on an old / on the new column | Planning to vote, s |
+|--:|--:|--:|
+| 200 | 111 / 57 / 46 | 2.0 / 3.0 / 3.6 |
+| 1,000 | 189 / 226 / 213 | 6.7 / 13.3 / 16.7 |
+
+The limit per shard therefore rose from 200 to 1,000 partitions. It remains, because PostgreSQL alters every
+partition while writers wait, and each new partition repeats the planning.
+
 ## What failed
 
 - The Flyway test hung once its migration ran in place. Flyway holds its lock in an idle transaction, whose

@@ -174,6 +174,27 @@ class InPlaceSelectionTest {
   }
 
   @Test
+  void partitionLimitDependsOnTheStatementCount() throws Exception {
+    try (TableFixture table =
+        TableFixture.createStandardTable(POSTGRES, 3).setStrategy(Strategy.IN_PLACE)) {
+      table.executeOnBoth(
+          """
+          DO $$ BEGIN FOR day IN 3..209 LOOP
+            EXECUTE format('CREATE TABLE p%s PARTITION OF t FOR VALUES FROM (%1$s) TO (%1$s + 1)', day);
+          END LOOP; END $$
+          """);
+      ChangePlan shortPlan = table.planChange("ALTER TABLE t ADD a int", Map.of());
+
+      assertThatThrownBy(
+              () -> table.planChange("ALTER TABLE t ALTER n DROP DEFAULT;".repeat(20), Map.of()))
+          .hasMessageContaining("210 partitions");
+      assertThat(table.getEngine().estimateChange(0, table.getLayout(), shortPlan).extraBytes())
+          .isZero();
+      table.commitAndCompare(table.beginChange(shortPlan));
+    }
+  }
+
+  @Test
   void droppedColumnsCountTowardsTheColumnLimit() throws Exception {
     try (TableFixture table =
         TableFixture.createStandardTable(POSTGRES, 3).setStrategy(Strategy.AUTO)) {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 import org.postgresql.util.PSQLException;
@@ -46,7 +48,7 @@ class SchemaDifferentialTest {
   }
 
   @Test
-  void hidesTheObjectsOfAnInPlaceChangeUntilItCommits() throws Exception {
+  void hidesTheObjectsOfAnInPlaceChangeUntilItCommits(@TempDir Path directory) throws Exception {
     String ddl =
         """
         ALTER TABLE parcels ADD priority int NOT NULL DEFAULT 7 CHECK (priority > 0), ADD label text;
@@ -71,6 +73,11 @@ class SchemaDifferentialTest {
           "CREATE TABLE parcels_2 PARTITION OF parcels FOR VALUES FROM (20) TO (200)");
       session.compareSql("SELECT relname, relnatts FROM pg_class WHERE relname LIKE 'parcels%'");
       compareVisibleColumns(session);
+      FIXTURE.runCommand(0, "backup", directory.resolve("backup").toString());
+      assertThat(directory.resolve("backup/manifest.json"))
+          .content()
+          .contains("parcels")
+          .doesNotContain("_early_");
       FIXTURE.runCommand(0, "cancel", "aborted");
       compareVisibleColumns(session);
       FIXTURE.waitForCleanup();

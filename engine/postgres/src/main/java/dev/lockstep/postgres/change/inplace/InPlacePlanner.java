@@ -30,8 +30,30 @@ import java.util.stream.Stream;
  * method runs in the caller's transaction and rolls its work back. Stateless.
  */
 record InPlacePlanner(TableLayout layout, ChangePlan plan) {
-  /** Writers wait while the swap alters every partition; see journal/in-place-strategy.md. */
-  static final int MAX_PARTITION_COUNT = 200;
+  /** Writers wait while the swap alters every partition; see journal/hidden-columns.md. */
+  private static final int MAX_PARTITION_COUNT = 1_000;
+
+  /** Limits the product of partitions and statements beyond {@link #SAMPLE_PARTITION_COUNT}. */
+  private static final int MAX_PARTITION_STATEMENT_COUNT = 3_000;
+
+  /** The number of partitions that can be planned within the timeout of a preflight check. */
+  private static final int SAMPLE_PARTITION_COUNT = 200;
+
+  /**
+   * Throws {@link CopyRequiredException} if the partitions are too many, or one of the oldest is
+   * ineligible.
+   */
+  void checkPartitions(Connection connection) throws SQLException {
+    HierarchyDefinition hierarchy = readHierarchy(connection);
+    var _ =
+        planOnCopy(
+            connection,
+            hierarchy.withoutPartitions(
+                hierarchy.getPartitions().stream()
+                    .skip(SAMPLE_PARTITION_COUNT)
+                    .map(RelationDefinition::name)
+                    .toList()));
+  }
 
   /** Plans for one new partition, or throws {@link CopyRequiredException}. */
   InPlacePlan planNewPartition(Connection connection) throws SQLException {
@@ -75,10 +97,15 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
 
   private HierarchyDefinition readHierarchy(Connection connection) throws SQLException {
     HierarchyDefinition hierarchy = HierarchyDefinition.readHierarchy(connection, layout);
-    if (hierarchy.getPartitions().size() > MAX_PARTITION_COUNT) {
+    int maxCount =
+        Math.clamp(
+            MAX_PARTITION_STATEMENT_COUNT / plan.statements().size(),
+            SAMPLE_PARTITION_COUNT,
+            MAX_PARTITION_COUNT);
+    if (hierarchy.getPartitions().size() > maxCount) {
       throw new CopyRequiredException(
           "a shard has %d partitions, and writers would wait too long for more than %d"
-              .formatted(hierarchy.getPartitions().size(), MAX_PARTITION_COUNT));
+              .formatted(hierarchy.getPartitions().size(), maxCount));
     }
     return hierarchy;
   }

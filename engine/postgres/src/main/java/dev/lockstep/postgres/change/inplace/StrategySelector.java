@@ -57,9 +57,7 @@ public final class StrategySelector {
       throws SQLException {
     if (plan.strategy() == Strategy.IN_PLACE) {
       try (Connection connection = openTransaction(source, layout, plan)) {
-        var _ =
-            new InPlacePlanner(layout.withScratchNamespace(), plan)
-                .planDespiteDependents(connection);
+        new InPlacePlanner(layout.withScratchNamespace(), plan).checkPartitions(connection);
       }
     }
   }
