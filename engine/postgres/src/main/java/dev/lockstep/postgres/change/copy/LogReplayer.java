@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.HostScheduler;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.copy.Checkpoints.BlockRange;
 import java.sql.Connection;
@@ -313,7 +314,11 @@ final class LogReplayer {
       Duration drainTime = duration.multipliedBy(weight).dividedBy(Math.max(1, roundWeight));
       trend.recordRound(weight, drainTime);
       if (weight >= windowStartWeight) {
-        workerLimit = Math.min(workerLimit + 2, context.throttle().getMaxWorkerCount());
+        workerLimit =
+            Math.min(
+                workerLimit + 2,
+                Math.min(
+                    HostScheduler.RESERVED_WORKER_COUNT, context.throttle().getMaxWorkerCount()));
       }
       windowDuration = Duration.ZERO;
     }
