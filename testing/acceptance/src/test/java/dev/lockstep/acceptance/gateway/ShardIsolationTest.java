@@ -312,6 +312,14 @@ class ShardIsolationTest {
         connection, "DO 'BEGIN CREATE OPERATOR #+ (RIGHTARG = bigint, FUNCTION = add_total); END'");
     assertSqlState("0A000", () -> Jdbc.execute(connection, query.formatted("#+")));
     assertThat(queryText(connection, "SELECT count(*) FROM totals")).isEqualTo("0");
+
+    // A merge of fewer values runs in the client's transaction, so its write must persist.
+    Jdbc.execute(
+        connection,
+        "SELECT nextval('merge_ids'), add_total(sum(merged.id + amount)) FROM merged, labels");
+    assertThat(queryText(connection, "SELECT count(*) FROM totals")).isEqualTo("1");
+    Jdbc.execute(connection, "SELECT add_total(sum(merged.id + amount)) FROM merged, labels");
+    assertThat(queryText(connection, "SELECT count(*) FROM totals")).isEqualTo("2");
   }
 
   @Test
