@@ -14,7 +14,7 @@ Only the last was built.
 | Option | Assessment |
 |---|---|
 | Report only after shards have applied the decision | Needs a primary, so a lost triple breaks P4. A tombstone has no shard. |
-| Only read the surviving logs | Fixes the reproducer, but not the loss of all five replicas. |
+| Only read the surviving logs | Fixes the observed case, but not the loss of all five replicas. |
 | A file on every shard node, and the surviving logs | Needs no PostgreSQL or primary. Costs two calls and two syncs per node and decision. |
 
 No rule can both wait for a majority of all machines and answer without one. So nodes that do not answer within 2 s count

@@ -74,7 +74,7 @@ These were reviewed by reading. The other edits add cases or adapt to new names 
 
 ## The wording of P3 and P4
 
-P3 meets the brief. It first omitted that a shard node has only 2 s to store a decision; `eec7a93` states it.
+P3 meets the design. It first omitted that a shard node has only 2 s to store a decision; `eec7a93` states it.
 
 P4 had become weaker with repeated votes: a change that was voting when the quorum returned could report RUNNING for
 100 attempts, about 58 minutes. Since `eec7a93` such a vote is not repeated, which meets the design. Three points remain:
