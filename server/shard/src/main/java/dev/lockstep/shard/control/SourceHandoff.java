@@ -26,6 +26,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,6 +91,8 @@ record SourceHandoff(int shardId, MovePeers peers, ViewReader views) {
     MoveSourceChange source = (MoveSourceChange) change.getExecution();
     String changeId = change.getRecord().changeId();
     try (RetainedGate gate = new RetainedGate(tableGate)) {
+      // This has no effect. It finds the metadata leader and loads the code that the vote needs.
+      closeVote(changeId, voteAttempt - 1);
       peers.refreshTopology();
       String serverRun = source.readServerRun();
       long closeNanos = System.nanoTime() + PRELIMINARY_DRAIN_TIME.toNanos();
@@ -114,17 +117,16 @@ record SourceHandoff(int shardId, MovePeers peers, ViewReader views) {
                       changeId, shardId, voteAttempt, System.currentTimeMillis()),
                   gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DECISION_MILLIS));
       long votedMillis = gate.getClosedMillis();
-      if (result instanceof CommandResult.ChangeResult(Change voted) && voted.decision() != null) {
-        notifyTargets(voted.plan());
+      if (result instanceof CommandResult.ChangeResult(Change voted)
+          && voted.phase() != ChangePhase.VOTING) {
+        notifyParticipants(voted.plan());
+        views.refreshView();
       }
       var _ =
           Polling.waitUntil(
               gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DECISION_MILLIS),
               DECISION_POLL_INTERVAL,
-              () -> {
-                views.refreshView();
-                return change.getRecord().phase() != ChangePhase.VOTING;
-              });
+              () -> change.getRecord().phase() != ChangePhase.VOTING);
       LOG.info(
           "change={} shard={} handoff: writers ended after {} ms, drained after {} ms, voted after"
               + " {} ms, phase {} after {} ms",
@@ -197,21 +199,21 @@ record SourceHandoff(int shardId, MovePeers peers, ViewReader views) {
     }
   }
 
-  private void notifyTargets(ChangePlan plan) {
+  private void notifyParticipants(ChangePlan plan) {
     plan.moves().stream()
-        .map(Move::targetShardId)
+        .flatMap(move -> Stream.of(move.targetShardId(), move.getSourceShardId()))
+        .filter(otherId -> otherId != shardId)
         .distinct()
         .forEach(
-            targetId ->
+            otherId ->
                 Thread.startVirtualThread(
                     () -> {
                       try {
                         peers
                             .getShards()
-                            .call(targetId, MoveMethods.REFRESH_VIEW, targetId, CALL_TIMEOUT);
+                            .call(otherId, MoveMethods.REFRESH_VIEW, otherId, CALL_TIMEOUT);
                       } catch (RpcException failure) {
-                        LOG.debug(
-                            "shard={} reads the decision at its next poll", targetId, failure);
+                        LOG.debug("shard={} reads the decision at its next poll", otherId, failure);
                       }
                     }));
   }
