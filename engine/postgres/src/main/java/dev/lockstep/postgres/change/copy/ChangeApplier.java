@@ -92,6 +92,9 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
     connections.runInTransaction(
         Durability.LOCAL,
         connection -> {
+          // After a checkpoint most rows log a page image, for which the bulk work's zstd is too
+          // slow.
+          Jdbc.execute(connection, "SET LOCAL wal_compression TO DEFAULT");
           try (BinaryCopy copy =
               batch.staged() ? startStaging(connection) : startCopy(connection, false)) {
             copy.importRows(batch.file());

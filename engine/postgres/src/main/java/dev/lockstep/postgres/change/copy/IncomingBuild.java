@@ -5,6 +5,7 @@ import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.BuildProgress.PartitionState;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.copy.IncomingState.Checkpoint;
 import dev.lockstep.postgres.change.copy.RemoteReplay.Round;
@@ -12,6 +13,7 @@ import dev.lockstep.postgres.change.copy.SourcePartition.Capture;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
@@ -35,6 +37,7 @@ final class IncomingBuild {
   private static final Duration DRAIN_INTERVAL = Duration.ofSeconds(1);
 
   private static final long BUSY_ROUND_ROW_COUNT = 500;
+  private static final long BUSY_BYTES_PER_SECOND = 1 << 20;
 
   /** A handoff lasts about as long as a round. */
   private static final Duration MAX_READY_ROUND_TIME = Duration.ofMillis(400);
@@ -155,7 +158,7 @@ final class IncomingBuild {
               * RemoteCopier.BLOCK_BYTES;
       growthBytesPerSecond = grownBytes / Math.max(1, (System.nanoTime() - startNanos) / 1e9);
       if (!copier.tryCopyBlocks()) {
-        Thread.sleep(IDLE_INTERVAL);
+        Thread.sleep(getBulkReadDelay());
       }
     }
     if (replay.getCheckpoint().phase() == PartitionPhase.INDEXING) {
@@ -175,21 +178,33 @@ final class IncomingBuild {
   private void verifyPartition(RemoteReplay replay) throws SQLException, InterruptedException {
     setPhase(PartitionPhase.CATCHING_UP);
     RemoteVerifier verifier = new RemoteVerifier(context);
-    boolean caughtUp = false;
-    while (!verifier.isFinished()) {
-      // Equal rows prove nothing about later inserts unless those are logged or in the tail.
-      boolean capturesAll = replay.advanceWatermark() >= replay.getCheckpoint().startBlock();
-      if (capturesAll
-          && caughtUp
-          && !context.throttle().isPaused()
-          && context.source().tryBulkRead(() -> replay.runRound(verifier::verifyNextRange))) {
-        setPhase(PartitionPhase.VERIFYING);
-      } else {
-        Round round = replay.runRound(_ -> {});
-        caughtUp = round.complete();
-        Thread.sleep(getDelay(round));
-      }
-    }
+    AtomicBoolean caughtUp = new AtomicBoolean();
+    ParallelTasks.runTasks(
+        2,
+        index -> {
+          while (!verifier.isFinished()) {
+            if (index == 0) {
+              // Equal rows prove nothing about later inserts unless those are logged or in the
+              // tail.
+              boolean capturesAll =
+                  replay.advanceWatermark() >= replay.getCheckpoint().startBlock();
+              Round round = replay.runRound(capturesAll ? verifier::offerSnapshot : _ -> {});
+              caughtUp.set(capturesAll && round.complete());
+              verifier.awaitRequest(getDelay(round));
+            } else if (caughtUp.get()
+                && !context.throttle().isPaused()
+                && context.source().tryBulkRead(verifier::verifyRanges)) {
+              setPhase(PartitionPhase.VERIFYING);
+            } else {
+              Thread.sleep(getBulkReadDelay());
+            }
+          }
+        });
+  }
+
+  /** A growing partition asks more often, because its work increases while it waits. */
+  private Duration getBulkReadDelay() {
+    return growthBytesPerSecond > BUSY_BYTES_PER_SECOND ? BUSY_INTERVAL : IDLE_INTERVAL;
   }
 
   private void followSource(RemoteReplay replay) throws SQLException, InterruptedException {

@@ -2,8 +2,10 @@ package dev.lockstep.postgres.change.copy;
 
 import static dev.lockstep.core.Sql.joinIdentifiers;
 import static dev.lockstep.core.Sql.quoteIdentifier;
+import static dev.lockstep.core.Sql.quoteLiteral;
 import static java.util.stream.Collectors.joining;
 
+import dev.lockstep.common.Polling;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
@@ -11,30 +13,40 @@ import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.VerbatimSql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares an incoming partition with its source, one range of keys per snapshot. An instance is
- * used for one pass.
+ * Compares an incoming partition with its source by ranges of keys, in short snapshots and beside
+ * the replay. An instance is used for one pass.
  */
 final class RemoteVerifier {
   private static final long MAX_RANGE_ROW_COUNT = 100_000;
   private static final long MAX_RANGE_BYTES = 32L << 20;
+  private static final Duration MAX_SNAPSHOT_TIME = Duration.ofMillis(600);
   private static final String USE_KEY_ORDER =
       "SET LOCAL enable_sort = off; SET LOCAL enable_seqscan = off; SET LOCAL"
           + " max_parallel_workers_per_gather = 0;";
+
+  private record SnapshotRequest(BlockingQueue<String> name, CountDownLatch imported) {}
 
   private record Checksum(long rowCount, String hashSum) {}
 
   private final IncomingContext context;
   private final MoveTemplate template;
   private final long rangeRowCount;
+  private final Queue<SnapshotRequest> requests = new ConcurrentLinkedQueue<>();
 
   /** The SQL literals of the last verified key. */
   private @Nullable String lastKey;
 
-  private boolean finished;
+  private volatile boolean finished;
 
   RemoteVerifier(IncomingContext context) throws SQLException, InterruptedException {
     this.context = context;
@@ -59,33 +71,72 @@ final class RemoteVerifier {
   }
 
   /**
-   * Throws XX001 if the next range differs. {@code snapshot} must be that of the latest complete
-   * round.
+   * The replay calls this in the snapshot of each complete round, in which both sides are equal.
    */
-  void verifyNextRange(Connection snapshot) throws SQLException, InterruptedException {
+  void offerSnapshot(Connection source) throws SQLException, InterruptedException {
+    SnapshotRequest request = requests.poll();
+    if (request != null) {
+      request
+          .name()
+          .add(Jdbc.queryOne(source, "SELECT pg_export_snapshot()", row -> row.getString(1)));
+      request.imported().await();
+    }
+  }
+
+  /** Verifies as many ranges as one pair of snapshots permits. Throws XX001 if one differs. */
+  void verifyRanges() throws SQLException, InterruptedException {
+    finished =
+        context
+            .source()
+            .connections()
+            .callInSnapshot(
+                Durability.ASYNCHRONOUS,
+                source ->
+                    context
+                        .connections()
+                        .callInSnapshot(
+                            Durability.ASYNCHRONOUS,
+                            target -> {
+                              SnapshotRequest request =
+                                  new SnapshotRequest(
+                                      new ArrayBlockingQueue<>(1), new CountDownLatch(1));
+                              requests.add(request);
+                              Jdbc.execute(
+                                  source,
+                                  "SET TRANSACTION SNAPSHOT "
+                                      + quoteLiteral(request.name().take()));
+                              Jdbc.execute(target, "SELECT");
+                              request.imported().countDown();
+                              long deadlineNanos = System.nanoTime() + MAX_SNAPSHOT_TIME.toNanos();
+                              boolean last = false;
+                              while (!last && System.nanoTime() - deadlineNanos < 0) {
+                                last = verifyNextRange(source, target);
+                              }
+                              return last;
+                            }));
+  }
+
+  /** Waits for {@code timeout}, or until the verifier needs a round. */
+  void awaitRequest(Duration timeout) throws InterruptedException {
+    var _ =
+        Polling.waitUntil(timeout, Duration.ofMillis(10), () -> finished || !requests.isEmpty());
+  }
+
+  /** Returns whether the range was the last. */
+  private boolean verifyNextRange(Connection source, Connection target)
+      throws SQLException, InterruptedException {
     String sourceRows = buildRemainingRows(context.source().getTable(), template.sourceKey());
     String targetRows = buildRemainingRows(context.getTable(), template.targetKey());
     String limit = " LIMIT " + rangeRowCount;
     Checksum[] checksums = new Checksum[2];
     ParallelTasks.runTasks(
-        3,
+        2,
         index -> {
-          switch (index) {
-            case 0 ->
-                checksums[0] =
-                    readChecksum(snapshot, template.verified().applyTo(sourceRows + limit));
-            case 1 ->
-                checksums[1] =
-                    context
-                        .connections()
-                        .callInTransaction(
-                            Durability.ASYNCHRONOUS,
-                            connection -> readChecksum(connection, targetRows + limit));
-            default ->
-                context
-                    .connections()
-                    .runInTransaction(
-                        Durability.ASYNCHRONOUS, connection -> readLastKey(connection, targetRows));
+          if (index == 0) {
+            checksums[0] = readChecksum(source, template.verified().applyTo(sourceRows + limit));
+          } else {
+            checksums[1] = readChecksum(target, targetRows + limit);
+            readLastKey(target, targetRows);
           }
         });
     if (!checksums[0].equals(checksums[1])) {
@@ -94,7 +145,7 @@ final class RemoteVerifier {
               .formatted(checksums[0], checksums[1]),
           SqlState.DATA_CORRUPTED);
     }
-    finished = checksums[0].rowCount() < rangeRowCount;
+    return checksums[0].rowCount() < rangeRowCount;
   }
 
   private Checksum readChecksum(Connection connection, String rows) throws SQLException {
