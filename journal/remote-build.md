@@ -74,3 +74,20 @@ a lock on it. The target now rotates the log between its own rounds, as the loca
   `reconciliation-across-moves` went uncaught until the order became random.
 - A metadata recovery merged the shards' stored catalogs. A source with the new catalog and a target with the old one
   gave a partition without an owner.
+
+## Verification that never ended
+
+The first verifier checked 100,000 keys after each complete round, on the replay's thread. On one machine that took
+5 s. In the rehearsal, with 2 of the target's cores stolen, it had not ended after nine minutes, and the change aborted.
+I infer the cause from the code: a round must also replay what arrived during the previous range, so its time grows as
+1/(1 - load), and at 2 s a round verifies no more rows than the source inserts. Larger ranges would only lengthen the
+rounds. The verifier now imports a complete round's snapshot, takes one on the target before the next round, and runs
+beside the replay. The replay also stopped using zstd for page images. With both, on other hosts, today's partition took
+28 s to copy, 18 s to index, 22 s to catch up and 37 s to verify.
+
+## What keeps the rehearsal from being valid
+
+In that run the busiest source ended its writers 11 ms after closing its gate, had drained at 118 ms, and had voted at 157 ms.
+It then waited for a quiet source, which closed its gate about 100 ms later; the target's swap ended at about 360 ms. The
+backlog kept four seconds slow, and a change of 114 s has a budget of one. Next: let quiet sources close first, and
+remove round trips from the last round, which has about ten.
