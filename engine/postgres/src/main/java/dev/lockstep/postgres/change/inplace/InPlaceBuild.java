@@ -208,13 +208,15 @@ final class InPlaceBuild {
     } else if (!tasksScheduled) {
       scheduleTasks(current);
     }
-    if (scheduler.isComplete() && earlyObjects.lacksChecks(current)) {
+    // A second reading could report READY after the last scan, before the constraints exist.
+    boolean complete = scheduler.isComplete();
+    if (complete && earlyObjects.lacksChecks(current)) {
       scheduler.stopBuilds(_ -> true);
       tasksScheduled = false;
       waitReason = null;
       return () -> earlyObjects.addChecks(current);
     }
-    updateReadiness();
+    updateReadiness(complete);
     return NO_WORK;
   }
 
@@ -227,11 +229,11 @@ final class InPlaceBuild {
     roundRequested.release();
   }
 
-  private void updateReadiness() throws SQLException, InterruptedException {
+  private void updateReadiness(boolean complete) throws SQLException, InterruptedException {
     Optional<String> blockerWait =
         connections.callWithConnection(
             connection -> blockers.findWait(connection, planner.getLockMode(), waitsForClients()));
-    if (scheduler.isComplete()) {
+    if (complete) {
       waitReason = blockerWait.orElse(null);
       ready = blockerWait.isEmpty();
     } else {
