@@ -99,10 +99,7 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
                     witnessed.stream().mapToLong(WitnessedPosition::term),
                     statuses.stream().mapToLong(ReplicaSurvey.Status::currentTerm))),
             snapshot);
-    List<String> backups =
-        replicas.stream()
-            .map(node -> rpc.call(node.name(), RestoreRequest.METHOD, request, TIMEOUT))
-            .toList();
+    List<String> backups = restoreReplicas(replicas, request);
     return new Result(
         new MetadataClient(cluster, rpc)
             .query(new Query.GetSummary(), TIMEOUT.multipliedBy(2))
@@ -111,6 +108,17 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
         snapshot.catalog().tables().size(),
         snapshot.changes().size(),
         backups);
+  }
+
+  /** One at a time, a restored majority could elect a leader while the last replica is closing. */
+  private List<String> restoreReplicas(List<NodeConfig> replicas, RestoreRequest request)
+      throws InterruptedException {
+    try {
+      return Parallel.map(
+          replicas, node -> rpc.call(node.name(), RestoreRequest.METHOD, request, TIMEOUT));
+    } catch (IOException failure) {
+      throw new IllegalStateException(failure.getMessage(), failure);
+    }
   }
 
   private Map<String, WitnessedPosition> readWitnessedPositions() {
