@@ -57,7 +57,9 @@ public record RewriteComparison(
     SCRIPT_4,
     SCRIPT_8,
     /** Change A by the in-place strategy. */
-    IN_PLACE
+    IN_PLACE,
+    /** A new column and an index on it, by the in-place strategy. */
+    INDEXED_COLUMN
   }
 
   /** The result of one method. {@code walBytes} includes the traffic's WAL. */
@@ -114,6 +116,8 @@ public record RewriteComparison(
               case ROOFLINE -> roofline::copyPartitions;
               case LOCKSTEP -> () -> runChange(client, StandardChange.B, Strategy.COPY);
               case IN_PLACE -> () -> runChange(client, StandardChange.A, Strategy.IN_PLACE);
+              case INDEXED_COLUMN ->
+                  () -> runChange(client, StandardChange.INDEXED_COLUMN, Strategy.IN_PLACE);
               case SCRIPT_1 -> () -> indexScript.createIndexes(1);
               case SCRIPT_2 -> () -> indexScript.createIndexes(2);
               case SCRIPT_4 -> () -> indexScript.createIndexes(4);

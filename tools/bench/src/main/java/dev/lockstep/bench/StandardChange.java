@@ -8,6 +8,8 @@ public enum StandardChange {
   A("priority int NOT NULL DEFAULT 0", "carrier_code"),
   /** A stored generated column, and an index on it. Every row is rewritten. */
   B("region text GENERATED ALWAYS AS (left(location, 2)) STORED", "region"),
+  /** A column with a constant default, and an index on it. Its keys are as wide as change A's. */
+  INDEXED_COLUMN("service_code text NOT NULL DEFAULT 'STD'", "service_code"),
   /** The control: a change that sets a column's default to the value that it has. */
   CONTROL("", "") {
     @Override
