@@ -4,6 +4,7 @@ import dev.lockstep.core.model.AbortReasons;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.core.model.ChangeProgress.SlowShard;
+import dev.lockstep.core.model.InvalidRow;
 import dev.lockstep.core.model.PartitionProgress;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.ShardReport;
@@ -123,7 +124,11 @@ final class ProgressTracker {
         unfinished.stream().limit(MAX_SLOW_SHARDS).toList(),
         includeShards ? List.copyOf(reports) : List.of(),
         unfinished.isEmpty() ? 100 : sum.getPercent() * measuredCount / reports.size(),
-        unknownShardIds);
+        unknownShardIds,
+        reports.stream()
+            .flatMap(report -> report.invalidRows().stream())
+            .limit(InvalidRow.MAX_LISTED_COUNT)
+            .toList());
   }
 
   /** Returns a rate per second, ignoring samples from before the shard's first report. */

@@ -15,6 +15,8 @@ import java.util.Map;
  *     target.
  * @param shardPlans the plans of a convergence, whose shards start from different schemas. If there
  *     are any, {@code statements} is only display text.
+ * @param waitsOnInvalidRow whether a rejected row suspends its partition's copy instead of failing
+ *     the change. A release that lacks the property fails the change.
  */
 public record ChangePlan(
     List<String> statements,
@@ -24,7 +26,8 @@ public record ChangePlan(
     Map<String, String> constants,
     TableSchema resultingSchema,
     @OptionalField List<Move> moves,
-    @OptionalField List<ShardPlan> shardPlans) {
+    @OptionalField List<ShardPlan> shardPlans,
+    @OptionalField boolean waitsOnInvalidRow) {
   /** The plan that the shards {@code shardIds} run. */
   public record ShardPlan(List<Integer> shardIds, ChangePlan plan) {}
 
@@ -60,7 +63,8 @@ public record ChangePlan(
         constants,
         resultingSchema,
         moves,
-        List.of());
+        List.of(),
+        false);
   }
 
   /** Returns what {@code shardId} runs: no statement if it already has a convergence's schema. */
@@ -80,7 +84,15 @@ public record ChangePlan(
 
   public ChangePlan withStrategy(Strategy newStrategy, String reason) {
     return new ChangePlan(
-        statements, settings, newStrategy, reason, constants, resultingSchema, moves, shardPlans);
+        statements,
+        settings,
+        newStrategy,
+        reason,
+        constants,
+        resultingSchema,
+        moves,
+        shardPlans,
+        waitsOnInvalidRow);
   }
 
   public ChangePlan withMoves(List<Move> newMoves) {
@@ -92,7 +104,21 @@ public record ChangePlan(
         constants,
         resultingSchema,
         newMoves,
-        shardPlans);
+        shardPlans,
+        waitsOnInvalidRow);
+  }
+
+  public ChangePlan withWaitOnInvalidRow(boolean waits) {
+    return new ChangePlan(
+        statements,
+        settings,
+        strategy,
+        strategyReason,
+        constants,
+        resultingSchema,
+        moves,
+        shardPlans,
+        waits);
   }
 
   /** Returns whether the shard must hand off before the COMMIT, even if its moves are cancelled. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param shards the latest report of each shard that has answered; empty unless requested
  * @param workPercent the completed share of the work of all shards, from 0 to 100
  * @param unknownShardIds the shards without a current report, which make percentages lower bounds
+ * @param invalidRows the first rows whose correction the change awaits
  */
 public record ChangeProgress(
     String changeId,
@@ -28,7 +29,8 @@ public record ChangeProgress(
     List<SlowShard> slowestShards,
     List<ShardReport> shards,
     @OptionalField double workPercent,
-    @OptionalField List<Integer> unknownShardIds) {
+    @OptionalField List<Integer> unknownShardIds,
+    @OptionalField List<InvalidRow> invalidRows) {
   /** A shard that is not READY yet. */
   public record SlowShard(
       int shardId, double percent, long remainingRows, @Nullable String waitingFor) {}

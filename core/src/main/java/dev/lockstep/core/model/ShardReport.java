@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitingFor what currently delays the shard, such as a lock or standby lag
  * @param requiresDrain whether direct clients may hold snapshots in which the copy lacks rows
  * @param voteAttempt the attempt in which a PREPARED shard voted
+ * @param invalidRows the rows whose correction the shard awaits
  */
 public record ShardReport(
     int shardId,
@@ -21,7 +22,31 @@ public record ShardReport(
     @Nullable String waitingFor,
     List<PartitionProgress> partitions,
     boolean requiresDrain,
-    @OptionalField int voteAttempt) {
+    @OptionalField int voteAttempt,
+    @OptionalField List<InvalidRow> invalidRows) {
+
+  /** Creates a report without invalid rows. */
+  public ShardReport(
+      int shardId,
+      String changeId,
+      ShardPhase phase,
+      @Nullable String failure,
+      @Nullable String waitingFor,
+      List<PartitionProgress> partitions,
+      boolean requiresDrain,
+      int voteAttempt) {
+    this(
+        shardId,
+        changeId,
+        phase,
+        failure,
+        waitingFor,
+        partitions,
+        requiresDrain,
+        voteAttempt,
+        List.of());
+  }
+
   /** Creates a report of the first vote attempt. */
   public ShardReport(
       int shardId,

@@ -63,6 +63,10 @@ public final class ChangeClient {
     return preflight.previewChange(table, request);
   }
 
+  public DryRunClient createDryRun(ChangePreview preview, Duration shardTimeout) {
+    return new DryRunClient(preflight.shards(), preview, shardTimeout);
+  }
+
   private void checkNoRunningChange(Table table) {
     for (var active : metadata.query(new Query.GetCoordinatorView()).changes()) {
       Change change = active.change();

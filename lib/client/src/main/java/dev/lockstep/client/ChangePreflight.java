@@ -62,7 +62,8 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
             Map.of(),
             first.resultingSchema(),
             List.of(),
-            shardPlans),
+            shardPlans,
+            false),
         concatenateLists(previews, ChangePreview::estimates),
         concatenateLists(previews, ChangePreview::unreachableShardIds),
         concatenateLists(previews, ChangePreview::nodes),
@@ -158,7 +159,7 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
               request.options().strategy());
       try {
         return switch (shards.call(shardId, ShardMethods.PLAN_CHANGE, planRequest, PLAN_TIMEOUT)) {
-          case ShardMethods.Planned(ChangePlan plan) -> plan;
+          case ShardMethods.Planned(ChangePlan plan) -> request.applyInvalidRowPolicy(plan);
           case ShardMethods.Refusal refusal -> throw createException(refusal);
         };
       } catch (RpcException failure) {

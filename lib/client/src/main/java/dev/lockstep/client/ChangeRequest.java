@@ -3,7 +3,9 @@ package dev.lockstep.client;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Relocation;
+import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.Analyzer;
 import dev.lockstep.sql.QualifiedName;
@@ -20,17 +22,28 @@ import java.util.UUID;
  *
  * @param changeId the idempotency key
  * @param settings the session settings under which the statements are evaluated
+ * @param waitsOnInvalidRow implies a local copy, because no other build can wait for a correction
  */
 public record ChangeRequest(
     String changeId,
     List<String> statements,
     Map<String, String> settings,
     ChangeOptions options,
-    Relocation relocation) {
+    Relocation relocation,
+    boolean waitsOnInvalidRow) {
   /** The statements are replicated in the plan and in the intent of every shard. */
   public static final int MAX_CHARACTER_COUNT = 64 << 10;
 
   public ChangeRequest {
+    if (waitsOnInvalidRow) {
+      if (options.strategy() == Strategy.IN_PLACE || relocation == Relocation.ALWAYS) {
+        throw SqlException.createUnsupported(
+            "only a local copy can wait for the correction of invalid rows",
+            "Omit --strategy in-place and --relocate always, or correct the rows that --dry-run"
+                + " --check-data lists.");
+      }
+      relocation = Relocation.NEVER;
+    }
     long characterCount = statements.stream().mapToLong(String::length).sum();
     if (statements.isEmpty()) {
       throw SqlException.createSyntaxError("a change requires at least one statement");
@@ -49,6 +62,23 @@ public record ChangeRequest(
       Map<String, String> settings,
       ChangeOptions options) {
     this(changeId, statements, settings, options, Relocation.AUTO);
+  }
+
+  public ChangeRequest(
+      String changeId,
+      List<String> statements,
+      Map<String, String> settings,
+      ChangeOptions options,
+      Relocation relocation) {
+    this(changeId, statements, settings, options, relocation, false);
+  }
+
+  ChangePlan applyInvalidRowPolicy(ChangePlan plan) {
+    ChangePlan result = plan.withWaitOnInvalidRow(waitsOnInvalidRow);
+    return waitsOnInvalidRow && plan.strategy() == Strategy.IN_PLACE
+        ? result.withStrategy(
+            Strategy.COPY, "only a copy can wait for the correction of invalid rows")
+        : result;
   }
 
   public static String generateId() {

@@ -7,6 +7,8 @@ import dev.lockstep.cli.option.ExitCodes;
 import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.ChangePreview;
 import dev.lockstep.client.ChangeRequest;
+import dev.lockstep.client.DryRunClient;
+import dev.lockstep.core.model.InvalidRow;
 import dev.lockstep.core.model.Relocation;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.sql.Analyzer;
@@ -19,8 +21,10 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +44,12 @@ import picocli.CommandLine.TypeConversionException;
     })
 public final class AlterCommand extends SubmitCommand {
   private static final int MAX_FILE_BYTES = 1 << 20;
+  private static final Duration CHECK_PROGRESS_INTERVAL = Duration.ofSeconds(5);
+
+  enum InvalidRowPolicy {
+    ABORT,
+    WAIT
+  }
 
   static final class Script {
     @Option(
@@ -89,17 +99,57 @@ public final class AlterCommand extends SubmitCommand {
   @Option(names = "--dry-run", description = "Validates and estimates the change; runs nothing.")
   boolean dryRun;
 
+  @Option(
+      names = "--check-data",
+      description =
+          "With --dry-run, reads every row under the throttle and lists up to "
+              + InvalidRow.MAX_LISTED_COUNT
+              + " that the change would reject.")
+  boolean checkData;
+
+  @Option(
+      names = "--on-invalid-row",
+      paramLabel = "abort|wait",
+      defaultValue = "abort",
+      description =
+          "With wait, the status lists rejected rows and the change waits for their correction. It"
+              + " implies --strategy copy and --relocate never.")
+  InvalidRowPolicy invalidRowPolicy = InvalidRowPolicy.ABORT;
+
+  private long lastProgressNanos = System.nanoTime();
+
   @Override
   int runCommand(ChangeClient client) throws IOException, InterruptedException {
     ChangeRequest request = createRequest();
     if (dryRun) {
-      ChangePreview preview = client.previewChange(request);
-      output.printReport(DryRunReport.of(preview, maxRowsPerSecond), DryRunReport::printText);
-      return preview.nodes().stream().allMatch(ChangePreview.NodeDisk::isSufficient)
-          ? 0
-          : ExitCodes.REFUSED;
+      return runDryRun(client, request);
+    } else if (checkData) {
+      throw new IllegalArgumentException("--check-data requires --dry-run");
     }
     return runSubmission(client, beforeSubmit -> client.submitChange(request, beforeSubmit));
+  }
+
+  private int runDryRun(ChangeClient client, ChangeRequest request)
+      throws IOException, InterruptedException {
+    ChangePreview preview = client.previewChange(request);
+    DryRunClient shards = client.createDryRun(preview, shardTimeout);
+    DryRunReport report =
+        DryRunReport.of(
+            preview,
+            maxRowsPerSecond,
+            shards.listDifferences(),
+            checkData
+                ? shards.checkData(request.options().controls(), this::printCheckProgress)
+                : null);
+    output.printReport(report, DryRunReport::printText);
+    return report.isSuccessful() ? 0 : ExitCodes.REFUSED;
+  }
+
+  private synchronized void printCheckProgress(long rowCount) {
+    if (System.nanoTime() - lastProgressNanos >= CHECK_PROGRESS_INTERVAL.toNanos()) {
+      System.err.printf(Locale.ROOT, "%,d rows checked%n", rowCount);
+      lastProgressNanos = System.nanoTime();
+    }
   }
 
   private ChangeRequest createRequest() throws IOException {
@@ -112,7 +162,13 @@ public final class AlterCommand extends SubmitCommand {
         && Analyzer.analyzeStatement(statements.getLast()) instanceof Statement.Commit) {
       statements = statements.subList(1, statements.size() - 1);
     }
-    return new ChangeRequest(changeId, statements, Map.of(), createOptions(strategy), relocation);
+    return new ChangeRequest(
+        changeId,
+        statements,
+        Map.of(),
+        createOptions(strategy),
+        relocation,
+        invalidRowPolicy == InvalidRowPolicy.WAIT);
   }
 
   /** A change bounds its own lock waits, and does not belong to a session. */

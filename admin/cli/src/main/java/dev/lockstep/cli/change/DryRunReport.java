@@ -5,12 +5,15 @@ import static dev.lockstep.cli.change.StatusText.printField;
 import dev.lockstep.client.ChangePreview;
 import dev.lockstep.client.ChangePreview.NodeDisk;
 import dev.lockstep.client.MoveSummary;
+import dev.lockstep.core.model.DataCheckProgress;
+import dev.lockstep.core.model.ObjectDifference;
 import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** The output of {@code alter --dry-run}. */
 record DryRunReport(
@@ -23,14 +26,20 @@ record DryRunReport(
     long bytes,
     long estimatedSeconds,
     List<NodeDisk> nodes,
-    List<String> blockers) {
+    List<String> blockers,
+    List<ObjectDifference> differences,
+    @Nullable DataCheckProgress dataCheck) {
   /** The per-shard rates and the fixed cost that the time estimate assumes. */
   private static final long ASSUMED_ROWS_PER_SECOND = 200_000;
 
   private static final long ASSUMED_BYTES_PER_SECOND = 50L << 20;
   private static final long FIXED_COST_SECONDS = 3;
 
-  static DryRunReport of(ChangePreview preview, long maxRowsPerSecond) {
+  static DryRunReport of(
+      ChangePreview preview,
+      long maxRowsPerSecond,
+      List<ObjectDifference> differences,
+      @Nullable DataCheckProgress dataCheck) {
     List<ShardEstimate> estimates = preview.estimates();
     long rowRate =
         maxRowsPerSecond == 0
@@ -55,7 +64,15 @@ record DryRunReport(
         estimates.stream().mapToLong(ShardEstimate::tableBytes).sum(),
         FIXED_COST_SECONDS + slowestShardSeconds,
         preview.nodes(),
-        listBlockers(preview));
+        listBlockers(preview),
+        differences,
+        dataCheck);
+  }
+
+  /** Returns whether every node has enough disk space, and no invalid row was found. */
+  boolean isSuccessful() {
+    return nodes.stream().allMatch(NodeDisk::isSufficient)
+        && (dataCheck == null || dataCheck.invalidRows().isEmpty());
   }
 
   private static List<String> listBlockers(ChangePreview preview) {
@@ -73,8 +90,7 @@ record DryRunReport(
   void printText() {
     printField("table", table);
     printField("strategy", StatusText.formatStrategy(strategy) + ": " + strategyReason);
-    resultingSchema.columns().forEach(column -> printField("column", formatColumn(column)));
-    resultingSchema.indexes().forEach(index -> printField("index", index.definition()));
+    differences.forEach(DryRunReport::printDifference);
     printField("size", String.format(Locale.ROOT, "about %,d rows, %s", rows, formatBytes(bytes)));
     moves.forEach(move -> printField("move", move.formatText()));
     for (NodeDisk node : nodes) {
@@ -89,17 +105,29 @@ record DryRunReport(
     }
     printField("time", "about " + StatusText.formatSeconds(estimatedSeconds) + " (estimate)");
     blockers.forEach(blocker -> printField("blocker", blocker));
+    if (dataCheck != null) {
+      printField(
+          "data",
+          String.format(
+              Locale.ROOT,
+              "%,d rows checked, %d invalid",
+              dataCheck.checkedRows(),
+              dataCheck.invalidRows().size()));
+      StatusText.printInvalidRows(dataCheck.invalidRows());
+    }
     System.out.println("Dry run: nothing was changed.");
   }
 
-  private static String formatColumn(TableSchema.Column column) {
-    String expression = column.defaultExpression();
-    String keyword = column.generated() ? " GENERATED AS " : " DEFAULT ";
-    return column.name()
-        + " "
-        + column.type()
-        + (column.notNull() ? " NOT NULL" : "")
-        + (expression == null ? "" : keyword + expression);
+  private static void printDifference(ObjectDifference difference) {
+    String prefix = difference.kind() + " ";
+    if (difference.before() == null) {
+      printField("add", prefix + difference.after());
+    } else if (difference.after() == null) {
+      printField("drop", prefix + difference.before());
+    } else {
+      printField("alter", prefix + difference.before() + " -> " + difference.after());
+    }
+    printField("  DESTROYS", difference.destroys());
   }
 
   private static String formatBytes(long byteCount) {

@@ -5,6 +5,7 @@ import dev.lockstep.core.model.AbortReasons;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.InvalidRow;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.TimelineEvent;
 import java.time.Duration;
@@ -39,12 +40,20 @@ final class StatusText {
     }
     if (status.progress() != null) {
       printShards(status.progress());
+      printInvalidRows(status.progress().invalidRows());
     }
     for (TimelineEvent event : status.events()) {
       Instant time = Instant.ofEpochMilli(event.timestampMillis());
       printField(
           "event",
           "%s epoch %d %s %s".formatted(time, event.epoch(), event.kind(), event.detail()));
+    }
+  }
+
+  static void printInvalidRows(List<InvalidRow> rows) {
+    rows.forEach(row -> printField("invalid", row.formatText()));
+    if (rows.size() == InvalidRow.MAX_LISTED_COUNT) {
+      printField("invalid", "the list is limited to " + rows.size() + " rows; there may be more");
     }
   }
 

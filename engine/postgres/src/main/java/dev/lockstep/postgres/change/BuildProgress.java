@@ -1,6 +1,9 @@
 package dev.lockstep.postgres.change;
 
+import dev.lockstep.core.model.InvalidRow;
 import dev.lockstep.core.model.PartitionPhase;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -21,5 +24,23 @@ public record BuildProgress(
   public record Failure(String sqlState, String message) {}
 
   /** The progress of one partition; {@code totalRows} is an estimate until its copy ends. */
-  public record PartitionState(PartitionPhase phase, long copiedRows, long totalRows) {}
+  public record PartitionState(
+      PartitionPhase phase, long copiedRows, long totalRows, List<InvalidRow> invalidRows) {
+    public PartitionState(PartitionPhase phase, long copiedRows, long totalRows) {
+      this(phase, copiedRows, totalRows, List.of());
+    }
+
+    public PartitionState withInvalidRows(List<InvalidRow> rows) {
+      return new PartitionState(phase, copiedRows, totalRows, rows);
+    }
+  }
+
+  /** Returns the first rows whose correction the change awaits, by partition name. */
+  public List<InvalidRow> listInvalidRows() {
+    return partitions.values().stream()
+        .flatMap(state -> state.invalidRows().stream())
+        .sorted(Comparator.comparing(InvalidRow::partition))
+        .limit(InvalidRow.MAX_LISTED_COUNT)
+        .toList();
+  }
 }

@@ -42,6 +42,11 @@ public final class SqlFailures {
     return ROW_CLASSES.contains(getState(failure).substring(0, 2)) && !isCatalogConflict(failure);
   }
 
+  /** Returns a PL/pgSQL exception condition for the states of {@link #isRowRejection}. */
+  public static String buildRowRejectionCondition() {
+    return String.join(" OR ", ROW_CLASSES.stream().map("SQLSTATE '%s000'"::formatted).toList());
+  }
+
   /** Returns the refusal of a change that cannot be made safely. */
   public static SQLException createRefusal(String message) {
     return new SQLException(message, SqlState.FEATURE_NOT_SUPPORTED);

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.control;
 
+import dev.lockstep.client.DryRunMethods;
 import dev.lockstep.client.MaintenanceMethods;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MoveMethods;
@@ -58,6 +59,12 @@ public final class ControlService implements PrimaryLifecycle {
     server.register(
         ShardMethods.ESTIMATE_CHANGE,
         request -> getPrimary(request.shardId()).getPreflight().estimateChange(request));
+    server.register(
+        DryRunMethods.COMPARE_SCHEMAS,
+        request -> getPrimary(request.shardId()).getPreflight().compareSchemas(request));
+    server.register(
+        DryRunMethods.POLL_DATA_CHECK,
+        request -> getPrimary(request.shardId()).getPreflight().pollDataCheck(request));
     server.register(
         MoveMethods.MEASURE_PARTITIONS,
         shardId -> getPrimary(shardId).getPreflight().measurePartitions());

@@ -171,7 +171,8 @@ final class LocalChange {
             .map(partition -> describePartition(partition, progress))
             .toList(),
         execution.requiresDrain(),
-        current.record().voteAttempt());
+        current.record().voteAttempt(),
+        progress.listInvalidRows());
   }
 
   private static PartitionProgress describePartition(Partition partition, BuildProgress progress) {

@@ -1,5 +1,6 @@
 package dev.lockstep.shard.control;
 
+import dev.lockstep.client.DryRunMethods;
 import dev.lockstep.client.MoveMethods;
 import dev.lockstep.client.ShardMethods.EstimateRequest;
 import dev.lockstep.client.ShardMethods.EstimateResult;
@@ -62,6 +63,26 @@ record PreflightHandler(
           environment.latencyMonitor().getBaselineRates());
     } catch (SQLException failure) {
       return convertToRefusal(failure);
+    }
+  }
+
+  DryRunMethods.Differences compareSchemas(EstimateRequest request)
+      throws SQLException, InterruptedException {
+    return new DryRunMethods.Differences(
+        engine.listDifferences(getLayout(resolveTable(request.tableId(), 0)), request.plan()));
+  }
+
+  DryRunMethods.CheckResult pollDataCheck(DryRunMethods.CheckRequest request)
+      throws SQLException, InterruptedException {
+    try {
+      TableLayout layout = getLayout(resolveTable(request.tableId(), 0));
+      return new DryRunMethods.CheckResult(
+          engine
+              .getDataChecks()
+              .pollCheck(request.checkId(), layout, request.plan(), request.controls()),
+          null);
+    } catch (SQLException failure) {
+      return new DryRunMethods.CheckResult(null, convertToRefusal(failure));
     }
   }
 

@@ -4,10 +4,12 @@ import static dev.lockstep.acceptance.operator.OperatorFixture.POLLING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.testkit.CommandOutput;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -155,6 +157,60 @@ class AlterCommandTest {
         .allSatisfy(node -> assertThat(node.get("extra_bytes").asLong()).isPositive());
     assertThat(listHistoryIds()).doesNotContain("dry");
     assertThat(fixture.listColumns("events")).doesNotContain("doubled");
+  }
+
+  @Test
+  void invalidRowsAreListedAndTheChangeWaitsForTheirCorrection() throws Exception {
+    fixture.createTable("readings", 3, 100);
+    String sql = "ALTER TABLE readings DROP obsolete, ADD CONSTRAINT positive CHECK (weight > 0)";
+    try (Connection gateway = fixture.cluster().connectToGateway()) {
+      Jdbc.execute(gateway, "ALTER TABLE readings ADD weight int, ADD obsolete text");
+      int invalidCount =
+          (int)
+              Jdbc.update(gateway, "UPDATE readings SET weight = 0 WHERE event_id IN (7, 8, 150)");
+      assertThat(invalidCount).isGreaterThan(1);
+
+      assertThat(fixture.runCli(2, "alter", "--dry-run", "--check-data", "-c", sql).stdout())
+          .containsPattern("drop +column obsolete text\n +DESTROYS every value")
+          .containsPattern("add +constraint positive CHECK")
+          .contains("300 rows checked, " + invalidCount + " invalid")
+          .containsPattern("invalid +partition readings_.*event_id.*positive.*SQLSTATE 23514");
+      fixture.runCli(0, "alter", "--id=waiting", "--on-invalid-row=wait", "--detach", "-c", sql);
+      fixture.waitForStatus(
+          "waiting",
+          status ->
+              status.progress() != null
+                  && status.progress().invalidRows().stream()
+                          .filter(row -> row.key() != null)
+                          .count()
+                      == invalidCount);
+      POLLING.untilAsserted(
+          () ->
+              assertThat(fixture.runCli(0, "status", "waiting").stdout())
+                  .contains("RUNNING", "the correction of invalid rows")
+                  .containsPattern("invalid +partition readings_.*positive"));
+      Jdbc.execute(gateway, "UPDATE readings SET weight = 1 WHERE weight = 0");
+
+      fixture.runCli(0, "wait", "waiting");
+      long rowCount =
+          Jdbc.queryOne(gateway, "SELECT count(*) FROM readings", row -> row.getLong(1));
+      assertThat(rowCount).isEqualTo(300);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--strategy=in-place, only a local copy",
+    "--relocate=always, only a local copy",
+    "--check-data, requires --dry-run"
+  })
+  void unsupportedCombinationOfOptionsIsRefused(String option, String expectedMessage)
+      throws Exception {
+    CommandOutput output =
+        fixture.runCli(
+            2, "alter", "--on-invalid-row=wait", option, "-c", "ALTER TABLE events ADD x int");
+
+    assertThat(output.stderr()).contains(expectedMessage);
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.copy;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.change.BuildProgress.PartitionState;
@@ -56,9 +57,11 @@ final class BuildScheduler {
 
   private final BuildContext context;
   private final BuildFailures failures;
+  private final SuspendedPartitions suspended;
   private final UpdateRate updateRate;
   private final Map<String, Long> lowerBounds;
   private final Map<String, PartitionBuild> builds = new ConcurrentHashMap<>();
+  private final Set<PartitionBuild> rejectedBuilds = ConcurrentHashMap.newKeySet();
   private final Semaphore phaseChanges = new Semaphore(0);
   private final ReentrantLock roundLock = new ReentrantLock(true);
   private volatile boolean loaded;
@@ -85,12 +88,17 @@ final class BuildScheduler {
   /**
    * Until write rates are measured, {@code catalogPartitions} with higher bounds count as busier.
    */
-  BuildScheduler(BuildContext context, BuildFailures failures, List<Partition> catalogPartitions) {
+  BuildScheduler(
+      BuildContext context,
+      BuildFailures failures,
+      SuspendedPartitions suspended,
+      List<Partition> catalogPartitions) {
     this.lowerBounds =
         catalogPartitions.stream()
             .collect(Collectors.toMap(Partition::name, Partition::lowerBound));
     this.context = context;
     this.failures = failures;
+    this.suspended = suspended;
     this.updateRate = new UpdateRate(context.connections());
   }
 
@@ -106,8 +114,12 @@ final class BuildScheduler {
     return loaded && builds.values().stream().allMatch(PartitionBuild::isReady);
   }
 
-  /** Describes the replay backlog if it is too large for Prepare. */
-  Optional<String> findBacklogWait() {
+  /** Describes the invalid rows or the replay backlog that keep Prepare from succeeding. */
+  Optional<String> findVoteWait() {
+    return suspended.findWait().or(this::findBacklogWait);
+  }
+
+  private Optional<String> findBacklogWait() {
     if (awaitsFirstRound && isReady()) {
       return Optional.of("the first measurement of the replay backlog");
     }
@@ -128,7 +140,13 @@ final class BuildScheduler {
   Map<String, PartitionState> getPartitionStates() {
     return builds.entrySet().stream()
         .collect(
-            Collectors.toUnmodifiableMap(Map.Entry::getKey, entry -> entry.getValue().getState()));
+            Collectors.toUnmodifiableMap(
+                Map.Entry::getKey,
+                entry ->
+                    entry
+                        .getValue()
+                        .getState()
+                        .withInvalidRows(suspended.listInvalidRows(entry.getKey()))));
   }
 
   /** Returns the finished partitions, least written first. Requires {@link #runExclusively}. */
@@ -162,6 +180,7 @@ final class BuildScheduler {
     roundLock.lock();
     try {
       stopBuilds(List.copyOf(threads.keySet()));
+      suspended.stopScans(_ -> true);
       if (parentAnalysis != null) {
         ParallelTasks.stopThreads(List.of(parentAnalysis));
       }
@@ -196,6 +215,7 @@ final class BuildScheduler {
               threads.keySet().stream()
                   .filter(build -> build.getTables().name().equals(partitionName))
                   .toList());
+          suspended.stopScans(partitionName::equals);
           work.run();
           loadPartitions();
         });
@@ -225,12 +245,21 @@ final class BuildScheduler {
             try {
               weight.addAndGet(replayer.replayBacklog(shouldYield));
             } catch (SQLException failure) {
-              throw BuildFailures.addPartitionName(replayer.getTables().name(), failure);
+              throw handleReplayFailure(replayer, failure);
             }
           }
         });
     lastBacklog = weight.get();
     return lastBacklog;
+  }
+
+  /** Returns the exception to throw, which is transient if the partition is now suspended. */
+  SQLException handleReplayFailure(LogReplayer replayer, SQLException failure) {
+    String name = replayer.getTables().name();
+    return suspended.trySuspend(name, failure)
+        ? new SQLException(
+            "partition " + name + " has an invalid row", SqlState.SERIALIZATION_FAILURE)
+        : BuildFailures.addPartitionName(name, failure);
   }
 
   /** Polls the idle partitions less often than the busy ones, because there can be thousands. */
@@ -244,6 +273,7 @@ final class BuildScheduler {
     roundStartNanos = Objects.requireNonNullElse(roundStartNanos, nowNanos);
     List<LogReplayer> polled =
         listReplayers().stream()
+            .filter(replayer -> !suspended.isSuspended(replayer.getTables().name()))
             .filter(replayer -> pollsAll || replayer.getBacklogWeight() > 0)
             .toList();
     long previousWeight = polled.stream().mapToLong(LogReplayer::getReplayedWeight).sum();
@@ -282,6 +312,7 @@ final class BuildScheduler {
       // The write rate of a newly finished partition is unknown.
       replayIntervalNanos = Math.min(replayIntervalNanos, MAX_REPLAY_INTERVAL.toNanos() / 4);
     }
+    threads.keySet().removeIf(rejectedBuilds::remove);
     startBuilds();
     if (!parentAnalyzed && parentAnalysis == null && arePartitionsReady()) {
       parentAnalysis =
@@ -373,6 +404,7 @@ final class BuildScheduler {
   private List<PartitionBuild> listWaitingBuilds() {
     return builds.values().stream()
         .filter(build -> !build.isReady() && !threads.containsKey(build))
+        .filter(build -> !suspended.isSuspended(build.getTables().name()))
         .sorted(
             Comparator.comparing(
                     (PartitionBuild build) -> build.getState().phase() == PartitionPhase.PENDING)
@@ -427,7 +459,11 @@ final class BuildScheduler {
                 .addRetry(() -> build.buildPartition(phaseChanges::release))
                 .run();
           } catch (SQLException failure) {
-            throw BuildFailures.addPartitionName(build.getTables().name(), failure);
+            if (!suspended.trySuspend(build.getTables().name(), failure)) {
+              throw BuildFailures.addPartitionName(build.getTables().name(), failure);
+            }
+            build.recordRejection();
+            rejectedBuilds.add(build);
           }
         });
     phaseChanges.release();
@@ -435,5 +471,6 @@ final class BuildScheduler {
 
   private void stopBuilds(List<PartitionBuild> stopped) {
     ParallelTasks.stopThreads(stopped.stream().map(threads::remove).toList());
+    stopped.forEach(rejectedBuilds::remove);
   }
 }

@@ -444,6 +444,14 @@ final class Checkpoints {
             offset + chunk.end()));
   }
 
+  void deleteChunks(Connection connection, PartitionTables partition) throws SQLException {
+    Jdbc.update(
+        connection,
+        "DELETE FROM " + chunkTable + " WHERE blocks && int8range(?, ?, '[]')",
+        partition.oid() << Integer.SIZE,
+        (partition.oid() << Integer.SIZE) | 0xFFFF_FFFEL);
+  }
+
   /** Returns the blocks below {@code blockCount} that no committed chunk covers. */
   List<BlockRange> readUncopiedRanges(
       Connection connection, PartitionTables partition, long blockCount) throws SQLException {

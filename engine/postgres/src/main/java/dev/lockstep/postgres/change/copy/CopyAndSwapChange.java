@@ -23,6 +23,7 @@ import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
+import dev.lockstep.postgres.change.check.PartitionScanner;
 import dev.lockstep.postgres.change.copy.Checkpoints.Stage;
 import dev.lockstep.postgres.change.plan.RowMapping;
 import java.sql.Connection;
@@ -122,9 +123,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
     BuildScheduler current = scheduler;
     Failure failure = failures.getPermanentFailure();
     Optional<String> voteWait =
-        Optional.ofNullable(current)
-            .filter(_ -> !mirrored)
-            .flatMap(BuildScheduler::findBacklogWait);
+        Optional.ofNullable(current).filter(_ -> !mirrored).flatMap(BuildScheduler::findVoteWait);
     boolean built = current != null && (mirrored || current.isReady());
     if (built) {
       voteWait = voteWait.or(() -> Optional.ofNullable(blockerWait));
@@ -379,7 +378,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
       restartBuild();
     }
     BuildScheduler current = scheduler;
-    if (current == null || !current.isReady() || current.findBacklogWait().isPresent()) {
+    if (current == null || !current.isReady() || current.findVoteWait().isPresent()) {
       throw new SQLException(
           "table \"%s\" is being copied again after direct DDL%s"
               .formatted(layout.tableName(), failure == null ? "" : ": " + failure.message()),
@@ -452,6 +451,8 @@ public final class CopyAndSwapChange implements ChangeExecution {
                     new CopyStreams(throttle),
                     new AtomicReference<>()),
                 failures,
+                new SuspendedPartitions(
+                    new PartitionScanner(layout, intent.plan(), connections, throttle)),
                 intent.partitions());
         scheduler = current;
       }

@@ -55,6 +55,7 @@ final class PartitionBuild {
   private boolean mayStream;
 
   private boolean frozen;
+  private boolean rejected;
 
   PartitionBuild(
       BuildContext context,
@@ -105,6 +106,11 @@ final class PartitionBuild {
     }
   }
 
+  /** Makes the next attempt discard the copies of rows that have been corrected by then. */
+  void recordRejection() {
+    rejected = true;
+  }
+
   private PartitionCheckpoint readCheckpoint() throws SQLException, InterruptedException {
     return context
         .connections()
@@ -118,6 +124,11 @@ final class PartitionBuild {
    * called again.
    */
   void buildPartition(Runnable phaseListener) throws SQLException, InterruptedException {
+    if (rejected) {
+      new CopyRewind(context, readCheckpoint()).rewindCopy();
+      frozen = false;
+      rejected = false;
+    }
     while (!isReady()) {
       PartitionCheckpoint checkpoint = readCheckpoint();
       if (checkpoint.phase() != PartitionPhase.PENDING) {

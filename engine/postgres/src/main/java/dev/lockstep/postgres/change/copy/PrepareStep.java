@@ -107,8 +107,7 @@ final class PrepareStep {
       }
       // The search for the key runs after the rollback has released the writers.
       throw failures.recordIfPermanent(
-          BuildFailures.addPartitionName(
-              activeReplayer.getTables().name(), activeReplayer.addRowKey(failure)));
+          scheduler.handleReplayFailure(activeReplayer, activeReplayer.addRowKey(failure)));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.Move;
+import dev.lockstep.core.model.ObjectDifference;
 import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.change.ChangeConnections;
@@ -13,6 +14,8 @@ import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.TableMasks;
+import dev.lockstep.postgres.change.check.DataChecks;
+import dev.lockstep.postgres.change.check.SchemaComparison;
 import dev.lockstep.postgres.change.copy.AdoptedHosting;
 import dev.lockstep.postgres.change.copy.CopyAndSwapChange;
 import dev.lockstep.postgres.change.copy.MoveSourceChange;
@@ -36,10 +39,26 @@ import org.jspecify.annotations.Nullable;
 /** Plans schema changes and opens them on one shard. Thread-safe. */
 public final class ChangeEngine {
   private final ShardEnvironment environment;
+  private final DataChecks dataChecks;
   private final TableMasks masks = new TableMasks();
 
   public ChangeEngine(ShardEnvironment environment) {
     this.environment = environment;
+    this.dataChecks = new DataChecks(environment);
+  }
+
+  public DataChecks getDataChecks() {
+    return dataChecks;
+  }
+
+  /** Returns what {@code plan} does to the table's columns, constraints and indexes. */
+  public List<ObjectDifference> listDifferences(TableLayout layout, ChangePlan plan)
+      throws SQLException, InterruptedException {
+    try (ChangeConnections connections =
+        new ChangeConnections(environment, layout, new SessionSettings(plan.settings()))) {
+      return connections.callWithConnection(
+          connection -> SchemaComparison.listDifferences(connection, layout, plan));
+    }
   }
 
   /** Returns the masks of the open changes. */
