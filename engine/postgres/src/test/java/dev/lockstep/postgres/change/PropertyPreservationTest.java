@@ -225,6 +225,31 @@ class PropertyPreservationTest {
   }
 
   @Test
+  void repeatsAVacuumThatTheBuildOfAnotherPartitionMadeIneffective() throws Exception {
+    try (TableFixture table = TableFixture.createStandardTable(POSTGRES, LARGE_ROW_COUNT)) {
+      table.executeIn(
+          "public",
+          """
+          CREATE FUNCTION wait_for_lock(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE
+          AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(n); RETURN n; END'
+          """);
+      table.executeOnBoth("TRUNCATE p1, p2; INSERT INTO t VALUES (2, 2, '2', 1)");
+      // Its transaction id stands for that of p2's copy, which may start after p0's has ended.
+      Connection blocker =
+          table.openTransaction("SELECT pg_current_xact_id(), pg_advisory_xact_lock(1)");
+      ChangeExecution change = table.beginChange(REWRITE + " USING wait_for_lock(n)");
+      change.startBuild();
+      String phaseQuery =
+          "SELECT phase FROM " + table.getLayout().qualifyWork("partitions") + " WHERE name = 'p0'";
+      TableFixture.waitUntil(() -> table.queryValues(phaseQuery).contains("READY"));
+      blocker.close();
+      table.commitAndCompare(change);
+      assertThat(table.queryNumber("SELECT relallvisible FROM pg_class WHERE oid = 'p0'::regclass"))
+          .isEqualTo(table.queryNumber("SELECT count(DISTINCT (ctid::text::point)[0]) FROM p0"));
+    }
+  }
+
+  @Test
   void vacuumsASmallPartitionWhoseBuildStoppedAfterItsCheckpoint() throws Exception {
     try (TableFixture table = TableFixture.createStandardTable(POSTGRES, SMALL_ROW_COUNT)) {
       table.buildChange(REWRITE).close();

@@ -5,11 +5,13 @@ import static dev.lockstep.postgres.change.TableFixture.waitForFailure;
 import static dev.lockstep.postgres.change.TableFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -176,7 +178,14 @@ class UnloggedInsertTest {
     writers.waitForCommits(800);
     assertThat(change.getProgress().failure()).isNull();
     change.close();
-    table.prepareChange(successor);
+    // If the predecessor acquired the replay fence last, Prepare fails and the coordinator repeats
+    // it.
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .pollInSameThread()
+        .ignoreExceptionsMatching(
+            failure -> failure instanceof SQLException cause && "40001".equals(cause.getSQLState()))
+        .untilAsserted(() -> table.prepareChange(successor));
     writers.waitForCommits(200);
     writers.close();
     table.swapAndCompare(successor);

@@ -71,6 +71,7 @@ final class BuildScheduler {
   private volatile @Nullable Long roundStartNanos;
 
   private volatile boolean parentAnalyzed;
+  private volatile boolean vacuumsComplete;
 
   // Guarded by roundLock.
   private final Map<PartitionBuild, Thread> threads = new HashMap<>();
@@ -107,7 +108,7 @@ final class BuildScheduler {
   }
 
   boolean isReady() {
-    return parentAnalyzed && arePartitionsReady();
+    return vacuumsComplete && parentAnalyzed && arePartitionsReady();
   }
 
   private boolean arePartitionsReady() {
@@ -294,9 +295,7 @@ final class BuildScheduler {
                   Durability.ASYNCHRONOUS,
                   new CaptureLifecycle(context.layout(), context.checkpoints())
                       ::upgradeAndLockStage);
-      if (stage == Checkpoints.Stage.BUILDING) {
-        new ShadowMaintenance(context).repeatSkippedVacuums();
-      }
+      vacuumsComplete = stage != Checkpoints.Stage.BUILDING;
       EmptyPartitions.capturePartitions(context);
       context.throttle().sampleLoad();
       boolean predecessorsStarted = true;
@@ -314,7 +313,11 @@ final class BuildScheduler {
     }
     threads.keySet().removeIf(rejectedBuilds::remove);
     startBuilds();
-    if (!parentAnalyzed && parentAnalysis == null && arePartitionsReady()) {
+    if (!vacuumsComplete && arePartitionsReady()) {
+      new ShadowMaintenance(context).repeatIncompleteVacuums();
+      vacuumsComplete = true;
+    }
+    if (vacuumsComplete && !parentAnalyzed && parentAnalysis == null && arePartitionsReady()) {
       parentAnalysis =
           Thread.ofVirtual()
               .name("analyze-parent")

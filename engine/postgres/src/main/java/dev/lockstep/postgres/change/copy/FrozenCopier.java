@@ -35,7 +35,7 @@ final class FrozenCopier {
   private static final Logger LOG = LoggerFactory.getLogger(FrozenCopier.class);
 
   /** A smaller partition is still in shared buffers when the vacuum freezes it. */
-  private static final long MIN_BLOCK_COUNT = 2_048;
+  static final long MIN_BLOCK_COUNT = 2_048;
 
   private static final long CHUNK_BLOCKS = 64;
   private static final long BLOCK_BYTES = 8192;

@@ -1,7 +1,6 @@
 package dev.lockstep.postgres.change.copy;
 
 import dev.lockstep.common.Polling;
-import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
@@ -10,6 +9,7 @@ import dev.lockstep.postgres.change.copy.Checkpoints.Stage;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -17,7 +17,7 @@ import java.util.Set;
  * Vacuums and analyzes the shadow. Autovacuum cannot be left to do that: a failover or a crash
  * discards its counters, and it never analyzes a parent. Each step precedes its checkpoint in the
  * WAL, so a promoted standby has either the result or the obligation to repeat the step. The
- * exception is the vacuum of a small partition; see {@link #repeatSkippedVacuums}.
+ * exception is the vacuum of a small partition; see {@link #repeatIncompleteVacuums}.
  */
 record ShadowMaintenance(BuildContext context) {
   private static final Duration HORIZON_TIMEOUT = Duration.ofSeconds(2);
@@ -34,12 +34,10 @@ record ShadowMaintenance(BuildContext context) {
           AND greatest(age(backend_xmin), age(backend_xid)) > age(?::xid8::xid))
       """;
 
-  private static final long SMALL_BLOCK_COUNT = PartitionBuild.SMALL_PARTITION_BYTES / 8192;
-
   private static final String QUERY_UNVACUUMED_PARTITIONS =
       """
       SELECT relname FROM pg_inherits JOIN pg_class ON oid = inhrelid
-      WHERE inhparent = ?::regclass AND relpages > 0 AND relallvisible = 0
+      WHERE inhparent = ?::regclass AND relpages < ? AND relallvisible < relpages
       """;
 
   private static final String QUERY_PARTITION_LOCKS =
@@ -86,41 +84,58 @@ record ShadowMaintenance(BuildContext context) {
    * Freezes the rows of {@code partition} that every snapshot sees, and sets its visibility map.
    */
   void vacuumPartition(PartitionTables partition) throws SQLException, InterruptedException {
-    // A row is all-visible only once its commit is flushed, and the copy commits asynchronously.
+    flushCommits();
+    runThrottled(connection -> runVacuum(connection, partition));
+  }
+
+  /**
+   * Vacuums again the partitions that are too small for {@link FrozenCopier} and have an incomplete
+   * visibility map: their build stopped after the READY checkpoint, or another partition's build
+   * held an older snapshot. It requires that all builds have ended. It does not wait for the
+   * throttle, because the scheduler's thread runs it.
+   */
+  void repeatIncompleteVacuums() throws SQLException, InterruptedException {
+    List<PartitionTables> partitions =
+        context.connections().callWithConnection(this::listUnvacuumedPartitions);
+    if (partitions.isEmpty()) {
+      return;
+    }
+    awaitHorizon(readHorizon());
+    flushCommits();
+    context
+        .connections()
+        .callWithConnection(
+            connection -> {
+              for (PartitionTables partition : partitions) {
+                runVacuum(connection, partition);
+              }
+              return true;
+            });
+  }
+
+  private List<PartitionTables> listUnvacuumedPartitions(Connection connection)
+      throws SQLException {
+    Set<String> names =
+        Set.copyOf(
+            Jdbc.queryList(
+                connection,
+                QUERY_UNVACUUMED_PARTITIONS,
+                row -> row.getString(1),
+                context.layout().getShadowTable(),
+                FrozenCopier.MIN_BLOCK_COUNT));
+    return context.checkpoints().readPartitions(connection).stream()
+        .map(Checkpoints.PartitionCheckpoint::tables)
+        .filter(partition -> names.contains(partition.name()))
+        .toList();
+  }
+
+  /** A row is all-visible only once its commit is flushed, and the copy commits asynchronously. */
+  private void flushCommits() throws SQLException, InterruptedException {
     context
         .connections()
         .runInTransaction(
             Durability.LOCAL,
             connection -> context.checkpoints().lockStage(connection, Set.of(Stage.BUILDING)));
-    runThrottled(connection -> runVacuum(connection, partition));
-  }
-
-  /**
-   * Vacuums the small partitions whose build was interrupted after the READY checkpoint. It does
-   * not wait for the throttle, because the scheduler's thread runs it.
-   */
-  void repeatSkippedVacuums() throws SQLException, InterruptedException {
-    context
-        .connections()
-        .callWithConnection(
-            connection -> {
-              Set<String> names =
-                  Set.copyOf(
-                      Jdbc.queryList(
-                          connection,
-                          QUERY_UNVACUUMED_PARTITIONS,
-                          row -> row.getString(1),
-                          context.layout().getShadowTable()));
-              for (Checkpoints.PartitionCheckpoint checkpoint :
-                  context.checkpoints().readPartitions(connection)) {
-                if (checkpoint.phase() == PartitionPhase.READY
-                    && checkpoint.blockCount() <= SMALL_BLOCK_COUNT
-                    && names.contains(checkpoint.tables().name())) {
-                  runVacuum(connection, checkpoint.tables());
-                }
-              }
-              return true;
-            });
   }
 
   private static void runVacuum(Connection connection, PartitionTables partition)
