@@ -1,0 +1,31 @@
+# Where an in-place change spends its time
+
+## A whole change
+
+One run of `lockstep bench rewrite --rows 300000 --warmup 6 --connections 128` at `64f7d5f`: 17 partitions, 3,000
+writes/s, PostgreSQL 15, on a 32-core machine that other work shared. Partitions of a million rows were not measured.
+
+| `--methods` | Seconds | Write p99 before, during, ms | Longest write, ms |
+|---|--:|--:|--:|
+| `SCRIPT_1` | 6.96 | 5.2, 6.6 | 14 |
+| `SCRIPT_4` | 2.16 | 6.7, 12 | 17 |
+| `IN_PLACE` | 4.65 | 11, 17 | 55 |
+| `INDEXED_COLUMN` | 3.70 | 6.4, 22 | 40 |
+
+The last method had warm processes and a constant leading key. By the logs, `IN_PLACE` took 2.5 s from its intents to
+its vote, and 0.3 s from there to its end. The other 1.8 s include the preflight, which was not profiled.
+
+## The swap
+
+Plain PostgreSQL 15, 2,000 empty partitions, two runs:
+
+| Statement | ms |
+|---|--:|
+| `LOCK TABLE` | 9, 7 |
+| `ADD COLUMN` with a constant default | 223, 165 |
+| `CREATE INDEX` that attaches existing indexes | 172, 140 |
+| Renaming those indexes | 92, 71 |
+| `RENAME COLUMN` | 41, 45 |
+
+Of these, only the renaming of indexes needs no lock that blocks writers. Running it earlier would save under a fifth
+of change A's pause, and was not built.
