@@ -38,6 +38,14 @@ public final class MoveSourceChange implements ChangeExecution {
           Duration.ZERO,
           Duration.ZERO);
 
+  /**
+   * Each new trigger blocks all batches and invalidates their plans, so writers recover before the
+   * next.
+   */
+  private static final int CAPTURE_DELAY_RATIO = 10;
+
+  private static final Duration MAX_CAPTURE_DELAY = Duration.ofMillis(400);
+
   private final ChangeExecution local;
   private final ChangeConnections connections;
   private final WriterLocks locks;
@@ -123,8 +131,12 @@ public final class MoveSourceChange implements ChangeExecution {
             connections.callWithConnection(
                 connection -> IncrementalBuild.readKeyColumns(connection, layout.getLiveTable())));
     try {
-      for (PartitionTables partition : connections.callWithConnection(outgoing::readTables)) {
+      for (PartitionTables partition :
+          connections.callWithConnection(outgoing::readTables).reversed()) {
+        long startNanos = System.nanoTime();
         startCapture(triggers, partition);
+        long delayNanos = (System.nanoTime() - startNanos) * CAPTURE_DELAY_RATIO;
+        Thread.sleep(Duration.ofNanos(Math.min(delayNanos, MAX_CAPTURE_DELAY.toNanos())));
       }
     } catch (SQLException failure) {
       throw SqlState.UNDEFINED_TABLE.equals(failure.getSQLState())
