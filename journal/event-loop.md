@@ -90,6 +90,17 @@ cause of the two p99 values near 75 ms is unknown; the six variants above had no
 a swap at 30,000/s went from 139 to 27 ms, in one run each. The targets of 10 ms at p99 and 100 ms for
 the longest write are still missed. 100-row inserts (255,000 rows/s before) were not measured again.
 
+## The scheduler by itself
+
+CPU time per write in µs, at 60,000 writes/s on a shared 32-core machine; three alternating runs on new clusters:
+
+| Scheduler | Busiest agent | Gateways |
+|---|---|---|
+| `EventLoop` | 16, 16, 15 | 66, 67, 58 |
+| The JDK's, with our poller | 26, 23, 26 | 89, 84, 85 |
+
+It stays. The JDK's scheduler with plain sockets was not measured.
+
 ## Not built
 
 - COMMIT in the batch's round trip: the agent must first see each merged row count and result size, and
