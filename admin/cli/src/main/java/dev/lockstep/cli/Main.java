@@ -13,6 +13,7 @@ import dev.lockstep.cli.change.AlterCommand;
 import dev.lockstep.cli.change.ControlCommand;
 import dev.lockstep.cli.change.HistoryCommand;
 import dev.lockstep.cli.change.MoveCommand;
+import dev.lockstep.cli.change.RebalanceCommand;
 import dev.lockstep.cli.change.StatusCommand;
 import dev.lockstep.cli.change.WaitCommand;
 import dev.lockstep.cli.cluster.ClusterCommand;
@@ -47,6 +48,7 @@ public final class Main {
           ChaosCommand.class,
           AlterCommand.class,
           MoveCommand.class,
+          RebalanceCommand.class,
           StatusCommand.class,
           WaitCommand.class,
           HistoryCommand.class,

@@ -43,4 +43,17 @@ public record ShardEstimate(
         freeDiskBytes,
         blockers);
   }
+
+  /** Adds a partition of {@code bytes}, which also bound the growth of the WAL. */
+  public ShardEstimate withIncomingBytes(long bytes) {
+    return new ShardEstimate(
+        shardId,
+        rowCount,
+        tableBytes,
+        bytes,
+        Math.min(transientBytes, bytes),
+        reserveBytes,
+        freeDiskBytes,
+        blockers);
+  }
 }

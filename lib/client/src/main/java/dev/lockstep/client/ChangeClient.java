@@ -22,12 +22,14 @@ import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.query.NameResolver;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,12 +70,15 @@ public final class ChangeClient {
   }
 
   private void checkNoRunningChange(Table table) {
-    for (var active : metadata.query(new Query.GetCoordinatorView()).changes()) {
-      Change change = active.change();
-      if (change.tableId() == table.tableId() && change.state() == ChangeState.RUNNING) {
+    checkNoRunningChange(change -> change.tableId() == table.tableId());
+  }
+
+  private void checkNoRunningChange(Predicate<Change> isConflicting) {
+    for (Change change : listRunningChanges()) {
+      if (isConflicting.test(change)) {
         throw new SqlException(
             RejectionCode.CHANGE_IN_PROGRESS.getSqlState(),
-            "change %s is running on table \"%s\"".formatted(change.changeId(), table.name()),
+            "change %s is running on table \"%s\"".formatted(change.changeId(), change.tableName()),
             "Wait for it to end, or cancel it.");
       }
     }
@@ -173,8 +178,10 @@ public final class ChangeClient {
               .formatted(shardCount - 1, partition.shardId(), targetShardId),
           null);
     }
-    ChangePlan plan =
-        new MovePreflight(rpc, preflight.shards()).planPlainMove(table, partition, targetShardId);
+    checkNoRunningChange(table);
+    ChangePreview preview = preflight.previewMove(table, partition, targetShardId);
+    checkDiskSpace(preview);
+    ChangePlan plan = preview.plan();
     beforeSubmit.run();
     return executeCommand(
         new ChangeCommand.Submit(
@@ -185,6 +192,29 @@ public final class ChangeClient {
             options,
             System.currentTimeMillis()),
         DEFAULT_QUORUM_TIMEOUT);
+  }
+
+  private List<Change> listRunningChanges() {
+    return metadata.query(new Query.GetCoordinatorView()).changes().stream()
+        .map(active -> active.change())
+        .filter(change -> change.state() == ChangeState.RUNNING)
+        .toList();
+  }
+
+  /** Returns the ids of the running changes that only move a partition. */
+  public List<String> listRunningMoveIds() {
+    return listRunningChanges().stream()
+        .filter(change -> change.plan().statements().isEmpty() && !change.plan().moves().isEmpty())
+        .map(Change::changeId)
+        .toList();
+  }
+
+  /** Modifies nothing. It is refused during a change, which alters sizes and owners. */
+  public RebalancePlan planRebalance() throws IOException, InterruptedException {
+    checkNoRunningChange(_ -> true);
+    return new RebalancePreflight(
+            new MovePreflight(rpc, preflight.shards()), cache.refreshCatalog())
+        .planRebalance();
   }
 
   private Optional<ChangeCommand.Submit> findRepeatedSubmission(ChangeRequest request) {
@@ -209,13 +239,17 @@ public final class ChangeClient {
             });
   }
 
-  private static ChangeCommand.Submit prepareSubmission(
-      String changeId, ChangeOptions requested, ChangePreview preview) {
+  private static void checkDiskSpace(ChangePreview preview) {
     for (ChangePreview.NodeDisk node : preview.nodes()) {
       if (!node.isSufficient()) {
         throw new SqlException(SqlState.DISK_FULL, node.describeShortage(), null);
       }
     }
+  }
+
+  private static ChangeCommand.Submit prepareSubmission(
+      String changeId, ChangeOptions requested, ChangePreview preview) {
+    checkDiskSpace(preview);
     Table table = preview.table();
     ChangeOptions options =
         requested.withLatencyBudget(

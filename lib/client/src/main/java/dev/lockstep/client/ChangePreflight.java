@@ -5,11 +5,13 @@ import dev.lockstep.common.Parallel;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Relocation;
 import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.Topology;
+import dev.lockstep.core.move.PartitionLoad;
 import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.SqlException;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Has one shard plan a change and all shards check it. Nothing is modified. Thread-safe. */
@@ -94,6 +97,31 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
           shardIds,
           request.relocation());
     }
+  }
+
+  /** Plans a change that only moves {@code partition}, with the space that its target needs. */
+  ChangePreview previewMove(Table table, Partition partition, int targetShardId)
+      throws InterruptedException {
+    MovePreflight moves = new MovePreflight(rpc, shards);
+    List<PartitionLoad> loads = moves.measureSource(table, partition);
+    ChangePlan plan = moves.planPlainMove(table, partition, targetShardId, loads);
+    Topology topology = cache.refreshTopology();
+    ChangePreview target =
+        estimateChange(table, plan, topology, List.of(targetShardId), Relocation.NEVER);
+
+    long bytes = MovePreflight.sumMovedBytes(plan, targetShardId, loads);
+    List<ShardEstimate> estimates =
+        target.estimates().stream().map(estimate -> estimate.withIncomingBytes(bytes)).toList();
+    return new ChangePreview(
+        table,
+        plan,
+        estimates,
+        target.unreachableShardIds(),
+        sumDiskByNode(
+            topology,
+            estimates,
+            target.nodes().stream().collect(Collectors.toMap(NodeDisk::node, NodeDisk::freeBytes))),
+        List.of());
   }
 
   private ChangePreview estimateChange(

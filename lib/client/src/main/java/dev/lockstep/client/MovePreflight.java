@@ -65,14 +65,25 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
     }
   }
 
-  /** Plans a change that only moves {@code partition}. */
-  ChangePlan planPlainMove(Table table, Partition partition, int targetShardId)
+  /** Returns the partitions of the shard that owns {@code partition}; none if it is adopted. */
+  List<PartitionLoad> measureSource(Table table, Partition partition) {
+    try {
+      return table.isAdopted() ? List.of() : measurePartitions(partition.shardId());
+    } catch (RpcException failure) {
+      checkReachable(failure);
+      throw failure;
+    }
+  }
+
+  /** Plans a change that only moves {@code partition}, which {@code loads} describes. */
+  ChangePlan planPlainMove(
+      Table table, Partition partition, int targetShardId, List<PartitionLoad> loads)
       throws InterruptedException {
     try {
       checkOwned(table);
       checkReleases();
       Map<String, String> indexNames =
-          measurePartitions(partition.shardId()).stream()
+          loads.stream()
               .filter(load -> load.partitionId() == partition.partitionId())
               .map(PartitionLoad::indexNames)
               .findFirst()
@@ -124,7 +135,7 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
     }
   }
 
-  private List<PartitionLoad> measurePartitions(int shardId) {
+  List<PartitionLoad> measurePartitions(int shardId) {
     return shards.call(shardId, MoveMethods.MEASURE_PARTITIONS, shardId, CALL_TIMEOUT).partitions();
   }
 
@@ -203,18 +214,21 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
     return loads;
   }
 
+  static long sumMovedBytes(ChangePlan plan, int shardId, List<PartitionLoad> loads) {
+    Set<Long> movedIds =
+        plan.listMoves(shardId).stream()
+            .map(move -> move.partition().partitionId())
+            .collect(Collectors.toSet());
+    return loads.stream()
+        .filter(load -> movedIds.contains(load.partitionId()))
+        .mapToLong(PartitionLoad::bytes)
+        .sum();
+  }
+
   /** An incoming partition needs its present size, and grows like the target's own partitions. */
   private static ShardEstimate adjustEstimate(
       ShardEstimate estimate, ChangePlan plan, List<PartitionLoad> loads) {
-    Set<Long> movedIds =
-        plan.listMoves(estimate.shardId()).stream()
-            .map(move -> move.partition().partitionId())
-            .collect(Collectors.toSet());
-    long movedBytes =
-        loads.stream()
-            .filter(load -> movedIds.contains(load.partitionId()))
-            .mapToLong(PartitionLoad::bytes)
-            .sum();
+    long movedBytes = sumMovedBytes(plan, estimate.shardId(), loads);
     double extraRatio = (double) estimate.extraBytes() / Math.max(1, estimate.tableBytes());
     double sizeRatio = plan.strategy() == Strategy.COPY ? Math.max(1, extraRatio) : 1 + extraRatio;
     return estimate.withExtraBytes(

@@ -1,5 +1,6 @@
 package dev.lockstep.cli.cluster;
 
+import dev.lockstep.cli.change.RebalanceCommand;
 import dev.lockstep.cli.option.ClusterOption;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.CredentialRotation;
@@ -29,7 +30,8 @@ import picocli.CommandLine.Parameters;
       ClusterWaitCommand.class,
       ClusterStatusCommand.class,
       AcceptDataLossCommand.class,
-      ReplaceHostCommand.class
+      ReplaceHostCommand.class,
+      RebalanceCommand.class
     })
 public final class ClusterCommand {
   /** The nodes that a command concerns. */

@@ -89,6 +89,9 @@ public final class ChangeEngine {
    */
   public ShardEstimate estimateChange(int shardId, TableLayout layout, ChangePlan plan)
       throws SQLException {
+    if (plan.statements().isEmpty()) {
+      return ChangeEstimator.estimateTarget(environment, shardId);
+    }
     NewDependencies.checkShard(environment, shardId, layout, plan);
     StrategySelector.checkPartitions(environment, layout, plan);
     return ChangeEstimator.estimateChange(environment, shardId, layout, plan);

@@ -113,6 +113,27 @@ public final class ChangeEstimator {
     }
   }
 
+  /**
+   * Describes the target of a move without DDL. The size of the partition is unknown here, so
+   * {@code transientBytes} is the largest growth of the WAL.
+   */
+  public static ShardEstimate estimateTarget(ShardEnvironment environment, int shardId)
+      throws SQLException {
+    try (Connection connection = environment.openConnection()) {
+      long walLimitBytes = Jdbc.queryOne(connection, QUERY_WAL_LIMITS, row -> row.getLong(1));
+      long walGrowthBytes = Math.max(0, walLimitBytes - WalUsage.readAllocatedBytes(connection));
+      return new ShardEstimate(
+          shardId,
+          0,
+          0,
+          0,
+          walGrowthBytes,
+          Throttle.DISK_RESERVE_BYTES,
+          environment.getFreeDiskBytes(),
+          List.of());
+    }
+  }
+
   /** Each adopted server can have other dependent objects than the planning shard. */
   private static void checkDependents(Connection connection, TableLayout layout, ChangePlan plan)
       throws SQLException {
