@@ -109,7 +109,10 @@ public final class ShardMethods {
 
   public sealed interface ValidateResult {}
 
-  public record Validated(TableDefinition definition, TableSchema schema)
+  public record Validated(
+      TableDefinition definition,
+      TableSchema schema,
+      @OptionalField @Nullable List<String> dependencies)
       implements ValidateResult {}
 
   /**

@@ -45,4 +45,8 @@ public record Field(
   public Field withBinary(boolean newBinary) {
     return new Field(name, tableOid, columnNumber, typeOid, typeLength, typeModifier, newBinary);
   }
+
+  public Field withTypeOid(int newTypeOid) {
+    return new Field(name, tableOid, columnNumber, newTypeOid, typeLength, typeModifier, binary);
+  }
 }

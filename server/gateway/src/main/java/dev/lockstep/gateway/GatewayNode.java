@@ -14,6 +14,7 @@ import dev.lockstep.gateway.session.GatewayServices;
 import dev.lockstep.gateway.session.MemoryBudget;
 import dev.lockstep.gateway.session.RequestMetrics;
 import dev.lockstep.gateway.session.SettingValidator;
+import dev.lockstep.gateway.session.TypeOids;
 import dev.lockstep.rpc.Metrics;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.wire.SocketListener;
@@ -40,6 +41,7 @@ public final class GatewayNode implements AutoCloseable {
             new EmptyCopyCache(),
             new ContendedRows(),
             new SettingValidator(),
+            new TypeOids(),
             new RequestMetrics(context.metrics()),
             new MemoryBudget(Runtime.getRuntime().maxMemory() / 3));
     ClientServer clients = new ClientServer(services, context.credentials());

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Loads a verified backup into an empty cluster of any shard count, through its gateways. */
@@ -34,12 +35,16 @@ public record BackupRestorer(Path directory, BackupManifest manifest) {
               .formatted(existing.getFirst().name()));
     }
     progress.accept("restoring unsharded objects");
+    List<String> privileges = Objects.requireNonNullElse(manifest.privilegeStatements(), List.of());
+    // Policies name roles.
+    List<String> roles =
+        privileges.stream().takeWhile(sql -> sql.startsWith("CREATE ROLE")).toList();
+    UnshardedPrivileges.executeStatements(cluster.getOperatorEndpoints().getFirst(), roles);
     new UnshardedObjects(PostgresInstallation.findInstallation(), directory)
         .restoreObjects(cluster.getOperatorEndpoints().getFirst(), cluster.getPrimaryEndpoint(0));
-    if (manifest.privilegeStatements() != null) {
-      UnshardedPrivileges.executeStatements(
-          cluster.getOperatorEndpoints().getFirst(), manifest.privilegeStatements());
-    }
+    UnshardedPrivileges.executeStatements(
+        cluster.getOperatorEndpoints().getFirst(),
+        privileges.subList(roles.size(), privileges.size()));
     List<String> differences = restoreTables(cluster, progress);
     if (!differences.isEmpty()) {
       throw new IOException(

@@ -2,9 +2,11 @@ package dev.lockstep.cluster.backup;
 
 import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.table.SharedObjects;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -25,6 +27,7 @@ final class UnshardedPrivileges {
         SELECT 0::oid, 'PUBLIC'
         UNION ALL SELECT oid, quote_ident(rolname) FROM pg_roles
         WHERE rolname IN ('application', 'reader', 'operator', 'lockstep_app')
+          OR oid IN (SELECT member FROM pg_auth_members WHERE roleid = to_regrole('lockstep_custom'))
       ), member AS (
         SELECT classid, objid FROM pg_depend
         WHERE deptype = 'e' OR (deptype = 'i' AND classid <> 'pg_class'::regclass)
@@ -72,10 +75,19 @@ final class UnshardedPrivileges {
 
   private UnshardedPrivileges() {}
 
-  /** Returns the statements that reproduce the privileges in the snapshot of {@code shard}. */
+  /**
+   * Returns the statements that reproduce the roles and privileges in the snapshot of {@code
+   * shard}.
+   */
   static List<String> readStatements(Connection shard) throws SQLException {
-    return Jdbc.queryList(
-        shard, QUERY_STATEMENTS, row -> row.getString(1), UnshardedObjects.INTERNAL_NAMESPACES);
+    List<String> statements = new ArrayList<>(SharedObjects.readRoleStatements(shard));
+    statements.addAll(
+        Jdbc.queryList(
+            shard,
+            QUERY_STATEMENTS,
+            row -> row.getString(1),
+            UnshardedObjects.INTERNAL_NAMESPACES));
+    return statements;
   }
 
   static void executeStatements(SqlEndpoint gateway, List<String> statements) throws IOException {

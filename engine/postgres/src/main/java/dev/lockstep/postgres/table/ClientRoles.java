@@ -109,6 +109,10 @@ public final class ClientRoles {
       if (isTrue(connection, RoutineGrants.IS_MISSING)) {
         RoutineGrants.createEventTriggers(connection);
       }
+      if (isTrue(connection, SharedObjects.IS_MISSING)) {
+        Jdbc.execute(
+            connection, RoutineRole.CREATE_ISOLATION_FUNCTION + SharedObjects.INSTALL_SCRIPT);
+      }
       Jdbc.execute(connection, "COMMIT");
     }
     try {

@@ -76,7 +76,7 @@ public final class RoutineRole {
    * routine that clients cannot call keeps its owner. The setting of session_replication_role
    * prevents recursion.
    */
-  private static final String CREATE_EVENT_TRIGGER =
+  static final String CREATE_ISOLATION_FUNCTION =
       """
       CREATE OR REPLACE FUNCTION lockstep_isolation.isolate_routines() RETURNS event_trigger
       LANGUAGE plpgsql SECURITY DEFINER
@@ -109,7 +109,7 @@ public final class RoutineRole {
             AND concat(probin) !~ '/(pageinspect|pg_prewarm|pg_repack|pg_stat_statements|pg_surgery|pgrowlocks)$'
             AND (has_function_privilege('operator', p.oid, 'EXECUTE')
               OR has_function_privilege('lockstep_procedure', p.oid, 'EXECUTE'))
-            AND has_schema_privilege('operator', n.oid, 'USAGE')
+            AND has_schema_privilege('operator', n.oid, 'USAGE') AND nspname <> 'lockstep_roles'
             AND NOT (proowner = 'lockstep_agent'::regrole AND nspname ~ '^(lockstep|pg_temp)')
         LOOP
           -- Without the REVOKE, clients could use the owner's privilege through query_to_xml.
@@ -131,6 +131,10 @@ public final class RoutineRole {
               || 'GRANT EXECUTE ON PROCEDURE %1$s TO lockstep_procedure' END, routine.signature);
         END LOOP;
       END $$;
+      """;
+
+  private static final String CREATE_EVENT_TRIGGER =
+      """
       -- CREATE OR REPLACE requires EXECUTE, which isolate_routines revokes within the same command.
       CREATE FUNCTION lockstep_isolation.allow_replacement() RETURNS event_trigger
       LANGUAGE plpgsql SECURITY DEFINER
@@ -193,6 +197,6 @@ public final class RoutineRole {
 
   /** Requires the {@link ClientRoles}. */
   static void createEventTriggers(Connection superuser) throws SQLException {
-    Jdbc.execute(superuser, CREATE_EVENT_TRIGGER);
+    Jdbc.execute(superuser, CREATE_ISOLATION_FUNCTION + CREATE_EVENT_TRIGGER);
   }
 }

@@ -12,6 +12,7 @@ import dev.lockstep.postgres.change.plan.ChangePlanner;
 import dev.lockstep.postgres.change.plan.RelativeTimeCheck;
 import dev.lockstep.postgres.change.plan.ReservedNames;
 import dev.lockstep.postgres.change.plan.SwapObstacles;
+import dev.lockstep.postgres.change.plan.TableDependencies;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.TokenRange;
 import java.sql.Connection;
@@ -23,8 +24,9 @@ import java.util.UUID;
 
 /** Validates a CREATE TABLE statement by running it in a transaction that rolls back. */
 public final class TableValidator {
-  /** What the catalog records of a new table. */
-  public record ValidTable(TableDefinition definition, TableSchema schema) {}
+  /** What the catalog records of a new table, and its {@link TableDependencies}. */
+  public record ValidTable(
+      TableDefinition definition, TableSchema schema, List<String> dependencies) {}
 
   private static final Map<String, KeyType> KEY_TYPES =
       Map.of(
@@ -53,7 +55,8 @@ public final class TableValidator {
           JOIN pg_depend d ON (d.refclassid, d.refobjid) = (p.classid, p.objid) AND deptype <> 'n')
       SELECT DISTINCT pg_describe_object(refclassid, refobjid, 0)
       FROM part JOIN pg_depend USING (classid, objid)
-      WHERE refobjid >= 16384 AND refclassid <> 'pg_namespace'::regclass
+      WHERE refobjid >= 16384 AND refclassid NOT IN ('pg_namespace'::regclass, 'pg_type'::regclass,
+          'pg_proc'::regclass, 'pg_collation'::regclass, 'pg_operator'::regclass, 'pg_opclass'::regclass)
         AND (refclassid, refobjid) NOT IN (SELECT * FROM part)
       """;
 
@@ -100,7 +103,8 @@ public final class TableValidator {
               reservedNames.addTo(settings.values()),
               statement.keyColumn(),
               readKeyType(connection, ddl)),
-          ChangePlanner.readSchema(connection, ddl.getTable()));
+          ChangePlanner.readSchema(connection, ddl.getTable()),
+          TableDependencies.readDefinitions(connection, ddl.getTable()));
     }
   }
 

@@ -24,4 +24,9 @@ public interface SessionOwner {
    * @throws SqlException if the memory is not available
    */
   default void reserveMemory(long byteCount) {}
+
+  /** Returns the OID on the target shard of a user-defined type of the source shard. */
+  default int translateTypeOid(int oid, int sourceShardId, int targetShardId) {
+    return oid;
+  }
 }

@@ -49,6 +49,7 @@ public final class ShardSession implements AutoCloseable {
   private boolean inTransaction;
   private boolean transactionIdAssigned;
   private boolean reusable = true;
+  private boolean noticesMuted;
 
   /** The statements to send before the agent has released its barrier and its reservation. */
   private int unsentStatementCount;
@@ -83,6 +84,15 @@ public final class ShardSession implements AutoCloseable {
 
   public int getShardId() {
     return link.getShardId();
+  }
+
+  public TypeTranslator getTypeTranslator() {
+    return new TypeTranslator(owner, getShardId());
+  }
+
+  /** Discards the notices of the responses that are read while {@code muted}. */
+  public void setNoticesMuted(boolean muted) {
+    noticesMuted = muted;
   }
 
   public boolean isClosed() {
@@ -244,7 +254,7 @@ public final class ShardSession implements AutoCloseable {
     if (unsentStatementCount > 0 && template.versions().dependsOnCatalog()) {
       unsentStatementCount--;
     }
-    template.encode(writer.beginMessage(type));
+    getTypeTranslator().translateTemplate(template).encode(writer.beginMessage(type));
   }
 
   private Response endRequest() {
@@ -280,7 +290,9 @@ public final class ShardSession implements AutoCloseable {
   @Nullable Message readMessage() {
     Message message = receiveMessage();
     while (message.type() == BackendType.NOTICE_RESPONSE) {
-      owner.handleNotice(message);
+      if (!noticesMuted) {
+        owner.handleNotice(message);
+      }
       message = receiveMessage();
     }
     if (message.type() == BackendType.READY_FOR_QUERY) {
@@ -291,7 +303,7 @@ public final class ShardSession implements AutoCloseable {
     } else if (message.type() == LinkProtocol.FAILURE) {
       throw failResponse(LinkException.decode(message));
     }
-    return message;
+    return getTypeTranslator().translateMessage(message);
   }
 
   private LinkException failResponse(LinkException failure) {

@@ -8,6 +8,7 @@ import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.TypeTranslator;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
@@ -29,6 +30,9 @@ record BatchedWrite(
   Result executeWrite(Supplier<Result> sessionWrite) {
     long startNanos = System.nanoTime();
     ContendedRows contendedRows = session.getServices().contendedRows();
+    TypeTranslator types = new TypeTranslator(session, row.shardId());
+    BoundStatement translated =
+        new BoundStatement(types.translateTemplate(statement.template()), statement.bindings());
     while (true) {
       try {
         return BufferedResult.decodeReply(
@@ -36,7 +40,10 @@ record BatchedWrite(
                 .getServices()
                 .shards()
                 .getLink(row.shardId())
-                .executeWrite(statement, row.rowHash(), settings),
+                .executeWrite(translated, row.rowHash(), settings)
+                .stream()
+                .map(types::translateMessage)
+                .toList(),
             session);
       } catch (LinkException failure) {
         if (failure.getKind() != LinkException.Kind.REQUIRES_SESSION) {

@@ -58,6 +58,9 @@ public final class StatementExecutor {
 
   private @Nullable Result dispatchStatement(Execution execution) {
     Statement statement = execution.statement().getStatement();
+    if (!isTableDdl(statement) && !(statement instanceof Statement.Utility)) {
+      session.getTransaction().removeDeferrableDdl();
+    }
     if (statement instanceof Statement.Query query) {
       new SchemaExecutor(session).prepareForDataAccess(statement);
       return SequenceExecutor.findSetvalArguments(query.tokens()) < 0

@@ -4,6 +4,7 @@ import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.routing.PlannedQuery;
 import dev.lockstep.gateway.schema.SchemaExecutor;
+import dev.lockstep.gateway.schema.SharedObjectExecutor;
 import dev.lockstep.gateway.session.ClientErrors;
 import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.Session;
@@ -44,11 +45,17 @@ record UtilityExecutor(Session session) {
     if (statement instanceof Statement.Utility utility) {
       Optional<Result> result =
           MaintenanceStatement.parseStatement(utility.tokens())
-              .flatMap(new MaintenanceExecutor(session)::executeIfManaged);
+              .flatMap(new MaintenanceExecutor(session)::executeIfManaged)
+              .or(
+                  () ->
+                      new SharedObjectExecutor(session)
+                          .executeIfShared(utility)
+                          .map(BufferedResult::ofTag));
       if (result.isPresent()) {
         return result.get();
       }
     }
+    session.getTransaction().removeDeferrableDdl();
     return session.runWithRetry(
         router -> {
           if (statement instanceof Statement.Truncate truncate

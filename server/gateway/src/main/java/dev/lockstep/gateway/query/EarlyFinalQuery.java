@@ -40,7 +40,7 @@ final class EarlyFinalQuery {
           number - 1, pg_catalog.format_type(type_oid, -1)), ', ' ORDER BY number), '')
         FROM pg_catalog.unnest(ARRAY%s::pg_catalog.oid[]) WITH ORDINALITY AS types (type_oid, number)
         """
-            .formatted(fragment.typeOids());
+            .formatted(session.getTypeTranslator().toShardOids(fragment.typeOids()));
     return """
     ((%s) UNION ALL SELECT %s FROM pg_catalog.json_array_elements(
       (SELECT pg_catalog.current_setting('%s')::pg_catalog.json -> %s)) AS f (cells))

@@ -41,6 +41,10 @@ public final class ShardDirectory implements AutoCloseable {
     return node.cluster().shardCount();
   }
 
+  public boolean hasExternalShards() {
+    return node.cluster().externalShards();
+  }
+
   /** Throws {@link LinkException} while the shard has no primary. */
   public ShardLink getLink(int shardId) {
     Primary primary = primaries.get(shardId);

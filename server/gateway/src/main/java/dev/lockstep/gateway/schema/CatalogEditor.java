@@ -40,6 +40,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,16 +77,11 @@ record CatalogEditor(Session session, String lastRequestId) {
       reportDuplicate(name, create.ifNotExists());
       return;
     }
-    var request =
-        new ShardMethods.ValidateRequest(
-            Session.HOME_SHARD_ID, create.sql(), session.getSessionSettings().getDdlValues());
-    switch (session
-        .getServices()
-        .shardClient()
-        .call(request.shardId(), ShardMethods.VALIDATE_TABLE, request, Backoff.HOLD_TIMEOUT)) {
+    switch (validateTable(create, Session.HOME_SHARD_ID)) {
       case ShardMethods.Refusal refusal ->
           throw new SqlException(refusal.sqlState(), refusal.message(), null);
       case ShardMethods.Validated table -> {
+        checkDependencies(create, table.dependencies());
         boolean created;
         try {
           created =
@@ -117,6 +113,32 @@ record CatalogEditor(Session session, String lastRequestId) {
             table ->
                 syncShards(
                     table.tableId(), getAllShardIds(), /* ignoresDrops= */ true, SYNC_TIMEOUT));
+  }
+
+  private ShardMethods.ValidateResult validateTable(Statement create, int shardId) {
+    var request =
+        new ShardMethods.ValidateRequest(
+            shardId, create.sql(), session.getSessionSettings().getDdlValues());
+    return session
+        .getServices()
+        .shardClient()
+        .call(shardId, ShardMethods.VALIDATE_TABLE, request, Backoff.HOLD_TIMEOUT);
+  }
+
+  /** Throws 0A000 unless every shard resolves the user-defined objects as shard 0 does. */
+  private void checkDependencies(Statement create, @Nullable List<String> expected) {
+    if (expected == null || expected.isEmpty()) {
+      return;
+    }
+    for (int shardId = 1; shardId < getAllShardIds().size(); shardId++) {
+      if (!(validateTable(create, shardId) instanceof ShardMethods.Validated table
+          && expected.equals(table.dependencies()))) {
+        throw SqlException.createUnsupported(
+            "a sharded table needs the same objects on every shard, but shard %d lacks one of: %s"
+                .formatted(shardId, String.join("; ", expected)),
+            "An object that depends on an unpartitioned relation exists on shard 0 only.");
+      }
+    }
   }
 
   void createPartitions(List<Statement.CreatePartition> statements) {

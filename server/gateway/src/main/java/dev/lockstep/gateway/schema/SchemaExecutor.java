@@ -68,6 +68,7 @@ public record SchemaExecutor(Session session) {
           "cannot execute " + commandTag + " in a read-only transaction",
           null);
     }
+    new SharedObjectExecutor(session).deferDependencies(statement);
     transaction.addSchemaStatement(statement);
     return Optional.of(commandTag);
   }
@@ -307,11 +308,19 @@ public record SchemaExecutor(Session session) {
 
   private static List<List<Statement>> groupStatements(List<Statement> statements) {
     List<List<Statement>> groups = new ArrayList<>();
+    List<Statement> sharedStatements = new ArrayList<>();
     for (Statement statement : statements) {
+      if (SharedObjectExecutor.isShared(statement)) {
+        sharedStatements.add(statement);
+        continue;
+      }
       if (groups.isEmpty() || !canShareGroup(groups.getLast().getLast(), statement)) {
         groups.add(new ArrayList<>());
       }
       groups.getLast().add(statement);
+    }
+    if (!sharedStatements.isEmpty()) {
+      groups.addFirst(sharedStatements);
     }
     return groups;
   }
@@ -338,6 +347,8 @@ public record SchemaExecutor(Session session) {
           editor.createPartitions(
               group.stream().map(Statement.CreatePartition.class::cast).toList());
       case Statement.DropTable drop -> editor.dropRelations(drop);
+      case Statement.Utility utility when SharedObjectExecutor.isShared(utility) ->
+          new SharedObjectExecutor(session).commitStatements(group);
       default -> new ChangeRunner(session).runChange(commandId, group);
     }
   }

@@ -17,9 +17,9 @@ import java.util.UUID;
  * is the outcome. A missing record means abort. Shards resolve what a failed gateway leaves
  * prepared, so the gateway stores nothing.
  */
-record AtomicCommit(Session session) {
+public record AtomicCommit(Session session) {
 
-  void commitSessions(List<ShardSession> writers) {
+  public void commitSessions(List<ShardSession> writers) {
     if (writers.size() == 1) {
       awaitDecision(writers.getFirst().endTransaction(TransactionAction.COMMIT, ""));
     } else if (writers.size() > 1) {

@@ -18,5 +18,6 @@ public record GatewayServices(
     EmptyCopyCache emptyCopies,
     ContendedRows contendedRows,
     SettingValidator settingValidator,
+    TypeOids typeOids,
     RequestMetrics metrics,
     MemoryBudget memory) {}

@@ -179,7 +179,7 @@ public final class Participants {
     attemptSequenceShards = shardFilter;
   }
 
-  boolean hasJoined(int shardId) {
+  public boolean hasJoined(int shardId) {
     return participants.containsKey(shardId);
   }
 
@@ -372,6 +372,13 @@ public final class Participants {
       throw new LinkException(LinkException.Kind.ABORTED, String.valueOf(failure.getMessage()));
     }
     readers.forEach(reader -> reader.inTransaction = false);
+  }
+
+  /** Removes {@code shardIds}, on which the transaction has no remaining effect. */
+  public void rollBackShards(List<Integer> shardIds) {
+    releaseParticipants(
+        shardIds.stream().map(shardId -> requireNonNull(participants.get(shardId))).toList(),
+        TransactionAction.ROLLBACK);
   }
 
   void rollBackShards() {

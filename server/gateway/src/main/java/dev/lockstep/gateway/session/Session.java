@@ -179,6 +179,11 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
     return shardSession;
   }
 
+  @Override
+  public int translateTypeOid(int oid, int sourceShardId, int targetShardId) {
+    return services.typeOids().translateOid(this, oid, sourceShardId, targetShardId);
+  }
+
   /** Keeps {@code shardSession}, and so its advisory locks, for all later transactions. */
   public void pinShardSession(ShardSession shardSession) {
     if (pinnedSession == null) {

@@ -29,6 +29,9 @@ public final class Transaction {
   private record Savepoint(
       String name, int controlIndex, int schemaStatementCount, SessionSettings settings) {}
 
+  /** DDL on shared objects that only queued DDL has followed, and the shards that joined for it. */
+  public record DeferrableDdl(List<Statement.Utility> statements, List<Integer> joinedShardIds) {}
+
   private final Session session;
   private final Participants participants;
   private final SessionSettings initialSettings;
@@ -40,6 +43,7 @@ public final class Transaction {
   private @Nullable Instant startTime;
   private @Nullable String isolationLevel;
   private @Nullable Boolean readOnly;
+  private @Nullable DeferrableDdl deferrableDdl;
   private boolean explicit;
   private boolean multiStatement;
   private boolean failed;
@@ -199,6 +203,16 @@ public final class Transaction {
     checkLimit(schemaStatements.size(), MAX_SCHEMA_STATEMENTS, "DDL statements");
     reserveMemory((long) statement.sql().length() * MemoryBudget.SQL_EXPANSION_FACTOR);
     schemaStatements.add(statement);
+  }
+
+  public void setDeferrableDdl(DeferrableDdl ddl) {
+    deferrableDdl = ddl;
+  }
+
+  public @Nullable DeferrableDdl removeDeferrableDdl() {
+    DeferrableDdl ddl = deferrableDdl;
+    deferrableDdl = null;
+    return ddl;
   }
 
   private void reserveMemory(long byteCount) {

@@ -116,7 +116,7 @@ record PreflightHandler(
               request.createStatement(),
               request.settings(),
               environment.stride().shardCount());
-      return new Validated(table.definition(), table.schema());
+      return new Validated(table.definition(), table.schema(), table.dependencies());
     } catch (SQLException failure) {
       return convertToRefusal(failure);
     }

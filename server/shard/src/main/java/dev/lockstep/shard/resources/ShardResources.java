@@ -31,6 +31,13 @@ public final class ShardResources implements AutoCloseable {
   private static final int CATALOG_CONNECTIONS = 4;
   private static final int ROUTINE_CONNECTIONS = 8;
 
+  /** A prepared transaction that creates a routine holds a lock on its schema. */
+  private static final String QUERY_HAS_ROUTINES =
+      """
+      SELECT EXISTS (SELECT FROM pg_proc WHERE pronamespace = to_regnamespace('public'))
+        OR EXISTS (SELECT FROM pg_locks WHERE pid IS NULL AND locktype = 'object')
+      """;
+
   private final int shardId;
   private final PrimaryContext primary;
   private final WriteLatencyMonitor latencyMonitor;
@@ -44,7 +51,7 @@ public final class ShardResources implements AutoCloseable {
   private final PreparedTransactionResolver resolver;
   private final AtomicLong ddlGeneration = new AtomicLong();
   private final DecisionCollector collector;
-  private final boolean hostsUserObjects;
+  private volatile boolean hostsUserObjects;
   private final ConnectionPool catalogPool;
   private final ConnectionPool routinePool;
   private final @Nullable IndirectAccessGuard accessGuard;
@@ -65,9 +72,12 @@ public final class ShardResources implements AutoCloseable {
       DecisionStore.grantAccess(connection, primary);
       DecisionStore.readPreparedIds(connection).forEach(commits::markPrepared);
       maxConnections = Jdbc.queryOne(connection, "SHOW max_connections", row -> row.getInt(1));
+      hostsUserObjects =
+          primary.shardId() == 0
+              || primary.isExternal()
+              || Jdbc.queryOne(connection, QUERY_HAS_ROUTINES, row -> row.getBoolean(1));
     }
     this.shardId = primary.shardId();
-    this.hostsUserObjects = shardId == 0 || primary.isExternal();
 
     this.latencyMonitor = latencyMonitor;
     this.requestMemory = requestMemory;
@@ -124,6 +134,11 @@ public final class ShardResources implements AutoCloseable {
   /** Returns whether clients' routines and tables can exist on this shard. */
   public boolean hostsUserObjects() {
     return hostsUserObjects;
+  }
+
+  /** Must precede a client's DDL. */
+  public void markUserObjects() {
+    hostsUserObjects = true;
   }
 
   /** Returns null on a server of Lockstep's own, where privileges isolate the routines. */

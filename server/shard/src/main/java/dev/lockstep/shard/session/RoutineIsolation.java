@@ -8,8 +8,10 @@ import dev.lockstep.shard.routine.DependencyGuard;
 import dev.lockstep.shard.routine.IndirectAccessGuard;
 import dev.lockstep.shard.routine.RoutineInvocation;
 import dev.lockstep.sql.Lexer;
+import dev.lockstep.sql.SharedObjectStatement;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
+import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.Formats;
@@ -75,6 +77,12 @@ final class RoutineIsolation {
     invocation = null;
     uncheckedWrite = null;
     dependencyGuard = null;
+    if (!resources.hostsUserObjects()
+        && template.access() == Access.WRITE
+        && template.versions().dependsOnCatalog()
+        && template.versions().tables().isEmpty()) {
+      resources.markUserObjects();
+    }
     if (resources.hostsUserObjects()
         && template.versions().dependsOnCatalog()
         && !connection.isTransactionFailed()) {
@@ -89,7 +97,10 @@ final class RoutineIsolation {
       if (runsNestedDdl
           || (command.isAnyWord(DDL_COMMANDS)
               && template.versions().tables().isEmpty()
-              && connection.isInTransaction())) {
+              && connection.isInTransaction()
+              && (guard != null
+                  || !SharedObjectStatement.preservesDependents(
+                      TokenRange.tokenize(template.sql()))))) {
         guardDependencies(connection);
       }
       if (guard != null) {

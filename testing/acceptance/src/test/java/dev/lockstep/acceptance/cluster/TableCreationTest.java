@@ -29,7 +29,7 @@ class TableCreationTest {
     cluster = TestCluster.startMinimal(2);
     client = cluster.connectToGateway();
     Jdbc.execute(client, "CREATE TABLE template (v text)");
-    Jdbc.execute(client, "CREATE TYPE color AS ENUM ('red')");
+    Jdbc.execute(client, "CREATE TYPE color AS (value template)");
   }
 
   @ParameterizedTest
@@ -39,7 +39,7 @@ class TableCreationTest {
       textBlock =
           """
           id int PRIMARY KEY, LIKE template                | cannot be defined with LIKE
-          id int PRIMARY KEY, c color                      | exist on one shard only: type color
+          id int PRIMARY KEY, c color                      | shard 1 lacks one of: type public.color
           id int PRIMARY KEY, at timestamptz DEFAULT 'now' | would differ between shards
           id int                                           | requires a primary key
           id text PRIMARY KEY                              | has type text

@@ -552,4 +552,121 @@ class SchemaStatementTest {
       assertThat(queryText(connection, "SELECT sum(carrier_id) FROM migrated")).isEqualTo("3");
     }
   }
+
+  @Test
+  void sharesTypesFunctionsAndExtensions() throws Exception {
+    try (Connection connection = GATEWAY.createTable("typed")) {
+      for (String sql :
+          List.of(
+              "CREATE EXTENSION citext",
+              "DO $$ BEGIN CREATE TYPE stage AS ENUM ('new', 'done'); END $$",
+              "CREATE FUNCTION is_valid(int) RETURNS boolean IMMUTABLE RETURN $1 > 0",
+              "CREATE DOMAIN quantity AS int CHECK (is_valid(VALUE))",
+              "CREATE TABLE staged (id int PRIMARY KEY, s stage, c citext) PARTITION BY RANGE (id)",
+              "INSERT INTO typed VALUES (1, 'done'), (1001, 'new'), (2001, 'done')",
+              "ALTER TABLE typed ALTER note TYPE stage USING note::stage, ADD units quantity, ADD"
+                  + " label citext DEFAULT 'Rail', ADD stages stage[] DEFAULT '{new}'",
+              "ALTER TYPE stage ADD VALUE 'open' BEFORE 'done'",
+              "INSERT INTO typed VALUES (2, 'open'), (1002, 'open'), (2002, 'open')")) {
+        Jdbc.execute(connection, sql);
+      }
+      assertThat(
+              Jdbc.<String>queryList(
+                  connection,
+                  "SELECT note || ':' || count(*) FROM typed WHERE label = 'RAIL' GROUP BY note,"
+                      + " stages ORDER BY note",
+                  row -> row.getString(1)))
+          .containsExactly("new:1", "open:3", "done:2");
+      // The driver prepares the statement on the server at its fifth execution.
+      for (int index = 0; index < 9; index++) {
+        for (String sql :
+            List.of(
+                "SELECT note FROM typed WHERE note = ANY (?) AND id = ?",
+                "UPDATE typed SET stages = ? WHERE id = ? RETURNING note")) {
+          assertThat(
+                  Jdbc.<String>queryOne(
+                      connection,
+                      sql,
+                      row -> row.getMetaData().getColumnTypeName(1),
+                      connection.createArrayOf("stage", new String[] {"open"}),
+                      index % 3 * 1000 + 2))
+              .isEqualTo("stage");
+        }
+      }
+      String update = "UPDATE typed SET units = 0 WHERE id = 2001";
+      assertSqlState("23514", () -> Jdbc.execute(connection, update));
+      Jdbc.execute(
+          connection,
+          "CREATE OR REPLACE FUNCTION is_valid(int) RETURNS boolean IMMUTABLE RETURN $1 >= 0");
+      assertThat(Jdbc.update(connection, update)).isEqualTo(1);
+      assertSqlState("0A000", () -> Jdbc.execute(connection, "DROP TYPE stage CASCADE"));
+      assertSqlState("42501", () -> Jdbc.execute(connection, "CREATE EXTENSION pageinspect"));
+      assertSqlState("42501", () -> Jdbc.execute(connection, "CREATE SCHEMA private"));
+    }
+  }
+
+  @Test
+  void refusesToModifyASharedObjectOnOneShard() throws Exception {
+    try (Connection connection = GATEWAY.createTable("rated")) {
+      Jdbc.execute(
+          connection,
+          "CREATE TABLE rate AS SELECT 2 AS value; CREATE FUNCTION get_rate() RETURNS int RETURN"
+              + " 1");
+      assertSqlState(
+          "0A000",
+          () ->
+              Jdbc.execute(
+                  connection,
+                  "CREATE OR REPLACE FUNCTION get_rate() RETURNS int RETURN (SELECT value FROM"
+                      + " rate)"));
+      assertSqlState(
+          "0A000", () -> Jdbc.execute(connection, "DO 'BEGIN DROP FUNCTION get_rate; END'"));
+      Jdbc.execute(
+          connection,
+          "INSERT INTO rated VALUES (1), (1001), (2001); UPDATE rated SET amount = get_rate()");
+      assertThat(queryText(connection, "SELECT sum(amount) FROM rated")).isEqualTo("3");
+    }
+  }
+
+  @Test
+  void createsATypeAndItsColumnInOneTransaction() throws Exception {
+    try (Connection connection = GATEWAY.createTable("graded")) {
+      Jdbc.execute(connection, "CREATE TABLE graded_version (number int)");
+      String migration =
+          """
+          BEGIN; INSERT INTO graded_version VALUES (1);
+          CREATE TYPE grade AS ENUM ('a'); ALTER TABLE graded ADD grade grade DEFAULT 'a';
+          CREATE DOMAIN score AS int; ALTER TABLE graded ADD score score DEFAULT 3;
+          INSERT INTO graded_version VALUES (2);
+          """;
+      Jdbc.execute(connection, migration + "ROLLBACK");
+      assertThat(queryText(connection, "SELECT to_regtype('grade')")).isEqualTo("null");
+      Jdbc.execute(connection, migration + "COMMIT");
+      assertThat(
+              queryText(
+                  connection, "INSERT INTO graded VALUES (2001) RETURNING concat(grade, score)"))
+          .isEqualTo("a3");
+      assertThat(queryText(connection, "SELECT sum(number) FROM graded_version")).isEqualTo("3");
+    }
+  }
+
+  @Test
+  void sharesRoles() throws Exception {
+    try (Connection connection = GATEWAY.createTable("audited")) {
+      Jdbc.execute(
+          connection,
+          "INSERT INTO audited VALUES (2001); CREATE ROLE auditor NOLOGIN; GRANT auditor TO"
+              + " reader");
+      String query =
+          "SELECT pg_has_role('reader', 'auditor', 'USAGE')::text FROM audited WHERE id = 2001";
+      assertThat(queryText(connection, query)).isEqualTo("true");
+      Jdbc.execute(connection, "REVOKE auditor FROM reader");
+      assertThat(queryText(connection, query)).isEqualTo("false");
+      Jdbc.execute(connection, "DROP OWNED BY auditor; DROP ROLE auditor");
+      assertSqlState("42704", () -> queryText(connection, query));
+      assertSqlState("0A000", () -> Jdbc.execute(connection, "CREATE ROLE auditor LOGIN"));
+      assertSqlState("42501", () -> Jdbc.execute(connection, "GRANT operator TO reader"));
+      assertSqlState("42501", () -> Jdbc.execute(connection, "DROP ROLE reader"));
+    }
+  }
 }

@@ -1,0 +1,148 @@
+package dev.lockstep.postgres.table;
+
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.sql.SharedDefinitions;
+import dev.lockstep.sql.SharedObjectStatement;
+import dev.lockstep.sql.TokenRange;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The server side of the types, routines, extensions and roles that every one of Lockstep's own
+ * shards has. See journal/shared-objects.md.
+ */
+public final class SharedObjects {
+  static final String IS_MISSING = "to_regnamespace('lockstep_roles') IS NULL";
+
+  /**
+   * A trusted extension requires CREATE on the database, whose other uses the event trigger denies.
+   * Membership in lockstep_custom, which has no privilege, marks the roles that clients created.
+   */
+  static final String INSTALL_SCRIPT =
+      """
+      CREATE ROLE lockstep_custom;
+      CREATE SCHEMA lockstep_roles;
+      CREATE FUNCTION lockstep_roles.edit_roles(command text, roles text[], members text[], if_exists boolean)
+      RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+      DECLARE
+        role_name text;
+        member_name text;
+        custom_roles text[] := ARRAY(
+          SELECT pg_get_userbyid(member)::text FROM pg_auth_members WHERE roleid = 'lockstep_custom'::regrole);
+      BEGIN
+        FOREACH role_name IN ARRAY roles LOOP
+          IF role_name ~ '^lockstep_' OR (command <> 'create' AND role_name <> ALL (custom_roles)
+            AND to_regrole(quote_ident(role_name)) IS NOT NULL) THEN
+            RAISE insufficient_privilege USING MESSAGE = format('role "%s" is reserved', role_name);
+          ELSIF command = 'create' THEN
+            EXECUTE format('CREATE ROLE %I IN ROLE lockstep_custom ROLE lockstep_routine', role_name);
+          ELSIF command = 'drop' THEN
+            EXECUTE format('DROP ROLE %s %I', CASE WHEN if_exists THEN 'IF EXISTS' END, role_name);
+          ELSE
+            FOREACH member_name IN ARRAY members LOOP
+              IF member_name <> ALL (custom_roles || '{operator,application,reader}') THEN
+                RAISE invalid_grant_operation USING MESSAGE = format(
+                  'member "%s" is neither a login nor a role that CREATE ROLE created', member_name);
+              END IF;
+              EXECUTE format(CASE command WHEN 'grant' THEN 'GRANT %I TO %I' WHEN 'revoke' THEN 'REVOKE %I FROM %I' END,
+                role_name, member_name);
+            END LOOP;
+          END IF;
+        END LOOP;
+        PERFORM lockstep_isolation.apply_default_grants();
+      END $$;
+      REVOKE ALL ON FUNCTION lockstep_roles.edit_roles FROM PUBLIC;
+      GRANT EXECUTE ON FUNCTION lockstep_roles.edit_roles TO operator;
+      GRANT USAGE ON SCHEMA lockstep_roles TO operator;
+      CREATE FUNCTION lockstep_roles.deny_creation() RETURNS event_trigger
+      LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+      BEGIN
+        IF session_user IN ('operator', 'application', 'reader', 'lockstep_procedure') THEN
+          RAISE insufficient_privilege USING MESSAGE = 'permission denied for ' || tg_tag;
+        END IF;
+      END $$;
+      CREATE EVENT TRIGGER lockstep_deny_creation ON ddl_command_start
+      WHEN TAG IN ('CREATE SCHEMA', 'CREATE PUBLICATION') EXECUTE FUNCTION lockstep_roles.deny_creation();
+      DO $$ BEGIN EXECUTE format('GRANT CREATE ON DATABASE %I TO lockstep_routine', current_database()); END $$;
+      """;
+
+  private static final String QUERY_ROLES =
+      """
+      WITH custom AS (SELECT member AS oid FROM pg_auth_members WHERE roleid = to_regrole('lockstep_custom'))
+      SELECT format('CREATE ROLE %s', oid::regrole) FROM custom
+      UNION SELECT format('GRANT %s TO %s', roleid::regrole, member::regrole) FROM pg_auth_members
+      WHERE roleid IN (TABLE custom) AND member::regrole::text !~ '^lockstep_'
+      ORDER BY 1
+      """;
+
+  /** A copied routine is declared SECURITY DEFINER, so it must not keep its default grant. */
+  private static final String QUERY_ROUTINE_GRANTS =
+      """
+      SELECT format('REVOKE ALL ON ROUTINE %s FROM PUBLIC, application', oid::regprocedure) || concat((
+        SELECT string_agg(format('; GRANT EXECUTE ON ROUTINE %s TO %s', p.oid::regprocedure, name), '' ORDER BY name)
+        FROM aclexplode(proacl), coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC') name))
+      FROM pg_proc p WHERE pronamespace = 'public'::regnamespace AND proowner = 'lockstep_routine'::regrole
+      """;
+
+  private SharedObjects() {}
+
+  /** Returns the statements that recreate the clients' roles and memberships through a gateway. */
+  public static List<String> readRoleStatements(Connection shard) throws SQLException {
+    return Jdbc.queryList(shard, QUERY_ROLES, row -> row.getString(1));
+  }
+
+  /**
+   * Creates the shared objects of {@code source} that {@code target} lacks, in one transaction.
+   * Both are agent connections in autocommit mode.
+   */
+  public static void copyObjects(Connection source, Connection target) throws SQLException {
+    Jdbc.runInTransaction(
+        target,
+        transaction -> {
+          for (String sql : findMissingStatements(source, transaction, QUERY_ROLES)) {
+            Jdbc.execute(
+                transaction,
+                SharedObjectStatement.parseStatement(TokenRange.tokenize(sql)).orElseThrow().sql());
+          }
+          Jdbc.execute(transaction, "SET LOCAL ROLE " + RoutineRole.NAME);
+          for (String query : List.of(SharedDefinitions.OBJECT_QUERY, QUERY_ROUTINE_GRANTS)) {
+            executeInDependencyOrder(
+                transaction, findMissingStatements(source, transaction, query));
+          }
+        });
+  }
+
+  private static List<String> findMissingStatements(
+      Connection source, Connection target, String query) throws SQLException {
+    List<String> missing = new ArrayList<>(Jdbc.queryList(source, query, row -> row.getString(1)));
+    missing.removeAll(Jdbc.queryList(target, query, row -> row.getString(1)));
+    return missing;
+  }
+
+  /** Omits the statements that depend on an unpartitioned relation, which only shard 0 has. */
+  private static void executeInDependencyOrder(Connection transaction, List<String> statements)
+      throws SQLException {
+    List<String> failedStatements = new ArrayList<>();
+    for (String sql : statements) {
+      Savepoint savepoint = transaction.setSavepoint();
+      try (Statement statement = transaction.createStatement()) {
+        statement.setEscapeProcessing(false);
+        statement.execute(sql);
+      } catch (SQLException failure) {
+        if (!SharedDefinitions.isMissingDependency(String.valueOf(failure.getSQLState()))) {
+          throw failure;
+        }
+        transaction.rollback(savepoint);
+        failedStatements.add(sql);
+      }
+      transaction.releaseSavepoint(savepoint);
+    }
+    if (failedStatements.size() < statements.size()) {
+      executeInDependencyOrder(transaction, failedStatements);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.lockstep.sql;
+
+/**
+ * Queries for the statements that create the objects of {@link SharedObjectStatement}s, in creation
+ * order. The text contains no OID, so it is equal on shards with equal objects and settings.
+ */
+public final class SharedDefinitions {
+  /** OIDs from 16384 belong to objects that users created. An extension stands for its members. */
+  private static final String QUERY =
+      """
+      SELECT statement FROM (
+        SELECT tableoid, oid, extnamespace, format('CREATE EXTENSION %I SCHEMA public VERSION %L', extname, extversion)
+        FROM pg_extension
+        UNION ALL
+        SELECT c.tableoid, oid, collnamespace, format('CREATE COLLATION public.%I (%s)', collname, concat_ws(', ',
+          'PROVIDER = ' || CASE collprovider WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END,
+          'LOCALE = ' || quote_literal(coalesce(fields ->> 'colliculocale', fields ->> 'colllocale')),
+          'LC_COLLATE = ' || quote_literal(collcollate), 'LC_CTYPE = ' || quote_literal(collctype),
+          'RULES = ' || quote_literal(fields ->> 'collicurules'), 'DETERMINISTIC = ' || collisdeterministic))
+        FROM pg_collation c, to_jsonb(c) fields WHERE oid >= 16384
+        UNION ALL
+        SELECT tableoid, oid, typnamespace, CASE typtype
+          WHEN 'e' THEN format('CREATE TYPE public.%I AS ENUM (%s)', typname,
+            (SELECT string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = t.oid))
+          WHEN 'd' THEN concat_ws(' ', format('CREATE DOMAIN public.%I AS', typname), format_type(typbasetype, typtypmod),
+            'COLLATE ' || nullif(typcollation, 0)::regcollation, 'DEFAULT ' || pg_get_expr(typdefaultbin, 0),
+            CASE WHEN typnotnull THEN 'NOT NULL' END,
+            (SELECT string_agg(format('CONSTRAINT %I CHECK (%s)', conname, pg_get_expr(conbin, 0)), ' ' ORDER BY conname)
+              FROM pg_constraint WHERE contypid = t.oid AND contype = 'c'))
+          WHEN 'c' THEN (SELECT format('CREATE TYPE public.%I AS (%s)', typname,
+            (SELECT string_agg(concat_ws(' ', quote_ident(attname), format_type(atttypid, atttypmod),
+                'COLLATE ' || nullif(attcollation, 0)::regcollation), ', ' ORDER BY attnum)
+              FROM pg_attribute WHERE attrelid = typrelid AND NOT attisdropped))
+            FROM pg_class WHERE oid = typrelid AND relkind = 'c')
+          WHEN 'r' THEN (SELECT format('CREATE TYPE public.%I AS RANGE (%s)', typname, concat_ws(', ',
+              'SUBTYPE = ' || rngsubtype::regtype, 'MULTIRANGE_TYPE_NAME = ' || rngmultitypid::regtype,
+              'SUBTYPE_OPCLASS = ' || (SELECT quote_ident(opcname) FROM pg_opclass WHERE oid = rngsubopc),
+              'COLLATION = ' || nullif(rngcollation, 0)::regcollation, 'SUBTYPE_DIFF = ' || nullif(rngsubdiff::oid, 0)::regproc))
+            FROM pg_range WHERE rngtypid = t.oid) END
+        FROM pg_type t WHERE oid >= 16384
+        UNION ALL
+        SELECT tableoid, oid, pronamespace, CASE WHEN prokind <> 'a' THEN pg_get_functiondef(oid) END
+        FROM pg_proc WHERE oid >= 16384 AND {includes routines}
+        UNION ALL
+        SELECT tableoid, oid, to_regnamespace('public'), format('CREATE CAST (%s AS %s) %s%s', castsource::regtype, casttarget::regtype,
+          CASE castmethod WHEN 'f' THEN 'WITH FUNCTION ' || castfunc::regprocedure WHEN 'i' THEN 'WITH INOUT' ELSE 'WITHOUT FUNCTION' END,
+          CASE castcontext WHEN 'a' THEN ' AS ASSIGNMENT' WHEN 'i' THEN ' AS IMPLICIT' END)
+        FROM pg_cast WHERE oid >= 16384
+      ) object(class_oid, oid, namespace_oid, statement)
+      WHERE namespace_oid = to_regnamespace('public') AND statement IS NOT NULL AND NOT EXISTS (
+        SELECT FROM pg_depend WHERE (classid, objid) = (class_oid, oid) AND deptype IN ('e', 'i'))
+      ORDER BY oid
+      """;
+
+  /** Selects extensions, collations, types and casts. */
+  public static final String TYPE_QUERY = QUERY.replace("{includes routines}", "false");
+
+  /** Also selects routines, without their privileges. */
+  public static final String OBJECT_QUERY = QUERY.replace("{includes routines}", "true");
+
+  private SharedDefinitions() {}
+
+  /** Returns whether {@code sqlState} reports a missing table, type, routine or schema. */
+  public static boolean isMissingDependency(String sqlState) {
+    return sqlState.matches("42P01|42704|42883|3F000");
+  }
+}

@@ -1,0 +1,62 @@
+package dev.lockstep.sql;
+
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * DDL on a shared object: a type, domain, routine, cast, collation, extension or role, which every
+ * one of Lockstep's own shards has.
+ *
+ * @param sql the statement that the shards run
+ * @param commandTag replaces the tag of {@code sql}, if that is not the client's text
+ * @param isBlock whether it is a DO block, which can have other effects and runs on shard 0 only
+ */
+public record SharedObjectStatement(String sql, @Nullable String commandTag, boolean isBlock) {
+  private static final Set<String> OBJECT_KINDS =
+      Words.parseSet(
+          "type domain function procedure routine cast collation extension functions procedures"
+              + " routines");
+  private static final Pattern NESTED_DDL =
+      Pattern.compile(
+          "(?i)\\b(create|replace|alter|drop)\\s+(type|domain|function|collation|extension)\\b");
+  private static final Pattern NESTED_COMMIT = Pattern.compile("(?i)\\b(commit|rollback|call)\\b");
+
+  /**
+   * Returns empty for any other statement.
+   *
+   * @throws SqlException 0A000 for an unsupported role option
+   */
+  public static Optional<SharedObjectStatement> parseStatement(TokenRange tokens) {
+    String sql = tokens.getSource();
+    boolean isShared =
+        switch (tokens.get(0).value()) {
+          case "create", "alter", "drop" ->
+              tokens.get(tokens.matchesWords(1, "or", "replace") ? 3 : 1).isAnyWord(OBJECT_KINDS)
+                  || tokens.matchesWords(1, "default", "privileges")
+                  || tokens.matchesWords(1, "owned");
+          case "grant", "revoke" -> {
+            int kindIndex = tokens.findKeywords("on") + 1;
+            yield tokens
+                .get(tokens.matchesWords(kindIndex, "all") ? kindIndex + 1 : kindIndex)
+                .isAnyWord(OBJECT_KINDS);
+          }
+          case "do" -> NESTED_DDL.matcher(sql).find() && !NESTED_COMMIT.matcher(sql).find();
+          default -> false;
+        };
+    return isShared
+        ? Optional.of(new SharedObjectStatement(sql, null, tokens.get(0).isWord("do")))
+        : RoleStatements.translateStatement(tokens);
+  }
+
+  /**
+   * Returns whether the statement may modify an object that a sharded table depends on: it reads no
+   * row, and keeps every name and constant in the table's definition valid.
+   */
+  public static boolean preservesDependents(TokenRange tokens) {
+    return tokens.matchesWords(0, "create", "or", "replace", "function")
+        || (tokens.matchesWords(0, "alter", "type") && tokens.containsKeywords("add", "value"))
+        || (tokens.matchesWords(0, "alter", "extension") && tokens.matchesWords(3, "update"));
+  }
+}

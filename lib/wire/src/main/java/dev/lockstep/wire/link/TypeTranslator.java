@@ -1,0 +1,60 @@
+package dev.lockstep.wire.link;
+
+import dev.lockstep.wire.BackendType;
+import dev.lockstep.wire.Field;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.PayloadReader;
+import java.util.List;
+
+/** Converts between the type OIDs that clients see, which are those of shard 0, and a shard's. */
+public record TypeTranslator(SessionOwner owner, int shardId) {
+  private static final int FIRST_USER_OID = 16_384;
+
+  private static boolean isUserDefined(int oid) {
+    return Integer.compareUnsigned(oid, FIRST_USER_OID) >= 0;
+  }
+
+  public List<Integer> toShardOids(List<Integer> oids) {
+    return oids.stream()
+        .map(oid -> isUserDefined(oid) ? owner.translateTypeOid(oid, 0, shardId) : oid)
+        .toList();
+  }
+
+  private int toClientOid(int oid) {
+    return isUserDefined(oid) ? owner.translateTypeOid(oid, shardId, 0) : oid;
+  }
+
+  public StatementTemplate translateTemplate(StatementTemplate template) {
+    for (int oid : template.parameterTypes()) {
+      if (isUserDefined(oid)) {
+        return new StatementTemplate(
+            template.sql(),
+            toShardOids(template.parameterTypes()),
+            template.versions(),
+            template.access(),
+            template.reusable());
+      }
+    }
+    return template;
+  }
+
+  /** Translates a shard's row or parameter description, and returns any other message unchanged. */
+  public Message translateMessage(Message message) {
+    if (message.type() == BackendType.PARAMETER_DESCRIPTION) {
+      List<Integer> oids = message.openPayload().readList(PayloadReader::readInt);
+      return Message.encode(
+          message.type(),
+          payload -> {
+            payload.writeShort(oids.size());
+            oids.forEach(oid -> payload.writeInt(toClientOid(oid)));
+          });
+    } else if (message.type() == BackendType.ROW_DESCRIPTION) {
+      List<Field> fields = Field.decodeRowDescription(message);
+      if (fields.stream().anyMatch(field -> isUserDefined(field.typeOid()))) {
+        return Field.encodeRowDescription(
+            fields.stream().map(field -> field.withTypeOid(toClientOid(field.typeOid()))).toList());
+      }
+    }
+    return message;
+  }
+}

@@ -1,0 +1,134 @@
+package dev.lockstep.gateway.schema;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.sql.SharedDefinitions;
+import dev.lockstep.sql.SharedObjectStatement;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.wire.DataRows;
+import dev.lockstep.wire.Formats;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.Response;
+import dev.lockstep.wire.link.ShardSession;
+import dev.lockstep.wire.link.StatementTemplate;
+import dev.lockstep.wire.link.Versions;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs DDL on shared objects. Shard 0 can have further objects, which depend on its unpartitioned
+ * relations, but it has each object of the other shards with the same definition.
+ *
+ * @param shards an open transaction on each shard, in the order of the shard ids
+ */
+record SharedObjectDdl(List<ShardSession> shards, Versions versions) {
+  /** The keys are "lock" and "step" in ASCII. */
+  private static final String LOCK_QUERY =
+      "SELECT pg_catalog.pg_advisory_xact_lock(1819239275, 1937007984)";
+
+  /** Returns the command tag. After an exception the transactions must roll back. */
+  String executeStatement(SharedObjectStatement statement) {
+    if (shards.size() == 1) {
+      return executeOnHomeShard(statement);
+    }
+    // The compared shards must both have finished the previous transaction with such DDL.
+    shards.subList(0, 2).forEach(shard -> shard.executeSql(LOCK_QUERY).awaitCompletion());
+    Set<String> earlierDifferences = subtractDefinitions(1, 0, SharedDefinitions.OBJECT_QUERY);
+    copyMissingTypes();
+    String commandTag = executeOnHomeShard(statement);
+    String cause = "a DO block runs on shard 0";
+    if (!statement.isBlock()) {
+      PostgresException error = executeOnOtherShards(statement.sql());
+      if (error == null) {
+        return commandTag;
+      } else if (!SharedDefinitions.isMissingDependency(error.getSqlState())) {
+        throw error;
+      }
+      cause = "on the other shards, " + error.getMessage();
+    }
+    for (String definition : subtractDefinitions(1, 0, SharedDefinitions.OBJECT_QUERY)) {
+      if (!earlierDifferences.contains(definition)) {
+        throw SqlException.createUnsupported(
+            "the statement would modify an object of all shards on one shard only (%s): %s"
+                .formatted(cause, definition.lines().findFirst().orElseThrow()),
+            "Use a separate statement that names no unpartitioned relation, or drop the object and"
+                + " create it again.");
+      }
+    }
+    if (statement.isBlock()) {
+      copyMissingTypes();
+    }
+    return commandTag;
+  }
+
+  /** Copies what a routine or an earlier release has created on shard 0, where that is possible. */
+  private void copyMissingTypes() {
+    for (String sql : subtractDefinitions(0, 1, SharedDefinitions.TYPE_QUERY)) {
+      PostgresException error = executeOnOtherShards(sql);
+      // Class 42 includes the missing privilege for an extension that is not trusted.
+      if (error != null && !error.getSqlState().matches("42...|3F000")) {
+        throw error;
+      }
+    }
+  }
+
+  private String executeOnHomeShard(SharedObjectStatement statement) {
+    String commandTag = sendStatement(shards.getFirst(), statement.sql()).awaitCompletion();
+    return statement.commandTag() == null ? commandTag : statement.commandTag();
+  }
+
+  /** Returns null, or the first error after undoing {@code sql} on all of these shards. */
+  private @Nullable PostgresException executeOnOtherShards(String sql) {
+    List<ShardSession> others = shards.subList(1, shards.size());
+    others.forEach(shard -> shard.executeSql("SAVEPOINT lockstep_shared_object"));
+    others.forEach(shard -> shard.setNoticesMuted(true));
+    PostgresException firstError = null;
+    try {
+      awaitResponses(others.stream().map(shard -> sendStatement(shard, sql)).toList());
+    } catch (PostgresException error) {
+      firstError = error;
+      others.forEach(ShardSession::discardResponses);
+      broadcastSql(others, "ROLLBACK TO lockstep_shared_object");
+    } finally {
+      others.forEach(shard -> shard.setNoticesMuted(false));
+    }
+    broadcastSql(others, "RELEASE lockstep_shared_object");
+    return firstError;
+  }
+
+  private void broadcastSql(List<ShardSession> targets, String sql) {
+    awaitResponses(targets.stream().map(shard -> shard.executeSql(sql)).toList());
+  }
+
+  private void awaitResponses(List<Response> responses) {
+    shards.forEach(ShardSession::flush);
+    responses.forEach(Response::awaitCompletion);
+  }
+
+  private Response sendStatement(ShardSession shard, String sql) {
+    return shard.executeStatement(
+        new BoundStatement(
+            new StatementTemplate(sql, List.of(), versions, Access.WRITE, false),
+            BoundStatement.encodeBindings(List.of(), Formats.TEXT)));
+  }
+
+  private Set<String> subtractDefinitions(int shardId, int otherShardId, String query) {
+    Set<String> definitions = readDefinitions(shardId, query);
+    definitions.removeAll(readDefinitions(otherShardId, query));
+    return definitions;
+  }
+
+  private Set<String> readDefinitions(int shardId, String query) {
+    Set<String> definitions = new LinkedHashSet<>();
+    Response response = shards.get(shardId).executeSql(query);
+    for (Message row = response.readRow(); row != null; row = response.readRow()) {
+      definitions.add(requireNonNull(DataRows.decodeText(row, 0)));
+    }
+    return definitions;
+  }
+}

@@ -1,0 +1,132 @@
+package dev.lockstep.gateway.schema;
+
+import dev.lockstep.gateway.routing.PlannedQuery;
+import dev.lockstep.gateway.session.AtomicCommit;
+import dev.lockstep.gateway.session.Participants;
+import dev.lockstep.gateway.session.Session;
+import dev.lockstep.gateway.session.Transaction;
+import dev.lockstep.gateway.session.Transaction.DeferrableDdl;
+import dev.lockstep.sql.SharedObjectStatement;
+import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.TokenCursor;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.route.Router;
+import dev.lockstep.wire.link.ShardSession;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Selects the transaction for {@link SharedObjectDdl}. That is the client's, unless queued DDL on a
+ * sharded table names the new object: agents see only committed objects.
+ */
+public record SharedObjectExecutor(Session session) {
+  /** Returns the command tag, or empty if the statement concerns no shared object. */
+  public Optional<String> executeIfShared(Statement.Utility utility) {
+    return session.getServices().shards().hasExternalShards()
+        ? Optional.empty()
+        : SharedObjectStatement.parseStatement(utility.tokens())
+            .map(
+                parsed ->
+                    session.runWithRetry(router -> executeOrEnqueue(utility, parsed, router)));
+  }
+
+  private String executeOrEnqueue(
+      Statement.Utility utility, SharedObjectStatement parsed, Router router) {
+    router.checkUnmanaged(utility);
+    Transaction transaction = session.getTransaction();
+    if (transaction.getSchemaStatements().stream().anyMatch(SharedObjectExecutor::isShared)) {
+      transaction.addSchemaStatement(utility);
+      return parsed.commandTag() == null ? getCommandTag(utility.tokens()) : parsed.commandTag();
+    }
+    Participants participants = transaction.getParticipants();
+    List<Integer> joiningIds =
+        getShardIds().stream().filter(shardId -> !participants.hasJoined(shardId)).toList();
+    participants.joinForWrites(getShardIds());
+    List<ShardSession> shards = getShardIds().stream().map(participants::getWriteSession).toList();
+    getShardIds().forEach(participants::markWritten);
+    DeferrableDdl deferrable = transaction.removeDeferrableDdl();
+    if (deferrable == null) {
+      deferrable = new DeferrableDdl(new ArrayList<>(), joiningIds);
+      shards.forEach(shard -> shard.executeSql("SAVEPOINT lockstep_deferrable_ddl"));
+    }
+    String commandTag = createDdl(shards).executeStatement(parsed);
+    deferrable.statements().add(utility);
+    transaction.setDeferrableDdl(deferrable);
+    return commandTag;
+  }
+
+  private static String getCommandTag(TokenRange tokens) {
+    String command = tokens.get(0).value();
+    String kind = tokens.get(tokens.matchesWords(1, "or", "replace") ? 3 : 1).value();
+    return (command.matches("create|alter|drop") ? command + " " + kind : command)
+        .toUpperCase(Locale.ROOT);
+  }
+
+  /** Undoes and queues the directly preceding shared DDL if {@code dependent} may need it. */
+  void deferDependencies(Statement dependent) {
+    Transaction transaction = session.getTransaction();
+    DeferrableDdl deferrable = transaction.removeDeferrableDdl();
+    if (deferrable == null) {
+      return;
+    }
+    TokenRange tokens = TokenRange.tokenize(dependent.sql());
+    if (deferrable.statements().stream().noneMatch(ddl -> mayDefineName(ddl.tokens(), tokens))) {
+      transaction.setDeferrableDdl(deferrable);
+      return;
+    }
+    transaction.getParticipants().broadcastSql("ROLLBACK TO lockstep_deferrable_ddl");
+    transaction.getParticipants().rollBackShards(deferrable.joinedShardIds());
+    deferrable.statements().forEach(transaction::addSchemaStatement);
+  }
+
+  private static boolean mayDefineName(TokenRange ddl, TokenRange dependent) {
+    if (ddl.matchesWords(0, "do") || ddl.matchesWords(0, "create", "extension")) {
+      return true;
+    } else if (!ddl.matchesWords(0, "create") && !ddl.matchesWords(0, "alter")) {
+      return false;
+    }
+    TokenRange name = ddl.sliceFrom(ddl.matchesWords(1, "or", "replace") ? 4 : 2);
+    return name.get(0).isIdentifier()
+        && dependent.asList().stream()
+            .anyMatch(token -> token.value().equals(new TokenCursor(name).readName().name()));
+  }
+
+  static boolean isShared(Statement statement) {
+    return parseShared(statement).isPresent();
+  }
+
+  private static Optional<SharedObjectStatement> parseShared(Statement statement) {
+    return statement instanceof Statement.Utility utility
+        ? SharedObjectStatement.parseStatement(utility.tokens())
+        : Optional.empty();
+  }
+
+  /** Runs queued {@code statements} in a transaction of their own. */
+  void commitStatements(List<Statement> statements) {
+    List<ShardSession> shards = new ArrayList<>();
+    try {
+      for (int shardId : getShardIds()) {
+        shards.add(session.openShardSession(shardId));
+        shards.getLast().executeSql("BEGIN ISOLATION LEVEL READ COMMITTED");
+      }
+      for (Statement statement : statements) {
+        createDdl(shards).executeStatement(parseShared(statement).orElseThrow());
+      }
+      new AtomicCommit(session).commitSessions(shards);
+    } finally {
+      shards.forEach(ShardSession::close);
+    }
+  }
+
+  private SharedObjectDdl createDdl(List<ShardSession> shards) {
+    Router router = session.getServices().statements().getRouter();
+    return new SharedObjectDdl(shards, PlannedQuery.getVersions(router.getCatalog(), List.of()));
+  }
+
+  private List<Integer> getShardIds() {
+    return IntStream.range(0, session.getServices().shards().getShardCount()).boxed().toList();
+  }
+}
