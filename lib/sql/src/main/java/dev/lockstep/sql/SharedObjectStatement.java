@@ -50,6 +50,10 @@ public record SharedObjectStatement(String sql, @Nullable String commandTag, boo
         : RoleStatements.translateStatement(tokens);
   }
 
+  public boolean isRoleStatement() {
+    return commandTag != null;
+  }
+
   /**
    * Returns whether the statement may modify an object that a sharded table depends on: it reads no
    * row, and keeps every name and constant in the table's definition valid.

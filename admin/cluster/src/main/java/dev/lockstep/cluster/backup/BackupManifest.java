@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param snapshotTime the instant whose committed state the backup contains, in ISO 8601
  * @param unshardedObjects the pg_dump archive of the tables and routines that only shard 0 stores
- * @param privilegeStatements the GRANT and REVOKE statements for those; null in format version 1
+ * @param privilegeStatements the GRANT and REVOKE statements for those; null in format version 1.
+ *     From version 3, CREATE ROLE statements precede them.
  * @param partitionFiles the rows of each partition, by partition id
  */
 public record BackupManifest(
@@ -29,7 +30,7 @@ public record BackupManifest(
     BackupFile unshardedObjects,
     @OptionalField @Nullable List<String> privilegeStatements,
     Map<Long, PartitionFile> partitionFiles) {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
   private static final String FILE_NAME = "manifest.json";
 
   /**

@@ -46,7 +46,8 @@ record SharedObjectDdl(List<ShardSession> shards, Versions versions) {
       PostgresException error = executeOnOtherShards(statement.sql());
       if (error == null) {
         return commandTag;
-      } else if (!SharedDefinitions.isMissingDependency(error.getSqlState())) {
+      } else if (statement.isRoleStatement()
+          || !SharedDefinitions.isMissingDependency(error.getSqlState())) {
         throw error;
       }
       cause = "on the other shards, " + error.getMessage();

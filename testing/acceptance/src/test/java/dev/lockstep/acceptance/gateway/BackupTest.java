@@ -65,9 +65,19 @@ class BackupTest {
           REVOKE EXECUTE ON ROUTINE count_carriers, reset_mode FROM application;
           GRANT EXECUTE ON FUNCTION count_carriers TO reader;
           REVOKE USAGE ON TYPE mode FROM PUBLIC;
+          CREATE ROLE payroll; GRANT payroll TO reader; GRANT UPDATE ON salary TO payroll;
+          CREATE POLICY visible ON salary TO payroll USING (true);
+          CREATE EXTENSION citext;
+          CREATE FUNCTION is_positive(int) RETURNS boolean IMMUTABLE RETURN $1 > 0;
+          CREATE DOMAIN quantity AS int CHECK (is_positive(VALUE));
+          CREATE TYPE stage AS ENUM ('new', 'done');
           ALTER DEFAULT PRIVILEGES REVOKE SELECT ON SEQUENCES FROM reader;
           ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT TRUNCATE ON TABLES TO application
           """,
+          GatewayFixture.getTableDdl("typed")
+              .replace("note text", "stage stage, label citext, units quantity"),
+          "INSERT INTO typed VALUES (1, 'new', 'A', 1), (1001, 'done', 'a', 2), (2001, 'new', 'a',"
+              + " 3)",
           "SET TimeZone = 'Asia/Tokyo'",
           """
           CREATE TABLE "Odd ""name" (
@@ -157,6 +167,8 @@ class BackupTest {
               "SELECT t::text FROM \"Odd \"\"name\" t ORDER BY day",
               "SELECT t::text FROM carrier t ORDER BY id",
               "SELECT * FROM carrier_summary",
+              "SELECT concat(t, pg_has_role('reader', 'payroll', 'USAGE')) FROM typed t WHERE label"
+                  + " = 'A' ORDER BY id",
               "SELECT lo_get(4711)",
               QUERY_PRIVILEGES,
               "SELECT indexdef FROM pg_indexes WHERE tablename LIKE 'Odd%' ORDER BY indexname")) {

@@ -113,6 +113,60 @@ class CrossShardCommitTest {
   }
 
   @Test
+  void createsSharedObjectsOnAllShardsOrNoneDuringGatewayCrashes() throws Exception {
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      executor.execute(this::createSharedObjects);
+      try {
+        for (int iteration = 0; iteration < 2; iteration++) {
+          int targetCount = acknowledgedIds.size() + 3;
+          await().atMost(Duration.ofMinutes(2)).until(() -> acknowledgedIds.size() >= targetCount);
+          GATEWAY.getCluster().getNode("gateway-1").kill();
+          GATEWAY.getCluster().startNodes("gateway-1");
+        }
+      } finally {
+        stopped = true;
+      }
+    }
+    // This waits for the locks of every earlier transaction with such DDL.
+    try (Connection connection = GATEWAY.openConnection(0)) {
+      Jdbc.execute(connection, "CREATE ROLE shared_0; CREATE TYPE shared_0 AS ENUM ()");
+    }
+    awaitEmptyOnAllShards("pg_prepared_xacts");
+    Set<List<Long>> storedIds = new HashSet<>();
+    for (int shardId : List.of(0, 1, 2)) {
+      try (Connection shard = GATEWAY.getCluster().connectToShard(shardId)) {
+        for (String names :
+            List.of("SELECT rolname FROM pg_roles", "SELECT typname FROM pg_type")) {
+          storedIds.add(
+              Jdbc.queryList(
+                  shard,
+                  "SELECT substr(name, 8)::bigint FROM ("
+                      + names
+                      + ") object(name) WHERE name ~ '^shared_' ORDER BY 1",
+                  row -> row.getLong(1)));
+        }
+      }
+    }
+    assertThat(storedIds).hasSize(1).allMatch(ids -> ids.containsAll(acknowledgedIds));
+  }
+
+  private void createSharedObjects() {
+    while (!stopped) {
+      try (Connection connection = GATEWAY.openConnection(1)) {
+        while (!stopped) {
+          long objectId = lastWriteId.incrementAndGet();
+          Jdbc.execute(
+              connection,
+              "CREATE ROLE shared_%1$d; CREATE TYPE shared_%1$d AS ENUM ()".formatted(objectId));
+          acknowledgedIds.add(objectId);
+        }
+      } catch (SQLException failure) {
+        LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+      }
+    }
+  }
+
+  @Test
   void survivesSwaps() throws Exception {
     runWithWriters(
         "swap",
