@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param phase Prepare is valid only in VOTING
  * @param voteAttempt the number of votes that were closed without a decision; a yes vote of a lower
  *     attempt is void
- * @param handoffOpen whether HandOff is valid
+ * @param handoffOpen whether HandOff is valid; in the record that a shard stores, whether it has
+ *     drained into its targets and stopped serving the table
  */
 public record ShardChange(
     String changeId,
@@ -32,5 +33,9 @@ public record ShardChange(
       ChangePhase phase,
       @Nullable Decision decision) {
     this(changeId, intent, controls, phase, decision, 0, false);
+  }
+
+  public ShardChange withHandoffOpen(boolean open) {
+    return new ShardChange(changeId, intent, controls, phase, decision, voteAttempt, open);
   }
 }

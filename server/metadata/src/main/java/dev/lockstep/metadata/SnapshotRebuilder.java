@@ -38,7 +38,7 @@ import java.util.stream.Stream;
 /**
  * Reconstructs the metadata. The decision of a change is the first that exists of: the one that a
  * shard applied, the one that a witness stores, the one in the surviving log, the operator's if
- * every shard voted yes, and ABORT.
+ * every shard voted yes and every source of moves handed off, and ABORT.
  */
 final class SnapshotRebuilder {
   /** Exceeds what the lost group can have allocated without any shard seeing it. */
@@ -185,8 +185,11 @@ final class SnapshotRebuilder {
           Change change = changes.get(changeId);
           if (change == null || (!inDoubtIds.contains(changeId) && !change.hasOutcome(outcome))) {
             throw new IllegalArgumentException(
-                "change %s is not in doubt: it is %s"
-                    .formatted(changeId, change == null ? "unknown" : change.state()));
+                "change %s is not in doubt: it is %s%s"
+                    .formatted(
+                        changeId,
+                        change == null ? "unknown" : change.state(),
+                        describeMissingHandoff(records.getOrDefault(changeId, List.of()))));
           }
           if (!change.hasOutcome(outcome)) {
             Change undecided =
@@ -200,6 +203,22 @@ final class SnapshotRebuilder {
                 finishChange(undecided, new Decision(outcome, null, epoch, timestampMillis)));
           }
         });
+  }
+
+  private static String describeMissingHandoff(List<ShardChange> records) {
+    return records.stream()
+        .filter(record -> record.phase() == ChangePhase.VOTING && lacksHandoff(record))
+        .findFirst()
+        .map(
+            record ->
+                ". Shard %d never handed off its moving partitions, so a commit would lose writes"
+                    .formatted(requireNonNull(record.intent()).shardId()))
+        .orElse("");
+  }
+
+  private static boolean lacksHandoff(ShardChange record) {
+    Intent intent = record.intent();
+    return intent != null && intent.plan().isSource(intent.shardId()) && !record.handoffOpen();
   }
 
   private boolean isInDoubt(Change change, List<ShardChange> records) {
@@ -221,10 +240,12 @@ final class SnapshotRebuilder {
     return logged.decision() == null || withdrawn ? createAbort() : logged.decision();
   }
 
+  /** The vote of a source of moves counts only after its handoff. */
   private static long countYesVotes(List<ShardChange> records, int voteAttempt) {
     return records.stream()
         .filter(
             record -> record.phase() == ChangePhase.VOTING && record.voteAttempt() == voteAttempt)
+        .filter(record -> !lacksHandoff(record))
         .count();
   }
 

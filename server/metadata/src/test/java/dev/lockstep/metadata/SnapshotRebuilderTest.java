@@ -1,6 +1,7 @@
 package dev.lockstep.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.client.ShardMethods.ExportedState;
 import dev.lockstep.core.metadata.CatalogCommand;
@@ -31,6 +32,7 @@ import dev.lockstep.core.model.TableDefinition;
 import dev.lockstep.core.model.TableSchema;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -119,6 +121,58 @@ class SnapshotRebuilderTest {
       assertThat(rebuildSnapshot(source, laggingTarget).catalog().tables().getFirst().partitions())
           .containsExactly(move.getMovedPartition());
     }
+  }
+
+  @Test
+  void refusesToCommitMovesUnlessEverySourceHandedOff() {
+    assertThatThrownBy(() -> recoverMoves(Map.of("a", Outcome.COMMIT), true, false))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("Shard 1 never handed off");
+    assertThat(recoverMoves(Map.of(), true, false)).isEqualTo(ChangeState.ABORTED);
+    assertThat(recoverMoves(Map.of("a", Outcome.ABORT), false, false))
+        .isEqualTo(ChangeState.ABORTED);
+  }
+
+  @Test
+  void movesAreInDoubtOnceEverySourceHandedOff() {
+    assertThatThrownBy(() -> recoverMoves(Map.of(), true, true))
+        .hasMessageStartingWith("in doubt: a");
+    assertThat(recoverMoves(Map.of("a", Outcome.COMMIT), true, true))
+        .isEqualTo(ChangeState.COMMITTED);
+  }
+
+  /** Shards 0 and 1 each move a partition to shard 2, and all three have voted yes. */
+  private static ChangeState recoverMoves(
+      Map<String, Outcome> operatorOutcomes, boolean... handedOffBySource) {
+    List<Move> moves =
+        Stream.of(new Partition(2, "first", 0, 10, 0), new Partition(3, "second", 10, 20, 1))
+            .map(
+                partition ->
+                    new Move(partition, KeyType.DATE, Map.of(), 2)
+                        .withNewPartitionId(partition.partitionId() + 2))
+            .toList();
+    ChangePlan plan = ChangePlan.EMPTY.withMoves(moves);
+    List<ExportedState> shards =
+        IntStream.range(0, 3)
+            .mapToObj(
+                shardId ->
+                    createShard(
+                        1,
+                        shardId < 2 ? List.of(moves.get(shardId).partition()) : List.of(),
+                        new ShardChange(
+                            "a",
+                            new Intent("a", shardId, 1, "events", 1, 2, plan, List.of()),
+                            ChangeControls.DEFAULT,
+                            ChangePhase.VOTING,
+                            null,
+                            0,
+                            shardId < 2 && handedOffBySource[shardId])))
+            .toList();
+    return new SnapshotRebuilder(shards, List.of(), MetadataSnapshot.EMPTY, operatorOutcomes, 0)
+        .buildSnapshot(10, List.of())
+        .changes()
+        .getFirst()
+        .state();
   }
 
   @Test

@@ -98,7 +98,7 @@ public final class StepLog {
         change.changeId(),
         action.getTargetPhase(phase).name(),
         action == ShardAction.BEGIN,
-        Json.toText(change));
+        Json.toText(change.withHandoffOpen(action == ShardAction.HAND_OFF)));
     Intent intent = change.intent();
     if (action == ShardAction.SWAP && intent != null) {
       Jdbc.update(

@@ -170,7 +170,7 @@ final class MoveFixture implements PeerServers, AutoCloseable {
   }
 
   void handOffPartition() throws SQLException, InterruptedException {
-    source.stopWriters(NO_HOOK, SwapGate.NONE);
+    source.stopWriters(SwapGate.NONE);
     target.drainSource(0, source.readServerRun(), true);
   }
 

@@ -81,7 +81,7 @@ final class RemoteBuildFixture implements PeerServers {
   /** Requires that the writers have stopped. */
   void drainSource() throws Exception {
     String serverRun = source.readServerRun();
-    source.stopWriters(NO_HOOK, SwapGate.NONE);
+    source.stopWriters(SwapGate.NONE);
     target.drainSource(0, serverRun, true);
   }
 

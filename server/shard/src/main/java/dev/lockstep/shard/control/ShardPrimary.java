@@ -79,7 +79,7 @@ final class ShardPrimary implements AutoCloseable {
                 store,
                 scheduler,
                 dataService::getSwapGate,
-                new SourceHandoff(primary.shardId(), peers, views)),
+                new SourceHandoff(primary.shardId(), peers, views, store)),
             views,
             new CatalogReconciler(state, catalogStore, environment, dataService, scheduler));
     steps = new StepHandler(primary, state, store, views, scheduler, dispatcher);

@@ -16,6 +16,7 @@ import dev.lockstep.core.model.ProtocolTimeouts;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.copy.MoveSourceChange;
+import dev.lockstep.postgres.state.StateStore;
 import dev.lockstep.rpc.RpcException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * The operations with which the source of moves passes its partitions to their targets. No
  * coordinator takes part while writers wait.
  */
-record SourceHandoff(int shardId, MovePeers peers, ViewReader views) {
+record SourceHandoff(int shardId, MovePeers peers, ViewReader views, StateStore store) {
   private static final Logger LOG = LoggerFactory.getLogger(SourceHandoff.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration DECISION_POLL_INTERVAL = Duration.ofMillis(2);
@@ -99,7 +100,7 @@ record SourceHandoff(int shardId, MovePeers peers, ViewReader views) {
       while (System.nanoTime() - closeNanos < 0) {
         drainIntoTargets(change, voteAttempt, serverRun, false, CALL_TIMEOUT);
       }
-      source.stopWriters(hook, gate);
+      source.stopWriters(gate);
       long stoppedMillis = gate.getClosedMillis();
       drainIntoTargets(
           change,
@@ -109,6 +110,11 @@ record SourceHandoff(int shardId, MovePeers peers, ViewReader views) {
           gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DRAIN_MILLIS));
       long drainedMillis = gate.getClosedMillis();
       change.setHandedOff(true);
+      // A metadata recovery commits the change only if every source has this record.
+      store.runTransaction(hook.andThen(hook::beforeCommit));
+      awaitCalls(
+          List.of(peers::confirmReplication),
+          gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DRAIN_MILLIS));
       CommandResult result =
           peers
               .getMetadata()
@@ -182,6 +188,11 @@ record SourceHandoff(int shardId, MovePeers peers, ViewReader views) {
               targetId, change.getRecord().changeId(), voteAttempt, shardId, serverRun, last);
       calls.add(() -> peers.getShards().call(targetId, MoveMethods.DRAIN_SOURCE, request, timeout));
     }
+    awaitCalls(calls, timeout);
+  }
+
+  private static void awaitCalls(List<Callable<Boolean>> calls, Duration timeout)
+      throws SQLException, InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     List<FutureTask<Boolean>> tasks = calls.stream().map(FutureTask::new).toList();
     tasks.forEach(Thread::startVirtualThread);

@@ -98,6 +98,10 @@ class MoveCrashMatrixTest {
     hit.get();
 
     MetadataRecoveryTest.replaceMetadataDisks(protocol.getCluster(), 5);
+    CommandOutput refusal =
+        protocol.getCluster().runCli("metadata", "recover", "--commit", "undecided");
+    assertThat(refusal.exitCode()).as("%s", refusal).isNotZero();
+    assertThat(refusal.stderr()).contains("never handed off");
     MetadataRecoveryTest.recoverMetadata(protocol.getCluster(), "--abort", "undecided");
     protocol.releaseBreakpoints();
 

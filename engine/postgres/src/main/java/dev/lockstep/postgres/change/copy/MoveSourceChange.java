@@ -71,15 +71,14 @@ public final class MoveSourceChange implements ChangeExecution {
             .unstarted(() -> failures.runWithRetries(this::capturePartitions));
   }
 
-  /** Closes {@code gate}, and commits {@code hook} once every write transaction has ended. */
-  public void stopWriters(TransactionHook hook, SwapGate gate)
-      throws SQLException, InterruptedException {
+  /** Closes {@code gate}, and returns once every write transaction has ended. */
+  public void stopWriters(SwapGate gate) throws SQLException, InterruptedException {
     locks.runTransaction(
         new WriterLocks.LockedTransaction(
             layout.getLiveTable(),
             local instanceof PlacementChange placement ? placement.getLockMode() : "SHARE",
             Durability.ASYNCHRONOUS,
-            hook,
+            _ -> {},
             this::checkCapture,
             _ -> {}),
         local instanceof PlacementChange ? READER_POLICY : LockPolicy.terminateAfter(Duration.ZERO),
