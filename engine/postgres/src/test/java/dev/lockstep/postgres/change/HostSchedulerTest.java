@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.change;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.LatencyBudget;
@@ -34,6 +35,7 @@ class HostSchedulerTest {
     host.requestGrant(demand, true);
     BulkGrant grant = runIntervals(demand, 100, () -> recordMixedWrites(980, 20));
     assertThat(grant.computeWorkerCount(8)).isEqualTo(1);
+    assertThat(grant.computeStreamCount(8)).isEqualTo(1);
     assertThat(grant.computeIdleNanos(1000)).isEqualTo(1000);
     assertThat(grant.computeCopyNanos(1 << 20)).isEqualTo(100_000_000);
     grant = runIntervals(demand, 500, () -> recordMixedWrites(998, 2));
@@ -64,7 +66,7 @@ class HostSchedulerTest {
   void onlyOverloadSlowsAChangeThatHasARateLimit() {
     Demand demand = createDemand(new ChangeControls(false, 1000, false));
     assertThat(runIntervals(demand, 60, 50)).isEqualTo(BulkGrant.UNLIMITED);
-    assertThat(runIntervals(demand, 60, 900)).isEqualTo(MINIMAL_GRANT);
+    assertFallFromMaximum(demand, () -> recordWrites(monitor, 100, 900));
   }
 
   @ParameterizedTest
@@ -87,7 +89,7 @@ class HostSchedulerTest {
     BulkGrant grant =
         runIntervals(
             demand,
-            60,
+            31,
             () -> {
               recordWrites(monitor, 100, ownMillis);
               recordWrites(neighbor, 100, neighborMillis);
@@ -112,8 +114,7 @@ class HostSchedulerTest {
     Demand demand = createDemand(new LatencyBudget(10_000, false, 15_000));
     assertThat(runIntervals(demand, 30, () -> recordWrites(monitor, 1, 50)))
         .isEqualTo(BulkGrant.UNLIMITED);
-    assertThat(runIntervals(demand, 60, () -> recordWrites(monitor, 1, 200)))
-        .isEqualTo(MINIMAL_GRANT);
+    assertFallFromMaximum(demand, () -> recordWrites(monitor, 1, 200));
   }
 
   @ParameterizedTest
@@ -134,7 +135,7 @@ class HostSchedulerTest {
 
   @Test
   void laterChangeDoesNotInheritTheGrant() {
-    assertThat(runIntervals(DEFAULT_DEMAND, 60, 90)).isEqualTo(MINIMAL_GRANT);
+    assertThat(runIntervals(DEFAULT_DEMAND, 55, 90)).isEqualTo(MINIMAL_GRANT);
     clockNanos.addAndGet(Duration.ofSeconds(10).toNanos());
     assertThat(
             host.requestGrant(new Demand("later", ChangeControls.DEFAULT, 0, false), true).level())
@@ -158,6 +159,14 @@ class HostSchedulerTest {
     assertThat(host.tryAcquireWorkers(32, 1, 32, 1, true)).isEqualTo(5);
     assertThat(host.tryAcquireWorkers(32, 1, 32, 1, false)).isEqualTo(5);
     assertThat(host.tryAcquireWorkers(32, 1, 32, 1, false)).isEqualTo(1);
+  }
+
+  /** The level of 12 halves within two intervals, and then every 15 intervals. */
+  private void assertFallFromMaximum(Demand demand, Runnable recordIntervalWrites) {
+    assertThat(runIntervals(demand, 2, recordIntervalWrites).level()).isLessThanOrEqualTo(6);
+    assertThat(runIntervals(demand, 14, recordIntervalWrites).level()).isCloseTo(3, within(0.01));
+    assertThat(runIntervals(demand, 15, recordIntervalWrites).level()).isCloseTo(1.5, within(0.01));
+    assertThat(runIntervals(demand, 24, recordIntervalWrites)).isEqualTo(MINIMAL_GRANT);
   }
 
   private static Demand createDemand(LatencyBudget budget) {

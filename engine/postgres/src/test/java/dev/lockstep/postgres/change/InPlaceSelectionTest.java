@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lockstep.common.Json;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.server.TemporaryPostgres;
@@ -160,6 +161,32 @@ class InPlaceSelectionTest {
               table.queryValues(
                   "SELECT id FROM t WHERE a <> " + plan.constants().get("default:0:a")))
           .containsExactly("-2");
+    }
+  }
+
+  /** The plan's value is replaced, as if another session had planned on another day. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ADD a date DEFAULT current_date                           | 2001-02-03
+          ADD a date DEFAULT current_date; CREATE INDEX ON t (a)    | 2001-02-03
+          ADD a int DEFAULT pg_backend_pid(), ALTER a SET DEFAULT 0 | -7
+          """)
+  void shardDoesNotEvaluateAStableDefaultAgain(String clauses, String plannedValue)
+      throws Exception {
+    try (TableFixture table =
+        TableFixture.createStandardTable(POSTGRES, 30).setStrategy(Strategy.IN_PLACE)) {
+      ChangePlan plan = table.planChange("ALTER TABLE t " + clauses, Map.of());
+      String json =
+          Json.toText(plan).replace(plan.constants().get("default:0:a"), "'" + plannedValue + "'");
+      ChangeExecution change = table.beginChange(Json.fromText(json, ChangePlan.class));
+      table.prepareChange(change);
+
+      change.swap(TableFixture.NO_HOOK, SwapGate.NONE);
+
+      assertThat(table.queryValues("SELECT a FROM t")).hasSize(30).containsOnly(plannedValue);
     }
   }
 

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.cluster.ClusterLayout;
+import dev.lockstep.core.model.SubmittingTransaction;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.external.Fleet;
+import dev.lockstep.testkit.CommandOutput;
 import dev.lockstep.testkit.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +19,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
@@ -68,24 +72,43 @@ class AdoptedMigrationTest {
   /** The version row's transaction gives every snapshot an xmin that predates the change. */
   @Test
   void commitsACopyAndAnIndexDuringOverlappingSnapshots() throws Exception {
-    String column = "weight";
     int version = 100;
-    try (Connection first = SERVERS.getFirst().connectAsApplication();
-        Connection second = SERVERS.getFirst().connectAsApplication()) {
-      for (String ddl :
-          List.of(ADD_BY_COPY.formatted(column), "CREATE INDEX ON events (" + column + ")")) {
-        Future<String> migration = startMigration(ddl, ++version);
-        while (!migration.isDone()) {
-          for (Connection reader : List.of(first, second)) {
-            Jdbc.execute(reader, "ROLLBACK");
-            Jdbc.execute(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
-            Thread.sleep(50);
-          }
-        }
-        assertThat(migration.get()).isEqualTo(SUCCESS);
-        assertApplied(column, version, true);
-      }
+    for (String ddl : listCopyAndIndex("weight")) {
+      assertThat(awaitDuringOverlappingSnapshots(startMigration(ddl, ++version)))
+          .isEqualTo(SUCCESS);
+      assertApplied("weight", version, true);
     }
+  }
+
+  @Test
+  void commitsTheChangesOfAnEarlierGatewayDuringOverlappingSnapshots() throws Exception {
+    int version = 200;
+    awaitFirstServer();
+    for (String ddl : listCopyAndIndex("mass")) {
+      try (Connection submitter = SERVERS.getFirst().connectAsApplication()) {
+        CommandOutput output =
+            awaitDuringOverlappingSnapshots(startUnpreparedMigration(submitter, ddl, ++version));
+        assertThat(output.exitCode()).as("%s", output).isZero();
+        Jdbc.execute(submitter, "COMMIT");
+      }
+      assertApplied("mass", version, true);
+    }
+  }
+
+  @Test
+  void abortsTheChangeOfAnEarlierGatewayWhoseVersionRowWasLostInACrash() throws Exception {
+    String ddl = ADD_BY_COPY.formatted("density");
+    awaitFirstServer();
+    Future<CommandOutput> migration;
+    try (Connection submitter = SERVERS.getFirst().connectAsApplication()) {
+      migration = crashFirstServerBeforeVote(() -> startUnpreparedMigration(submitter, ddl, 4));
+    }
+
+    assertThat(migration.get().exitCode()).isNotZero();
+    assertThat(migration.get().toString()).contains("was rolled back", "40001");
+    assertApplied("density", 4, false);
+    assertThat(startMigration(ddl, 4).get()).isEqualTo(SUCCESS);
+    assertApplied("density", 4, true);
   }
 
   @Test
@@ -115,16 +138,7 @@ class AdoptedMigrationTest {
   @Test
   void commitsTheVersionRowDespiteACrashOfItsServer() throws Exception {
     String ddl = ADD_BY_COPY.formatted("volume");
-    Future<String> migration;
-    try (Connection blocker = SERVERS.getLast().connectAsAdmin()) {
-      // The vote waits for this snapshot.
-      Jdbc.execute(blocker, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
-      migration = startMigration(ddl, 1);
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .until(() -> hasRows("lockstep.changes WHERE waiting_for LIKE '%predate%'"));
-      restartFirstServer(PREPARED_LIMIT);
-    }
+    Future<String> migration = crashFirstServerBeforeVote(() -> startMigration(ddl, 1));
     assertThat(migration.get()).isEqualTo(SUCCESS);
     assertApplied("volume", 1, true);
   }
@@ -135,6 +149,55 @@ class AdoptedMigrationTest {
 
     assertThat(startMigration(script, 2).get()).isEqualTo("23505");
     assertApplied("height", 2, false);
+  }
+
+  private static List<String> listCopyAndIndex(String column) {
+    return List.of(ADD_BY_COPY.formatted(column), "CREATE INDEX ON events (" + column + ")");
+  }
+
+  private static <T> T awaitDuringOverlappingSnapshots(Future<T> migration) throws Exception {
+    try (Connection first = SERVERS.getFirst().connectAsApplication();
+        Connection second = SERVERS.getFirst().connectAsApplication()) {
+      while (!migration.isDone()) {
+        for (Connection reader : List.of(first, second)) {
+          Jdbc.execute(reader, "ROLLBACK");
+          Jdbc.execute(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+          Thread.sleep(50);
+        }
+      }
+    }
+    return migration.get();
+  }
+
+  private static <T> Future<T> crashFirstServerBeforeVote(Callable<Future<T>> startChange)
+      throws Exception {
+    try (Connection blocker = SERVERS.getLast().connectAsAdmin()) {
+      // The vote waits for this snapshot.
+      Jdbc.execute(blocker, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      Future<T> migration = startChange.call();
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> hasRows("lockstep.changes WHERE waiting_for LIKE '%predate%'"));
+      restartFirstServer(PREPARED_LIMIT);
+      return migration;
+    }
+  }
+
+  /**
+   * Submits {@code ddl} as a gateway of the previous release does: the version row's transaction
+   * stays open on {@code submitter}, and the change id names it.
+   */
+  private static Future<CommandOutput> startUnpreparedMigration(
+      Connection submitter, String ddl, int version) throws SQLException {
+    Jdbc.execute(
+        submitter, "BEGIN; SET LOCAL application_name = " + SubmittingTransaction.APPLICATION_NAME);
+    Jdbc.update(submitter, "INSERT INTO public.schema_version VALUES (?)", version);
+    String xid = Jdbc.queryOne(submitter, "SELECT pg_current_xact_id()", row -> row.getString(1));
+    FutureTask<CommandOutput> migration =
+        new FutureTask<>(
+            () -> cluster.runCli("alter", "--id", UUID.randomUUID() + "-s0x" + xid, "-c", ddl));
+    Thread.startVirtualThread(migration);
+    return migration;
   }
 
   /** Stops the server without a checkpoint. */

@@ -1,5 +1,7 @@
 package dev.lockstep.testkit.history;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.SqlState;
 import dev.lockstep.testkit.history.ChangeReply.Scenario;
 import dev.lockstep.testkit.history.ChangeReply.State;
@@ -15,11 +17,13 @@ record DecisionCheck(History history, List<Violation> violations) {
   /** A shorter loss is indistinguishable from an election. */
   private static final long MIN_QUORUM_LOSS_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** A vote that opens during the election after a loss, or 5 s later, counts as interrupted. */
+  private static final long QUORUM_RETURN_NANOS = Duration.ofSeconds(10).toNanos();
+
   /** The documented ways in which a fault ends a valid change. */
   private static final Pattern FAULT_REASON =
       Pattern.compile(
-          "^never submitted$|^57P03|had no reachable primary for|did not vote within|no vote"
-              + " succeeded within|intent");
+          "^never submitted$|^57P03|had no reachable primary for|did not vote within|intent");
 
   void checkDecisions() {
     history
@@ -87,6 +91,21 @@ record DecisionCheck(History history, List<Violation> violations) {
                     >= MIN_QUORUM_LOSS_NANOS);
   }
 
+  private boolean hasQuorumLossBefore(ChangeReply outcome) {
+    long submitNanos =
+        requireNonNull(history.groupReplies().get(outcome.number()))
+            .getFirst()
+            .interval()
+            .startNanos();
+    return history.faults().stream()
+        .filter(Fault::removesQuorum)
+        .map(Fault::interval)
+        .anyMatch(
+            loss ->
+                loss.endNanos() + QUORUM_RETURN_NANOS > submitNanos
+                    && loss.startNanos() < outcome.interval().endNanos());
+  }
+
   private void checkOutcomeHasCause(ChangeReply outcome) {
     if (outcome.state() == State.COMMITTED) {
       if (outcome.scenario() == Scenario.INVALID) {
@@ -104,7 +123,8 @@ record DecisionCheck(History history, List<Violation> violations) {
           case COMPETING -> reason.startsWith(SqlState.OBJECT_IN_USE);
           case REWRITE, NO_REWRITE, POSTPONED, MOVE, SHARD_LOST, VOTE_LOST -> false;
         };
-    if (!intended && !FAULT_REASON.matcher(reason).find()) {
+    boolean interrupted = outcome.isInterruptedVoteTimeout() && hasQuorumLossBefore(outcome);
+    if (!intended && !interrupted && !FAULT_REASON.matcher(reason).find()) {
       violations.add(new Violation("P9", "a change failed without a documented cause: " + outcome));
     }
   }

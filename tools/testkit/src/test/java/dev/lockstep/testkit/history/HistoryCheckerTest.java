@@ -158,13 +158,23 @@ class HistoryCheckerTest {
     "95, shard 0 had no reachable primary for 45000 ms,",
     "110, shard 0 had no reachable primary for 45000 ms,",
     "111, shard 0 had no reachable primary for 45000 ms, P4",
-    "78, no vote succeeded within 40000 ms, P9",
-    "79, no vote succeeded within 40000 ms,",
+    "79, no vote succeeded within 40000 ms, P9",
     "80, shard 0 did not vote within 30000 ms, P9",
     "81, shard 0 did not vote within 30000 ms,"
   })
   void boundsTheTimeOfAnAbortAfterTheLossOfAShard(int endSecond, String reason, String promise) {
     history.addShardOutage(endSecond, State.ABORTED, reason).addReply(3, 52, State.RUNNING);
+    assertViolatedPromises(Stream.ofNullable(promise).toArray(String[]::new));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"41, 78, P9", "41, 79,", "20, 79, P9", "80, 79, P9"})
+  void acceptsAnInterruptedVoteOnlyAfterAQuorumLossDuringItsChange(
+      int lossSecond, int endSecond, String promise) {
+    history
+        .addShardOutage(endSecond, State.ABORTED, "no vote succeeded within 40000 ms")
+        .addQuorumLoss(lossSecond, lossSecond + 3)
+        .addReply(3, 52, State.RUNNING);
     assertViolatedPromises(Stream.ofNullable(promise).toArray(String[]::new));
   }
 
