@@ -4,6 +4,7 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.core.participant.CatalogPlanner;
 import dev.lockstep.core.participant.OperationScheduler;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
@@ -67,9 +68,7 @@ record CatalogReconciler(
     }
     // The previous call may have lost the reply to a commit.
     state.reloadState();
-    boolean lacksRevision =
-        catalog.tables().stream()
-            .anyMatch(table -> state.getStored().findMissingRevision(table).isPresent());
+    boolean hasAllRevisions = CatalogPlanner.hasAllRevisions(catalog, this::getLocalVersion);
     List<Modification> operations = new ArrayList<>();
     for (StoredTable stored : state.getStored().tables().values()) {
       if (catalog.findTable(stored.tableId()).isEmpty()) {
@@ -81,7 +80,7 @@ record CatalogReconciler(
     SQLException failure = runAll(operations);
     if (failure != null) {
       throw failure;
-    } else if (!lacksRevision) {
+    } else if (hasAllRevisions) {
       store.runTransaction(connection -> CatalogRecords.storeCatalog(connection, catalog));
       state.reloadState();
     }
@@ -143,17 +142,16 @@ record CatalogReconciler(
    */
   private void applyPartitions(Table table, Catalog catalog)
       throws SQLException, InterruptedException {
-    StoredTable stored = state.getStored().tables().get(table.tableId());
-    if (stored != null
-        && !table.permitsReconciliation(environment.primary().shardId(), stored.schemaVersion())) {
-      throw new SQLException(
-          "a swap separates table "
-              + table.tableId()
-              + " from catalog version "
-              + catalog.version(),
-          SqlState.LOCK_NOT_AVAILABLE);
-    }
-    Map<Long, String> obsolete = readPartitions(table.tableId());
+    Map<Long, String> namesById = readPartitions(table.tableId());
+    CatalogPlanner.PartitionPlan plan =
+        CatalogPlanner.planPartitions(
+                environment.primary().shardId(), table, getLocalVersion(table), namesById.keySet())
+            .orElseThrow(
+                () ->
+                    new SQLException(
+                        "a swap separates table %d from catalog version %d"
+                            .formatted(table.tableId(), catalog.version()),
+                        SqlState.LOCK_NOT_AVAILABLE));
     List<Modification> creations = new ArrayList<>();
     if (!state.getStored().tables().containsKey(table.tableId())) {
       checkNameFree(table);
@@ -163,12 +161,9 @@ record CatalogReconciler(
             state.reloadState();
           });
     }
-    for (Partition partition : table.partitions()) {
-      if (obsolete.remove(partition.partitionId()) == null) {
-        creations.add(() -> createPartition(table, partition));
-      }
-    }
-    SQLException dropFailure = dropPartitions(table, obsolete, catalog.version());
+    plan.created().forEach(partition -> creations.add(() -> createPartition(table, partition)));
+    namesById.keySet().retainAll(plan.droppedIds());
+    SQLException dropFailure = dropPartitions(table, namesById, catalog.version());
     SQLException creationFailure = null;
     for (Modification creation : creations) {
       try {
@@ -199,6 +194,12 @@ record CatalogReconciler(
     if (failure != null) {
       throw failure;
     }
+  }
+
+  /** A table that the shard has yet to create lacks no revision. */
+  private long getLocalVersion(Table table) {
+    StoredTable stored = state.getStored().tables().get(table.tableId());
+    return stored == null ? table.schemaVersion() : stored.schemaVersion();
   }
 
   /** Statements would resolve the name to a predecessor that still awaits its drop. */

@@ -5,6 +5,8 @@ import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
+import dev.lockstep.core.participant.CatalogProgress;
+import dev.lockstep.core.participant.CatalogProgress.TableProgress;
 import dev.lockstep.postgres.state.StoredState;
 import dev.lockstep.shard.backend.ServingAuthority;
 import dev.lockstep.wire.link.Versions;
@@ -16,91 +18,47 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongUnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * For each table, the catalog versions by which statements may be routed to this shard. A version
- * that leaves a table's local partitions unchanged is servable as soon as the shard has read it.
+ * For each table, the catalog versions by which statements may be routed to this shard.
  * Thread-safe; readers never block.
  */
 final class CatalogVersions {
-  /**
-   * The state of one table.
-   *
-   * @param partitions the local partitions in the newest catalog
-   * @param changedVersion the first version that was read with those partitions
-   * @param servableVersion the shard has tried to create all relations of this version
-   * @param appliedVersion the local relations equal those of this version
-   * @param creationFailure why a relation of {@code servableVersion} is missing
-   */
-  private record Progress(
-      List<Partition> partitions,
-      long changedVersion,
-      long servableVersion,
-      long appliedVersion,
-      @Nullable SQLException creationFailure) {}
-
   /** {@code names} matches any SQL text that can name the table or one of its indexes. */
   private record Creation(long version, Pattern names) {}
 
   private final long initialMinimumVersion;
-  private final Map<Long, Progress> tables = new ConcurrentHashMap<>();
+  private final CatalogProgress catalogProgress;
   private final Map<Long, Long> minimumVersions = new ConcurrentHashMap<>();
   private final Map<Long, Creation> creations = new ConcurrentHashMap<>();
   private final Map<Long, List<Partition>> overlappedPartitions = new ConcurrentHashMap<>();
-  private volatile long observedVersion;
 
   /**
    * The stored minimum version is that of all tables; {@code catalog} may be only partly applied.
    */
-  CatalogVersions(StoredState stored, Catalog catalog) {
+  CatalogVersions(int shardId, StoredState stored, Catalog catalog) {
     initialMinimumVersion = stored.minimumCatalogVersion();
-    observedVersion = catalog.version();
-    for (Table table : catalog.tables()) {
-      observeOverlaps(table, catalog.version());
-      tables.put(
-          table.tableId(),
-          new Progress(
-              table.partitions(),
-              catalog.version(),
-              stored.catalogVersion(),
-              stored.catalogVersion(),
-              null));
-    }
+    catalogProgress = new CatalogProgress(shardId, stored.catalogVersion(), catalog);
+    catalog.tables().forEach(table -> observeOverlaps(table, catalog.version()));
   }
 
   /** Records a catalog that the shard has read. It must precede the application of that catalog. */
   synchronized void observeCatalog(@Nullable Catalog catalog) {
-    if (catalog == null || catalog.version() <= observedVersion) {
+    if (catalog == null || catalog.version() <= catalogProgress.getObservedVersion()) {
       return;
     }
-    long version = catalog.version();
     Set<Long> tableIds = new HashSet<>();
     for (Table table : catalog.tables()) {
       tableIds.add(table.tableId());
-      observeOverlaps(table, version);
-      Progress previous =
-          tables.getOrDefault(
-              table.tableId(), new Progress(table.partitions(), version, 0, 0, null));
-      long changedVersion =
-          previous.partitions().equals(table.partitions()) ? previous.changedVersion() : version;
-      putProgress(
-          table.tableId(),
-          new Progress(
-              table.partitions(),
-              changedVersion,
-              previous.servableVersion(),
-              previous.appliedVersion(),
-              previous.creationFailure()),
-          version);
+      observeOverlaps(table, catalog.version());
     }
-    List.of(tables, minimumVersions, creations, overlappedPartitions)
+    catalogProgress.observeCatalog(catalog);
+    List.of(minimumVersions, creations, overlappedPartitions)
         .forEach(map -> map.keySet().retainAll(tableIds));
-    observedVersion = version;
   }
 
   /** A gateway must learn that a partition of another server now overlaps a local one. */
@@ -116,34 +74,9 @@ final class CatalogVersions {
   }
 
   /** Records an attempt to apply {@code version} to a table, which may then be served. */
-  synchronized void markServable(
+  void markServable(
       long tableId, long version, boolean applied, @Nullable SQLException creationFailure) {
-    Progress previous = tables.get(tableId);
-    if (previous != null) {
-      putProgress(
-          tableId,
-          new Progress(
-              previous.partitions(),
-              previous.changedVersion(),
-              Math.max(version, previous.servableVersion()),
-              Math.max(applied ? version : 0, previous.appliedVersion()),
-              creationFailure),
-          observedVersion);
-    }
-  }
-
-  /** Progress that has reached the table's last change also holds for {@code newestVersion}. */
-  private void putProgress(long tableId, Progress progress, long newestVersion) {
-    LongUnaryOperator extension =
-        version -> version >= progress.changedVersion() ? newestVersion : version;
-    tables.put(
-        tableId,
-        new Progress(
-            progress.partitions(),
-            progress.changedVersion(),
-            extension.applyAsLong(progress.servableVersion()),
-            extension.applyAsLong(progress.appliedVersion()),
-            progress.creationFailure()));
+    catalogProgress.markServable(tableId, version, applied, creationFailure);
   }
 
   /**
@@ -169,7 +102,7 @@ final class CatalogVersions {
 
   /** See {@link ServingAuthority#mayNameNewerTable}. */
   boolean mayNameNewerTable(long version, String sql) {
-    return version < observedVersion
+    return version < catalogProgress.getObservedVersion()
         && creations.values().stream()
             .anyMatch(
                 creation -> version < creation.version() && creation.names().matcher(sql).find());
@@ -179,11 +112,11 @@ final class CatalogVersions {
     long version = versions.catalogVersion();
     if (versions.dependsOnCatalog() && version < initialMinimumVersion) {
       return ServingAuthority.Verdict.STALE;
-    } else if (version > observedVersion) {
+    } else if (version > catalogProgress.getObservedVersion()) {
       return ServingAuthority.Verdict.BEHIND;
     }
     for (Versions.TableVersion table : versions.tables()) {
-      Progress progress = tables.get(table.tableId());
+      TableProgress progress = catalogProgress.findTable(table.tableId());
       if (progress == null || version < minimumVersions.getOrDefault(table.tableId(), 0L)) {
         return ServingAuthority.Verdict.STALE;
       } else if (version > progress.servableVersion()) {
@@ -200,16 +133,17 @@ final class CatalogVersions {
 
   /** Returns the newest version whose relations a table has, or -1 for an unknown table. */
   long getAppliedVersion(long tableId) {
-    Progress progress = tables.get(tableId);
-    return progress == null ? -1 : progress.appliedVersion();
+    return catalogProgress.getAppliedVersion(tableId);
   }
 
   /** Returns whether {@code request} can be answered; {@code localTableIds} exist on the shard. */
   boolean isSynchronized(ShardMethods.SyncRequest request, Set<Long> localTableIds) {
     long version = request.catalogVersion();
-    return observedVersion >= version
+    return catalogProgress.getObservedVersion() >= version
         && (request.ignoresDrops()
-            || localTableIds.stream().filter(request::includesTable).allMatch(tables::containsKey))
+            || localTableIds.stream()
+                .filter(request::includesTable)
+                .allMatch(catalogProgress.getTables()::containsKey))
         && streamProgress(request)
             .allMatch(
                 progress ->
@@ -220,13 +154,13 @@ final class CatalogVersions {
 
   Optional<SQLException> findCreationFailure(ShardMethods.SyncRequest request) {
     return streamProgress(request)
-        .map(Progress::creationFailure)
+        .map(TableProgress::creationFailure)
         .filter(Objects::nonNull)
         .findFirst();
   }
 
-  private Stream<Progress> streamProgress(ShardMethods.SyncRequest request) {
-    return tables.entrySet().stream()
+  private Stream<TableProgress> streamProgress(ShardMethods.SyncRequest request) {
+    return catalogProgress.getTables().entrySet().stream()
         .filter(entry -> request.includesTable(entry.getKey()))
         .map(Map.Entry::getValue);
   }

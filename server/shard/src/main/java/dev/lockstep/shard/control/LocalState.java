@@ -34,14 +34,15 @@ final class LocalState {
   private volatile StoredState stored;
   private volatile List<String> liveNamespaces = List.of();
 
-  LocalState(StateStore store, ChangeEngine engine, PeerServers peers) throws SQLException {
+  LocalState(int shardId, StateStore store, ChangeEngine engine, PeerServers peers)
+      throws SQLException {
     this.peers = peers;
     this.store = store;
     this.engine = engine;
     // A transaction of the previous agent process may still be committing.
     store.runTransaction(StepLog::lockAll);
     this.stored = store.readState();
-    this.catalogVersions = new CatalogVersions(stored, store.readCatalog());
+    this.catalogVersions = new CatalogVersions(shardId, stored, store.readCatalog());
     reloadState();
   }
 

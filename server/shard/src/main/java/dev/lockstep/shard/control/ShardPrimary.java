@@ -61,7 +61,7 @@ final class ShardPrimary implements AutoCloseable {
     String name = "shard=" + primary.shardId();
     ChangeEngine engine = new ChangeEngine(environment);
     this.store = store;
-    state = new LocalState(store, engine, peers);
+    state = new LocalState(primary.shardId(), store, engine, peers);
     views = new ViewReader(metadata, primary, state);
     leaseRenewal = new PeriodicTask(name + " lease renewal", RENEWAL_INTERVAL, this::renewLease);
     partitionFollower = primary.isExternal() ? new PartitionFollower(primary, metadata) : null;

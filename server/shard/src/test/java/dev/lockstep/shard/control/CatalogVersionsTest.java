@@ -24,7 +24,9 @@ class CatalogVersionsTest {
 
   private final CatalogVersions versions =
       new CatalogVersions(
-          new StoredState(0, 5, 4, Map.of(), List.of()), new Catalog(5, List.of(STABLE, CHANGED)));
+          0,
+          new StoredState(0, 5, 4, Map.of(), List.of()),
+          new Catalog(5, List.of(STABLE, CHANGED)));
 
   @Test
   void waitsOnlyForTheTableWithANewPartition() {

@@ -8,6 +8,7 @@ import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.simulator.kernel.NodeFaults;
 import dev.lockstep.simulator.kernel.Scheduler;
+import java.util.Set;
 
 /** One seeded run of consecutive changes under faults, followed by the liveness checks. */
 public final class ChangeSimulation {
@@ -141,6 +142,20 @@ public final class ChangeSimulation {
               CLEANUP_TIMEOUT_MILLIS);
       checkInvariant(
           settled, "P8: a shard kept a marker or an old schema", shard.getName(), shard.getData());
+      checkInvariant(
+          scheduler.runUntil(() -> hasCatalogPartitions(shard), CLEANUP_TIMEOUT_MILLIS),
+          "P8: the partitions of a shard differ from the catalog",
+          shard.getName(),
+          shard.getData());
     }
+  }
+
+  private boolean hasCatalogPartitions(SimulatedShard shard) {
+    int shardId = cluster.shards.indexOf(shard);
+    return cluster.checker.getMetadata().catalog().tables().stream()
+        .allMatch(
+            table ->
+                Set.copyOf(table.getPartitionsOnShard(shardId))
+                    .equals(Set.copyOf(shard.getData().getTable(table.tableId()).partitions())));
   }
 }

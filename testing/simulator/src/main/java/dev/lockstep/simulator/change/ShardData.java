@@ -1,5 +1,6 @@
 package dev.lockstep.simulator.change;
 
+import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Partition;
@@ -14,25 +15,37 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * An immutable model of a shard's PostgreSQL contents. A set of rows is a bit set of row ids.
  *
  * @param markers the state of each change that the shard has seen, by change id
+ * @param catalogVersion the version that is applied to all tables
+ * @param catalog the newest catalog that is applied to any table
  */
-record ShardData(long storedEpoch, Map<Long, TableData> tables, Map<String, Marker> markers) {
-  static final ShardData INITIAL = new ShardData(0, Map.of(), Map.of());
+record ShardData(
+    long storedEpoch,
+    Map<Long, TableData> tables,
+    Map<String, Marker> markers,
+    long catalogVersion,
+    Catalog catalog) {
+  static final ShardData INITIAL =
+      new ShardData(0, Map.of(), Map.of(), 0, new Catalog(0, List.of()));
 
-  /** A table, with the {@code partitions} that it has in {@code catalogVersion}. */
-  record TableData(
-      long schemaVersion, BigInteger liveRows, long catalogVersion, List<Partition> partitions) {
-    static final TableData EMPTY =
-        new TableData(Table.INITIAL_VERSION, BigInteger.ZERO, 0, List.of());
+  record TableData(long schemaVersion, BigInteger liveRows, List<Partition> partitions) {
+    static final TableData EMPTY = new TableData(Table.INITIAL_VERSION, BigInteger.ZERO, List.of());
 
     TableData withRows(long newSchemaVersion, BigInteger rows) {
-      return new TableData(newSchemaVersion, rows, catalogVersion, partitions);
+      return new TableData(newSchemaVersion, rows, partitions);
+    }
+
+    Set<Long> getPartitionIds() {
+      return partitions.stream().map(Partition::partitionId).collect(Collectors.toSet());
     }
   }
 
@@ -65,23 +78,33 @@ record ShardData(long storedEpoch, Map<Long, TableData> tables, Map<String, Mark
   }
 
   ShardData withEpoch(long epoch) {
-    return new ShardData(Math.max(epoch, storedEpoch), tables, markers);
+    return new ShardData(Math.max(epoch, storedEpoch), tables, markers, catalogVersion, catalog);
   }
 
-  /** Creates and drops partitions; a dropped one loses its rows. */
-  ShardData withPartitions(Table table, long catalogVersion, PartitionRows rows) {
-    TableData data = getTable(table.tableId());
+  ShardData withCatalog(long appliedVersion, Catalog newCatalog) {
+    return new ShardData(storedEpoch, tables, markers, appliedVersion, newCatalog);
+  }
+
+  /** A dropped partition loses its rows. */
+  ShardData dropPartitions(long tableId, Set<Long> partitionIds, PartitionRows rows) {
+    TableData table = getTable(tableId);
+    Predicate<Partition> isDropped = partition -> partitionIds.contains(partition.partitionId());
     return withTable(
-        table.tableId(),
+        tableId,
         new TableData(
-            data.schemaVersion(),
-            data.liveRows()
-                .andNot(
-                    rows.getRowIds(
-                        data.partitions().stream()
-                            .filter(partition -> !table.partitions().contains(partition)))),
-            catalogVersion,
-            table.partitions()));
+            table.schemaVersion(),
+            table.liveRows().andNot(rows.getRowIds(table.partitions().stream().filter(isDropped))),
+            table.partitions().stream().filter(isDropped.negate()).toList()));
+  }
+
+  ShardData createPartitions(long tableId, List<Partition> created) {
+    TableData table = getTable(tableId);
+    return withTable(
+        tableId,
+        new TableData(
+            table.schemaVersion(),
+            table.liveRows(),
+            Stream.concat(table.partitions().stream(), created.stream()).toList()));
   }
 
   /** Inserts a row, and mirrors it to the shadow table of a prepared change. */
@@ -126,9 +149,7 @@ record ShardData(long storedEpoch, Map<Long, TableData> tables, Map<String, Mark
         liveRows = liveRows.andNot(rows.getRowIds(Stream.of(move.partition())));
       }
     }
-    return withTable(
-        change.tableId(),
-        new TableData(table.schemaVersion(), liveRows, table.catalogVersion(), partitions));
+    return withTable(change.tableId(), new TableData(table.schemaVersion(), liveRows, partitions));
   }
 
   ShardData applyOperation(Operation operation, long targetVersion, int voteAttempt) {
@@ -152,12 +173,12 @@ record ShardData(long storedEpoch, Map<Long, TableData> tables, Map<String, Mark
   private ShardData withTable(long tableId, TableData table) {
     Map<Long, TableData> updated = new TreeMap<>(tables);
     updated.put(tableId, table);
-    return new ShardData(storedEpoch, updated, markers);
+    return new ShardData(storedEpoch, updated, markers, catalogVersion, catalog);
   }
 
   private ShardData withMarker(String changeId, Marker marker) {
     Map<String, Marker> updated = new LinkedHashMap<>(markers);
     updated.put(changeId, marker);
-    return new ShardData(storedEpoch, tables, updated);
+    return new ShardData(storedEpoch, tables, updated, catalogVersion, catalog);
   }
 }

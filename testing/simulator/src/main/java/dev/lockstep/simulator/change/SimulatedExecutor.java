@@ -9,8 +9,8 @@ import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.Step;
-import dev.lockstep.core.model.Table;
 import dev.lockstep.core.participant.BlockedOperation;
+import dev.lockstep.core.participant.CatalogProgress;
 import dev.lockstep.core.participant.ObservedChange;
 import dev.lockstep.core.participant.ObservedTable;
 import dev.lockstep.core.participant.Operation;
@@ -51,6 +51,7 @@ final class SimulatedExecutor {
   private final int shardId;
   private final OperationScheduler operations;
   private final SimulatedHandoff handoff;
+  private final SimulatedReconciler reconciler;
   private final Set<String> copiedChangeIds = new HashSet<>();
   private final Set<Long> modifiedTableIds = new HashSet<>();
   private final List<StepReply> stepReplies = new ArrayList<>();
@@ -64,6 +65,11 @@ final class SimulatedExecutor {
     this.shardId = shardId;
     this.handoff = new SimulatedHandoff(cluster, shard, shardId);
     this.operations = new OperationScheduler(shardId);
+    this.reconciler = new SimulatedReconciler(cluster, shard, shardId, this, operations);
+  }
+
+  CatalogProgress getCatalogProgress() {
+    return reconciler.getProgress();
   }
 
   SimulatedHandoff getHandoff() {
@@ -83,15 +89,18 @@ final class SimulatedExecutor {
     if (latestView == null || view.position() >= latestView.position()) {
       latestView = view;
       requestedIds = viewRequestedIds;
+      Catalog catalog = view.catalog();
+      if (catalog != null) {
+        getCatalogProgress().observeCatalog(catalog);
+      }
       // The agent's catalog thread can see a view before its planner does.
       if (cluster.movesPartitions && cluster.scheduler.drawBoolean(0.5)) {
         shard.scheduleTimer(0, this::startOperations);
       } else {
         startOperations();
       }
-      Catalog catalog = view.catalog();
-      if (catalog != null && operations.tryStartCatalog()) {
-        applyCatalog(catalog);
+      if (catalog != null) {
+        reconciler.applyCatalog(catalog, this::startOperations);
       }
     }
   }
@@ -135,7 +144,7 @@ final class SimulatedExecutor {
             tableId ->
                 new ObservedTable(
                     data.getTable(tableId).schemaVersion(),
-                    data.getTable(tableId).catalogVersion()),
+                    getCatalogProgress().getAppliedVersion(tableId)),
             shard.getMonotonicMillis())) {
       runOperation(
           operation, view.findChange(operation.changeId()).map(ShardChange::voteAttempt).orElse(0));
@@ -203,7 +212,7 @@ final class SimulatedExecutor {
     cluster.scheduler.recordEvent(
         "operation " + result.getClass().getSimpleName(), shardId, operation);
     if (operation.action() != ShardAction.CLEAN_UP) {
-      modifiedTableIds.remove(operation.tableId());
+      endModification(operation.tableId());
     }
     long delayMillis = operations.completeOperation(operation, result, shard.getMonotonicMillis());
     startOperations();
@@ -254,38 +263,11 @@ final class SimulatedExecutor {
         : new OperationResult.Done();
   }
 
-  private void applyCatalog(Catalog catalog) {
-    List<Table> acquired = new ArrayList<>();
-    for (Table table : catalog.tables()) {
-      if (table.partitions().equals(shard.getData().getTable(table.tableId()).partitions())) {
-        shard.commitData(
-            shard
-                .getData()
-                .withPartitions(table, catalog.version(), cluster.checker.partitionRows));
-      } else if (table.permitsReconciliation(
-              shardId, shard.getData().getTable(table.tableId()).schemaVersion())
-          && operations.tryAcquireTable(table.tableId())) {
-        beginModification(table.tableId());
-        acquired.add(table);
-      }
-    }
-    shard.scheduleTimer(
-        acquired.isEmpty() ? 0 : cluster.drawLockWaitMillis(),
-        () -> {
-          for (Table table : acquired) {
-            shard.commitData(
-                shard
-                    .getData()
-                    .withPartitions(table, catalog.version(), cluster.checker.partitionRows));
-            modifiedTableIds.remove(table.tableId());
-            operations.releaseTable(table.tableId());
-          }
-          operations.completeCatalog();
-          startOperations();
-        });
+  void endModification(long tableId) {
+    modifiedTableIds.remove(tableId);
   }
 
-  private void beginModification(long tableId) {
+  void beginModification(long tableId) {
     checkInvariant(
         modifiedTableIds.add(tableId),
         "P7: two operations modify one table at once",

@@ -7,6 +7,7 @@ import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.ShardReport;
 import dev.lockstep.core.model.Step;
 import dev.lockstep.core.model.StepResult;
+import dev.lockstep.core.participant.CatalogProgress;
 import dev.lockstep.core.participant.Participant;
 import dev.lockstep.core.participant.ShardAction;
 import dev.lockstep.core.participant.StepVerdict;
@@ -184,7 +185,9 @@ final class SimulatedShard extends SimulatedNode {
 
   VersionGate.Verdict checkVersions(Statement statement) {
     ShardData.TableData table = getData().getTable(statement.tableId());
-    if (statement.catalogVersion() > table.catalogVersion()
+    CatalogProgress.TableProgress progress =
+        executor.getCatalogProgress().findTable(statement.tableId());
+    if (statement.catalogVersion() > (progress == null ? 0 : progress.servableVersion())
         || executor.getHandoff().refusesStatements(statement.tableId())) {
       return VersionGate.Verdict.CATCH_UP;
     }
@@ -214,14 +217,9 @@ final class SimulatedShard extends SimulatedNode {
     long sentAtMillis = getMonotonicMillis();
     List<String> requestedIds =
         Stream.concat(getData().getMarkedChangeIds().stream(), additionalIds.stream()).toList();
-    long catalogVersion =
-        cluster.tableIds.stream()
-            .mapToLong(tableId -> getData().getTable(tableId).catalogVersion())
-            .min()
-            .orElseThrow();
     cluster.metadata.executeQuery(
         this,
-        new Query.GetShardView(shardId, requestedIds, catalogVersion),
+        new Query.GetShardView(shardId, requestedIds, getData().catalogVersion()),
         reply ->
             reply.ifPresent(
                 view -> {

@@ -1,0 +1,151 @@
+package dev.lockstep.core.participant;
+
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.SchemaRevision;
+import dev.lockstep.core.model.Table;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far one primary has applied the catalog to each table. A version that leaves a table's local
+ * partitions unchanged is applied as soon as the shard has read it. Thread-safe; readers never
+ * block.
+ */
+public final class CatalogProgress {
+  /**
+   * The state of one table.
+   *
+   * @param layout the table in the newest catalog
+   * @param changedVersion the first version that was read with that layout
+   * @param servableVersion the shard has tried to create all relations of this version
+   * @param appliedVersion the local relations equal those of this version
+   * @param creationFailure why a relation of {@code servableVersion} is missing
+   */
+  public record TableProgress(
+      Layout layout,
+      long changedVersion,
+      long servableVersion,
+      long appliedVersion,
+      @Nullable SQLException creationFailure) {}
+
+  /**
+   * A partition that moves to the shard and is dropped before the shard reads either catalog leaves
+   * {@code partitions} equal, but its swap still attaches it.
+   *
+   * @param lastMoveVersion the newest schema version that moved a partition to or from the shard
+   */
+  public record Layout(List<Partition> partitions, long lastMoveVersion) {}
+
+  private final int shardId;
+  private final Map<Long, TableProgress> tables = new ConcurrentHashMap<>();
+  private volatile long observedVersion;
+
+  /**
+   * All tables have {@code storedVersion}; the newer {@code catalog} may be only partly applied.
+   */
+  public CatalogProgress(int shardId, long storedVersion, Catalog catalog) {
+    this.shardId = shardId;
+    observedVersion = catalog.version();
+    for (Table table : catalog.tables()) {
+      tables.put(
+          table.tableId(),
+          new TableProgress(
+              getLayout(table), catalog.version(), storedVersion, storedVersion, null));
+    }
+  }
+
+  public long getObservedVersion() {
+    return observedVersion;
+  }
+
+  /** Returns a live view of the tables of the newest catalog, by table id. */
+  public Map<Long, TableProgress> getTables() {
+    return Collections.unmodifiableMap(tables);
+  }
+
+  public @Nullable TableProgress findTable(long tableId) {
+    return tables.get(tableId);
+  }
+
+  /** Returns the newest version whose relations a table has, or -1 for an unknown table. */
+  public long getAppliedVersion(long tableId) {
+    TableProgress progress = tables.get(tableId);
+    return progress == null ? -1 : progress.appliedVersion();
+  }
+
+  /** Records a catalog that the shard has read. It must precede the application of that catalog. */
+  public synchronized void observeCatalog(Catalog catalog) {
+    long version = catalog.version();
+    if (version <= observedVersion) {
+      return;
+    }
+    Set<Long> tableIds = new HashSet<>();
+    for (Table table : catalog.tables()) {
+      tableIds.add(table.tableId());
+      Layout layout = getLayout(table);
+      TableProgress previous =
+          tables.getOrDefault(table.tableId(), new TableProgress(layout, version, 0, 0, null));
+      long changedVersion = previous.layout().equals(layout) ? previous.changedVersion() : version;
+      putProgress(
+          table.tableId(),
+          new TableProgress(
+              layout,
+              changedVersion,
+              previous.servableVersion(),
+              previous.appliedVersion(),
+              previous.creationFailure()),
+          version);
+    }
+    tables.keySet().retainAll(tableIds);
+    observedVersion = version;
+  }
+
+  /** Records an attempt to apply {@code version} to a table, which may then be served. */
+  public synchronized void markServable(
+      long tableId, long version, boolean applied, @Nullable SQLException creationFailure) {
+    TableProgress previous = tables.get(tableId);
+    if (previous != null) {
+      putProgress(
+          tableId,
+          new TableProgress(
+              previous.layout(),
+              previous.changedVersion(),
+              Math.max(version, previous.servableVersion()),
+              Math.max(applied ? version : 0, previous.appliedVersion()),
+              creationFailure),
+          observedVersion);
+    }
+  }
+
+  private Layout getLayout(Table table) {
+    return new Layout(
+        table.partitions(),
+        table.history().stream()
+            .filter(revision -> !revision.plan().listMoves(shardId).isEmpty())
+            .mapToLong(SchemaRevision::schemaVersion)
+            .max()
+            .orElse(0));
+  }
+
+  /** Progress that has reached the table's last change also holds for {@code newestVersion}. */
+  private void putProgress(long tableId, TableProgress progress, long newestVersion) {
+    LongUnaryOperator extension =
+        version -> version >= progress.changedVersion() ? newestVersion : version;
+    tables.put(
+        tableId,
+        new TableProgress(
+            progress.layout(),
+            progress.changedVersion(),
+            extension.applyAsLong(progress.servableVersion()),
+            extension.applyAsLong(progress.appliedVersion()),
+            progress.creationFailure()));
+  }
+}
