@@ -11,7 +11,7 @@ import java.util.List;
  * linearizable, and throws {@link MetadataUnavailableException} without a quorum. Thread-safe.
  */
 public final class CatalogCache {
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration NODE_TIMEOUT = Duration.ofSeconds(3);
   private static final long NO_VERSION = -1;
 
   private final SharedRead<Catalog> catalogRead;
@@ -20,14 +20,24 @@ public final class CatalogCache {
   private volatile long staleVersion = NO_VERSION;
   private volatile Topology topology = new Topology(List.of());
 
+  /** Creates the cache of a running node, whose clients should not wait long for a quorum. */
   public CatalogCache(MetadataClient metadata) {
+    this(metadata, NODE_TIMEOUT);
+  }
+
+  /** Creates the cache of a command, whose first read includes the start of the TLS client. */
+  public static CatalogCache createForCommand(MetadataClient metadata) {
+    return new CatalogCache(metadata, metadata.getDefaultTimeout());
+  }
+
+  private CatalogCache(MetadataClient metadata, Duration timeout) {
     catalogRead =
         new SharedRead<>(
             () -> {
               if (staleVersion == catalog.version()) {
                 staleVersion = NO_VERSION;
-                catalog = metadata.query(new Query.GetCatalog(), TIMEOUT);
-              } else if (metadata.query(new Query.GetSummary(), TIMEOUT).catalogVersion()
+                catalog = metadata.query(new Query.GetCatalog(), timeout);
+              } else if (metadata.query(new Query.GetSummary(), timeout).catalogVersion()
                   != catalog.version()) {
                 catalog = metadata.query(new Query.GetCatalog());
               }
@@ -36,7 +46,7 @@ public final class CatalogCache {
     topologyRead =
         new SharedRead<>(
             () -> {
-              topology = metadata.query(new Query.GetTopology(), TIMEOUT);
+              topology = metadata.query(new Query.GetTopology(), timeout);
               return topology;
             });
   }

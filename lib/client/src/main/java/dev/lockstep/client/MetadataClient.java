@@ -43,12 +43,23 @@ public final class MetadataClient {
 
   private final AtomicLong outageStartNanos = new AtomicLong(NO_OUTAGE);
   private final @Nullable MetadataWitness witness;
+  private final Duration defaultTimeout;
 
   public MetadataClient(ClusterConfig cluster, RpcClient rpc) {
-    this(cluster, rpc, null);
+    this(cluster, rpc, DEFAULT_TIMEOUT);
   }
 
-  private MetadataClient(ClusterConfig cluster, RpcClient rpc, @Nullable MetadataWitness witness) {
+  /** Creates a client whose calls without a timeout argument use {@code defaultTimeout}. */
+  public MetadataClient(ClusterConfig cluster, RpcClient rpc, Duration defaultTimeout) {
+    this(cluster, rpc, defaultTimeout, null);
+  }
+
+  private MetadataClient(
+      ClusterConfig cluster,
+      RpcClient rpc,
+      Duration defaultTimeout,
+      @Nullable MetadataWitness witness) {
+    this.defaultTimeout = defaultTimeout;
     this.witness = witness;
     this.rpc = rpc;
     this.replicas = cluster.getNodes(NodeRole.METADATA);
@@ -58,15 +69,20 @@ public final class MetadataClient {
   public static MetadataClient createWithWitness(NodeContext context) throws IOException {
     DecisionWitness.registerMethods(context);
     MetadataClient client =
-        new MetadataClient(context.cluster(), context.rpcClient(), new MetadataWitness(context));
+        new MetadataClient(
+            context.cluster(), context.rpcClient(), DEFAULT_TIMEOUT, new MetadataWitness(context));
     // Shards send most of the queries, so they start at different replicas.
     client.preferredIndex.set(
         context.cluster().nodes().indexOf(context.node()) % client.replicas.size());
     return client;
   }
 
+  Duration getDefaultTimeout() {
+    return defaultTimeout;
+  }
+
   public CommandResult execute(Command command) {
-    return execute(command, DEFAULT_TIMEOUT);
+    return execute(command, defaultTimeout);
   }
 
   public CommandResult execute(Command command, Duration timeout) {
@@ -74,7 +90,7 @@ public final class MetadataClient {
   }
 
   public <R> R query(Query<R> query) {
-    return query(query, DEFAULT_TIMEOUT);
+    return query(query, defaultTimeout);
   }
 
   public <R> R query(Query<R> query, Duration timeout) {

@@ -6,10 +6,12 @@ import dev.lockstep.cli.option.JsonOption;
 import dev.lockstep.client.CatalogCache;
 import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.ChangeStatus;
+import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.sql.SqlException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -27,11 +29,19 @@ abstract class ChangeClientCommand implements Callable<Integer> {
   /** Returns the id that the command concerns, or null for the newest change or for all. */
   abstract @Nullable String getChangeId();
 
+  /** Returns how long each call waits for a metadata quorum. */
+  Duration getQuorumTimeout() {
+    return MetadataClient.DEFAULT_TIMEOUT;
+  }
+
   @Override
   public final Integer call() throws IOException, InterruptedException {
     try (ClusterConnection connection = cluster.openConnection()) {
-      CatalogCache cache = new CatalogCache(connection.metadata());
-      return runCommand(new ChangeClient(connection.metadata(), connection.rpcClient(), cache));
+      MetadataClient metadata =
+          new MetadataClient(connection.config(), connection.rpcClient(), getQuorumTimeout());
+      return runCommand(
+          new ChangeClient(
+              metadata, connection.rpcClient(), CatalogCache.createForCommand(metadata)));
     } catch (SqlException refusal) {
       System.err.printf(
           "lockstep: %s (SQLSTATE %s)%n", refusal.getMessage(), refusal.getSqlState());

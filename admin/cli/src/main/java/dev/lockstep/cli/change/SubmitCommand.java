@@ -76,6 +76,11 @@ abstract class SubmitCommand extends ChangeClientCommand {
   private boolean idPrinted;
 
   @Override
+  Duration getQuorumTimeout() {
+    return waitOptions.getCallTimeout();
+  }
+
+  @Override
   String getChangeId() {
     return changeId;
   }

@@ -4,6 +4,7 @@ import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.ChangeStatus;
 import dev.lockstep.core.model.ChangeState;
 import java.io.IOException;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,6 +24,11 @@ public final class WaitCommand extends ChangeClientCommand {
 
   @Parameters(paramLabel = "ID", arity = "0..1", description = "The newest change by default.")
   @Nullable String changeId;
+
+  @Override
+  Duration getQuorumTimeout() {
+    return waitOptions.getCallTimeout();
+  }
 
   @Override
   @Nullable String getChangeId() {

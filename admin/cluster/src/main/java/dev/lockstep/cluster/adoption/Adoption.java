@@ -41,7 +41,8 @@ public record Adoption(ClusterConnection cluster) {
         () -> !cluster.metadata().query(new Query.GetTopology(), SHARD_TIMEOUT).shards().isEmpty(),
         "no coordinator has initialized the cluster");
     Table existing = readCatalog().findTable(reference.definition().name()).orElse(null);
-    ShardClient shards = new ShardClient(cluster.rpcClient(), new CatalogCache(cluster.metadata()));
+    ShardClient shards =
+        new ShardClient(cluster.rpcClient(), CatalogCache.createForCommand(cluster.metadata()));
     if (existing == null) {
       executeCommand(
           new CatalogCommand.AdoptTable(

@@ -72,7 +72,9 @@ public record Convergence(List<ShardScript> scripts, List<String> problems) {
     adoption.adoptTable(check, TableSchema.EMPTY);
     ChangeClient client =
         new ChangeClient(
-            cluster.metadata(), cluster.rpcClient(), new CatalogCache(cluster.metadata()));
+            cluster.metadata(),
+            cluster.rpcClient(),
+            CatalogCache.createForCommand(cluster.metadata()));
     String changeId = ChangeRequest.generateId();
     try {
       client.submitConvergence(changeId, tableName, scripts, () -> idObserver.accept(changeId));

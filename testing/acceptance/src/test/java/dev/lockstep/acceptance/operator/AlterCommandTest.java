@@ -257,6 +257,27 @@ class AlterCommandTest {
     fixture.runCli(0, "wait", "unknown");
   }
 
+  @Test
+  void dryRunWaitsForAQuorumUntilTheQuorumTimeout() throws Exception {
+    fixture.cluster().getNode("metadata-0").kill();
+    try {
+      assertThat(
+              fixture
+                  .runCli(
+                      3,
+                      "alter",
+                      "--dry-run",
+                      "--quorum-timeout=11s",
+                      "-c",
+                      "ALTER TABLE other ADD width int")
+                  .stdout())
+          .contains("11000 ms");
+    } finally {
+      fixture.cluster().startNodes("metadata-0");
+    }
+    POLLING.untilAsserted(() -> fixture.runCli(0, "history"));
+  }
+
   private static List<String> listHistoryIds() throws Exception {
     return fixture.runCli(0, "history", "--json").parseJson().findValuesAsText("id");
   }
