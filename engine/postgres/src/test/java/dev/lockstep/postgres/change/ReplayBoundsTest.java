@@ -97,9 +97,15 @@ class ReplayBoundsTest extends CutoverTestBase {
         new ConcurrentWriters(
             table,
             1,
-            _ ->
-                "INSERT INTO t SELECT 0, -i - 10001 * %d FROM generate_series(1, 10001) i; SELECT pg_sleep_until(now() + '0.3 s')"
-                    .formatted(batchCount.getAndIncrement()),
+            _ -> {
+              int batchIndex = batchCount.getAndIncrement();
+              // No replay can follow a faster writer, so at most two batches are outstanding.
+              if (batchIndex >= 2) {
+                waitUntilReplayed(-10_001L * (batchIndex - 1));
+              }
+              return "INSERT INTO t SELECT 0, -i - 10001 * %d FROM generate_series(1, 10001) i; SELECT pg_sleep_until(now() + '0.3 s')"
+                  .formatted(batchIndex);
+            },
             _ -> false);
     loader.waitForCommits(1);
     change.prepare(NO_HOOK);
@@ -278,6 +284,10 @@ class ReplayBoundsTest extends CutoverTestBase {
 
   private long getLargestTransactionRowCount() throws SQLException {
     return queryShadow("SELECT count(*) FROM %s WHERE n > 0 GROUP BY xmin ORDER BY 1 DESC");
+  }
+
+  private void waitUntilReplayed(long id) {
+    waitUntil(() -> queryShadow("SELECT count(*) FROM %s WHERE day = 0 AND id = " + id) == 1);
   }
 
   private long queryShadow(String template) throws SQLException {

@@ -193,6 +193,8 @@ class AdoptedMigrationTest {
         submitter, "BEGIN; SET LOCAL application_name = " + SubmittingTransaction.APPLICATION_NAME);
     Jdbc.update(submitter, "INSERT INTO public.schema_version VALUES (?)", version);
     String xid = Jdbc.queryOne(submitter, "SELECT pg_current_xact_id()", row -> row.getString(1));
+    // A portal keeps its snapshot, for which the change would wait.
+    Jdbc.execute(submitter, "CLOSE ALL");
     FutureTask<CommandOutput> migration =
         new FutureTask<>(
             () -> cluster.runCli("alter", "--id", UUID.randomUUID() + "-s0x" + xid, "-c", ddl));
