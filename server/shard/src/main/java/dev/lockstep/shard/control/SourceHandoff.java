@@ -111,7 +111,11 @@ record SourceHandoff(int shardId, MovePeers peers, ViewReader views, StateStore 
       long drainedMillis = gate.getClosedMillis();
       change.setHandedOff(true);
       // A metadata recovery commits the change only if every source has this record.
-      store.runTransaction(hook.andThen(hook::beforeCommit));
+      store.runTransaction(
+          connection -> {
+            hook.run(connection);
+            hook.beforeCommit(connection);
+          });
       awaitCalls(
           List.of(peers::confirmReplication),
           gate.getRemainingTime(ProtocolTimeouts.HANDOFF_DRAIN_MILLIS));
