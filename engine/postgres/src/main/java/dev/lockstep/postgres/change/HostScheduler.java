@@ -58,6 +58,7 @@ public final class HostScheduler {
   private long lastSampleNanos;
   private long nextChunkNanos;
   private int busyWorkerCount;
+  private int replayWorkerCount;
   private int runningTaskCount;
   private int localChangeCount = 1;
 
@@ -159,7 +160,7 @@ public final class HostScheduler {
    */
   synchronized int tryAcquireWorkers(
       int workerLimit, int minCount, int usableCount, int waitingTaskCount, boolean isOnlyTask) {
-    int freeCount = workerLimit - busyWorkerCount;
+    int freeCount = workerLimit - busyWorkerCount - replayWorkerCount;
     if (freeCount <= 0 && !isOnlyTask) {
       return 0;
     }
@@ -177,6 +178,12 @@ public final class HostScheduler {
   synchronized void releaseWorkers(int workerCount) {
     busyWorkerCount -= workerCount;
     runningTaskCount--;
+    notifyAll();
+  }
+
+  /** Counts the workers of a replay. A negative {@code workerCount} releases them. */
+  synchronized void addReplayWorkers(int workerCount) {
+    replayWorkerCount += workerCount;
     notifyAll();
   }
 

@@ -87,7 +87,8 @@ final class LatencyController {
             ? 0.25
             : computeAllowedCount(writesPerSecond, 1, controls)
                 / (writesPerSecond * UNLIMITED_SLOW_FRACTION);
-    this.allowance = new WorkerAllowance(maxWorkerCount, initialFraction);
+    // A host with only standbys has no clients.
+    this.allowance = new WorkerAllowance(maxWorkerCount, monitors.isEmpty() ? 1 : initialFraction);
     cursor.readNewWrites(monitors);
   }
 

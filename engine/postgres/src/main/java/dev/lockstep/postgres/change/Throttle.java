@@ -142,7 +142,10 @@ public final class Throttle {
 
   /** Charges the difference between a task's actual and estimated row count to the next task. */
   public void correctRowBudget(long rowCountDifference) {
-    unchargedRowCount.addAndGet(rowCountDifference);
+    // A limit that is set later does not apply to the rows that were copied without one.
+    if (controls.maxRowsPerSecond() > 0) {
+      unchargedRowCount.addAndGet(rowCountDifference);
+    }
   }
 
   /**
@@ -163,6 +166,20 @@ public final class Throttle {
       return task.call(workerCount);
     } finally {
       releaseWorkers(workerCount, System.nanoTime() - startNanos);
+    }
+  }
+
+  /**
+   * Runs a replay at once, because its backlog grows while it waits. It occupies {@code
+   * workerCount} of the host's workers, so that fewer bulk tasks start meanwhile.
+   */
+  public <T> T runReplay(int workerCount, BulkTask<T> task)
+      throws SQLException, InterruptedException {
+    host.addReplayWorkers(workerCount);
+    try {
+      return task.call(workerCount);
+    } finally {
+      host.addReplayWorkers(-workerCount);
     }
   }
 

@@ -44,6 +44,21 @@ class HostSchedulerTest {
   }
 
   @Test
+  void hostWithOnlyStandbysStartsUnlimited() {
+    host.removeMonitor(0, monitor);
+    assertThat(host.requestGrant(DEFAULT_DEMAND, false)).isEqualTo(BulkGrant.UNLIMITED);
+  }
+
+  @Test
+  void replayOccupiesWorkersWithoutStarvingAChange() {
+    host.addReplayWorkers(2);
+    assertThat(host.tryAcquireWorkers(2, 1, 8, 1, false)).isZero();
+    assertThat(host.tryAcquireWorkers(2, 1, 8, 1, true)).isEqualTo(1);
+    host.addReplayWorkers(-2);
+    assertThat(host.tryAcquireWorkers(2, 1, 8, 1, false)).isEqualTo(1);
+  }
+
+  @Test
   void grantStaysAboveTheMinimumRate() {
     Demand demand = new Demand("change", ChangeControls.DEFAULT, 50 << 20, false);
     assertThat(runIntervals(demand, 200, 90).computeCopyNanos(1 << 20)).isEqualTo(20_000_000);

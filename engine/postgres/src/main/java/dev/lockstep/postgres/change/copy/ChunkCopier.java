@@ -1,5 +1,7 @@
 package dev.lockstep.postgres.change.copy;
 
+import static dev.lockstep.postgres.change.copy.BlockStream.BLOCK_BYTES;
+
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ParallelTasks;
@@ -22,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChunkCopier {
   private static final long MAX_CHUNK_BLOCKS = 64;
-  private static final long BLOCK_BYTES = 8192;
   private static final Duration RATE_LIMITED_CHUNK_TIME = Duration.ofMillis(200);
 
   private static final Duration STREAM_POLL_INTERVAL = Duration.ofMillis(50);

@@ -2,9 +2,9 @@ package dev.lockstep.postgres.change.copy;
 
 import static dev.lockstep.core.Sql.joinIdentifiers;
 import static dev.lockstep.core.Sql.quoteIdentifier;
+import static dev.lockstep.postgres.change.copy.BlockStream.BLOCK_BYTES;
 import static java.util.stream.Collectors.joining;
 
-import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
@@ -38,9 +38,7 @@ final class FrozenCopier {
   static final long MIN_BLOCK_COUNT = 2_048;
 
   private static final long CHUNK_BLOCKS = 64;
-  private static final long BLOCK_BYTES = 8192;
   private static final long CHUNKS_PER_WRITER_CHECK = 32;
-  private static final int BATCH_BYTES = 64 << 10;
   private static final int MAX_CONVERTED_CHUNK_BYTES = 4 << 20;
 
   /** The longest time that the open transaction waits for the next chunk. */
@@ -136,55 +134,17 @@ final class FrozenCopier {
     return VerbatimSql.queryOne(connection, query, row -> row.getBoolean(1));
   }
 
-  private String buildConversion(BlockRange range) {
-    return context
-        .mapping()
-        .row()
-        .applyTo("SELECT * FROM " + partition.getLiveTable() + " WHERE " + range.buildCondition());
-  }
-
-  private long getChunkEnd(long startBlock) {
-    return Math.min(checkpoint.blockCount(), startBlock + CHUNK_BLOCKS);
-  }
-
-  /** Returns the number of blocks that it passed to {@code copy}. */
-  private long relayChunks(BinaryCopy copy, int writerPid)
+  private long admitChunk(long startBlock, int writerPid)
       throws SQLException, InterruptedException {
-    long blockCount = 0;
-    while (blockCount < checkpoint.blockCount()
-        && context.throttle().tryAwaitChunk(CHUNK_BLOCKS * BLOCK_BYTES, IDLE_TIMEOUT)
-        && permitsLongTransaction()) {
-      String query = buildConversion(new BlockRange(blockCount, getChunkEnd(blockCount)));
-      relayRows(query, copy);
-      blockCount = getChunkEnd(blockCount);
-      copiedRowCount.set(checkpoint.rowCount() * blockCount / checkpoint.blockCount());
-      provisional = provisional && (!updateRate.sampleRate() || updateRate.isKnownHigh());
-      if (blockCount % (CHUNK_BLOCKS * CHUNKS_PER_WRITER_CHECK) == 0
-          && hasWriterFailed(writerPid)) {
-        break;
-      }
-    }
-    return blockCount;
-  }
-
-  /**
-   * Small batches keep little data live, so that many streams do not prolong garbage collections.
-   */
-  private void relayRows(String query, BinaryCopy copy) throws SQLException, InterruptedException {
-    AtomicLong byteCount = new AtomicLong();
-    BinaryCopy.BatchConsumer consumer =
-        (file, _) -> {
-          if (byteCount.addAndGet(file.length) > MAX_CONVERTED_CHUNK_BYTES) {
-            throw new SQLException(
-                "the converted rows of one chunk exceed " + MAX_CONVERTED_CHUNK_BYTES + " bytes",
-                SqlState.PROGRAM_LIMIT_EXCEEDED);
-          }
-          copy.importRows(file);
-        };
-    context
-        .connections()
-        .callWithConnection(
-            source -> BinaryCopy.exportBatches(source, query, BATCH_BYTES, consumer));
+    copiedRowCount.set(checkpoint.rowCount() * startBlock / checkpoint.blockCount());
+    provisional = provisional && (!updateRate.sampleRate() || updateRate.isKnownHigh());
+    boolean checksWriter =
+        startBlock > 0 && startBlock % (CHUNK_BLOCKS * CHUNKS_PER_WRITER_CHECK) == 0;
+    return !(checksWriter && hasWriterFailed(writerPid))
+            && context.throttle().tryAwaitChunk(CHUNK_BLOCKS * BLOCK_BYTES, IDLE_TIMEOUT)
+            && permitsLongTransaction()
+        ? CHUNK_BLOCKS
+        : 0;
   }
 
   /** After an error, the server discards the rest of the stream without closing it. */
@@ -213,11 +173,22 @@ final class FrozenCopier {
     }
     // Early writeback keeps a checkpoint's fsync from stalling client commits.
     Jdbc.execute(connection, "SET LOCAL backend_flush_after = '256kB'; TRUNCATE " + table);
+    BlockStream stream =
+        new BlockStream(
+            context.connections(),
+            partition.getLiveTable(),
+            context.mapping().row(),
+            context.throttle(),
+            MAX_CONVERTED_CHUNK_BYTES);
     long blockCount;
     String columns = joinIdentifiers(context.mapping().row().columns());
     try (BinaryCopy copy = new BinaryCopy(connection, table + " (" + columns + ")")) {
-      blockCount = relayChunks(copy, connection.unwrap(PGConnection.class).getBackendPID());
-      copy.finishImport();
+      int writerPid = connection.unwrap(PGConnection.class).getBackendPID();
+      blockCount =
+          stream.copyBlocks(
+              new BlockRange(0, checkpoint.blockCount()),
+              copy,
+              block -> admitChunk(block, writerPid));
     }
     if (blockCount == 0 || (provisional && updateRate.isHigh())) {
       connection.rollback();

@@ -146,7 +146,7 @@ final class IncomingBuild {
       replay.commitCheckpoint(
           Durability.ASYNCHRONOUS, _ -> new Checkpoint(PartitionPhase.COPYING, 0, incarnation));
       // A failure is permanent only after the checkpoint names the incarnation.
-      context.throttle().checkFreeDisk(totalBlockCount * RemoteCopier.BLOCK_BYTES);
+      context.throttle().checkFreeDisk(totalBlockCount * BlockStream.BLOCK_BYTES);
     }
     copiedBlockCount.set(replay.getCheckpoint().startBlock());
     long startNanos = System.nanoTime();
@@ -154,8 +154,7 @@ final class IncomingBuild {
     while (replay.getCheckpoint().phase() == PartitionPhase.COPYING) {
       setPhase(PartitionPhase.COPYING);
       long grownBytes =
-          (readCapture().blockCount() - replay.getCapture().blockCount())
-              * RemoteCopier.BLOCK_BYTES;
+          (readCapture().blockCount() - replay.getCapture().blockCount()) * BlockStream.BLOCK_BYTES;
       growthBytesPerSecond = grownBytes / Math.max(1, (System.nanoTime() - startNanos) / 1e9);
       if (!copier.tryCopyBlocks()) {
         Thread.sleep(getBulkReadDelay());

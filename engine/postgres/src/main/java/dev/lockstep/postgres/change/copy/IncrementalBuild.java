@@ -1,16 +1,13 @@
 package dev.lockstep.postgres.change.copy;
 
-import static dev.lockstep.core.Sql.joinIdentifiers;
-import static dev.lockstep.core.Sql.quoteIdentifier;
-import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.TableLayout;
-import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.copy.Checkpoints.PartitionCheckpoint;
+import dev.lockstep.postgres.change.copy.PartitionVerifier.KeyedTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -18,7 +15,6 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a large partition without a long snapshot, which would keep PostgreSQL from pruning the
@@ -31,7 +27,6 @@ final class IncrementalBuild {
   static final long MIN_ROW_COUNT = 400_000;
 
   private static final long MAX_RANGE_ROW_COUNT = 50_000;
-  private static final long MAX_RANGE_BYTES = 32L << 20;
   private static final Duration REPLAY_INTERVAL = Duration.ofMillis(50);
 
   /** A range writes no WAL, so the throttle counts it as a small chunk. */
@@ -48,10 +43,6 @@ final class IncrementalBuild {
   private final PartitionCheckpoint checkpoint;
   private final PartitionTables partition;
   private final LogReplayer replayer;
-  private long verifiedRowCount;
-
-  /** The SQL literals of the last verified key. */
-  private @Nullable String lastKey;
 
   IncrementalBuild(BuildContext context, PartitionCheckpoint checkpoint, LogReplayer replayer) {
     this.context = context;
@@ -143,7 +134,17 @@ final class IncrementalBuild {
     double rowCount =
         (double) checkpoint.rowCount() * heapBlockCount / Math.max(1, checkpoint.blockCount());
     long rangeRowCount =
-        Math.clamp((long) (rowCount * MAX_RANGE_BYTES / tableBytes), 1, MAX_RANGE_ROW_COUNT);
+        Math.clamp(
+            (long) (rowCount * PartitionVerifier.MAX_RANGE_BYTES / tableBytes),
+            1,
+            MAX_RANGE_ROW_COUNT);
+    PartitionVerifier verifier =
+        new PartitionVerifier(
+            readKeyedTable(partition.getLiveTable()),
+            readKeyedTable(partition.getShadowTable()),
+            context.mapping().verified(),
+            context.mapping().rowHash(),
+            rangeRowCount);
     boolean finished = false;
     while (!finished) {
       context.throttle().awaitChunk(THROTTLED_BYTES_PER_RANGE);
@@ -153,8 +154,7 @@ final class IncrementalBuild {
             context
                 .connections()
                 .callInSnapshot(
-                    Durability.ASYNCHRONOUS,
-                    connection -> verifyNextRange(connection, rangeRowCount));
+                    Durability.ASYNCHRONOUS, connection -> verifyNextRange(connection, verifier));
       } catch (SQLException failure) {
         throw replayer.addRowKey(failure);
       }
@@ -162,22 +162,14 @@ final class IncrementalBuild {
   }
 
   /** Returns whether it verified the last range. It does nothing just after a bulk write. */
-  private boolean verifyNextRange(Connection connection, long rangeRowCount)
+  private boolean verifyNextRange(Connection connection, PartitionVerifier verifier)
       throws SQLException, InterruptedException {
     ShadowGuard.lockPartition(connection, partition);
     if (replayer.measureWeight(connection) > PartitionBuild.MAX_VERIFICATION_WEIGHT) {
       return false;
     }
     replayer.replayAll(connection);
-    Jdbc.execute(connection, "SET LOCAL enable_sort = off");
-    String liveRows = buildRemainingRows(connection, partition.getLiveTable());
-    String shadowRows = buildRemainingRows(connection, partition.getShadowTable());
-    String limit = " LIMIT " + rangeRowCount;
-    long rowCount =
-        PartitionVerifier.verifyRows(
-            connection, liveRows + limit, shadowRows + limit, context.mapping(), 1);
-    verifiedRowCount += rowCount;
-    if (rowCount < rangeRowCount) {
+    if (verifier.verifyNextRange(connection, connection)) {
       // The phase READY is cached, so no crash may lose it.
       Jdbc.execute(connection, "SET LOCAL synchronous_commit = local");
       context
@@ -185,29 +177,17 @@ final class IncrementalBuild {
           .advancePhase(connection, partition, PartitionPhase.CATCHING_UP, PartitionPhase.READY);
       context
           .checkpoints()
-          .recordSize(connection, partition, checkpoint.blockCount(), verifiedRowCount);
+          .recordSize(
+              connection, partition, checkpoint.blockCount(), verifier.getVerifiedRowCount());
       return true;
     }
-    // The change's own setting can round a float, which would not read back as the same key.
-    Jdbc.execute(connection, "SET LOCAL extra_float_digits = 3");
-    String literals =
-        readKeyColumns(connection, partition.getLiveTable()).stream()
-            .map(name -> "format('%L', " + quoteIdentifier(name) + ")")
-            .collect(joining(" || ', ' || "));
-    lastKey =
-        VerbatimSql.queryOne(
-            connection,
-            "SELECT %s FROM (%s OFFSET %d LIMIT 1) last_row"
-                .formatted(literals, liveRows, rangeRowCount - 1),
-            row -> row.getString(1));
     return false;
   }
 
-  /** A row comparison as an upper bound would not end the index scan, so ranges end by LIMIT. */
-  private String buildRemainingRows(Connection connection, String table) throws SQLException {
-    String key = joinIdentifiers(readKeyColumns(connection, table));
-    return "SELECT * FROM %s WHERE %s ORDER BY %s"
-        .formatted(table, lastKey == null ? "true" : "(" + key + ") > (" + lastKey + ")", key);
+  private KeyedTable readKeyedTable(String table) throws SQLException, InterruptedException {
+    return new KeyedTable(
+        table,
+        context.connections().callWithConnection(connection -> readKeyColumns(connection, table)));
   }
 
   static List<String> readKeyColumns(Connection connection, String table) throws SQLException {

@@ -155,7 +155,12 @@ final class LogReplayer {
                   Durability.ASYNCHRONOUS,
                   leader -> replayLog(leader, current.getFence(), shouldYield));
       if (completed) {
-        long copiedWeight = current.copyBlocks(workerLimit, pacer, shouldYield);
+        long copiedWeight =
+            context
+                .throttle()
+                .runReplay(
+                    Math.clamp(tailWeight / ReplayStatements.BATCH_WEIGHT, 0, workerLimit),
+                    _ -> current.copyBlocks(workerLimit, pacer, shouldYield));
         replayedWeight += backlog.weight() + copiedWeight;
         segments.reclaimSpace(backlog.entryCount());
         if (backlog.insertCount() + copiedWeight >= MIN_TAIL_INSERT_COUNT) {
@@ -294,8 +299,12 @@ final class LogReplayer {
       return !shouldYield.getAsBoolean();
     }
     if (batchCount > 1) {
-      return createRound(leader, fence)
-          .replayInBatches(backlog, (int) Math.min(batchCount, workerLimit), shouldYield);
+      ReplayRound round = createRound(leader, fence);
+      return context
+          .throttle()
+          .runReplay(
+              (int) Math.min(batchCount, workerLimit),
+              workerCount -> round.replayInBatches(backlog, workerCount, shouldYield));
     }
     if (batchCount == 1) {
       fence.lockFence(leader);

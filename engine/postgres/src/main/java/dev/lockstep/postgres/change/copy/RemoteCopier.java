@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.change.copy;
 
 import static dev.lockstep.core.Sql.joinIdentifiers;
+import static dev.lockstep.postgres.change.copy.BlockStream.BLOCK_BYTES;
 
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
@@ -21,8 +22,6 @@ import java.util.concurrent.atomic.AtomicLong;
 record RemoteCopier(IncomingContext context, RemoteReplay replay, AtomicLong copiedBlockCount) {
   private static final long CHUNK_BLOCK_COUNT = 256;
   private static final long RATE_LIMITED_BLOCK_COUNT = 4;
-  static final long BLOCK_BYTES = 8_192;
-  private static final int BATCH_BYTES = 256 << 10;
 
   /** The replay copies a remainder of this size, with the indexes in place. */
   private static final long MAX_REMAINING_BLOCK_COUNT = 1_024;
@@ -69,34 +68,34 @@ record RemoteCopier(IncomingContext context, RemoteReplay replay, AtomicLong cop
       Jdbc.execute(target, "TRUNCATE " + context.getTable());
     }
     long deadlineNanos = System.nanoTime() + MAX_STREAM_TIME.toNanos();
-    long nextBlock = range.start();
-
+    SourcePartition source = context.source();
+    BlockStream stream =
+        new BlockStream(
+            source.connections(),
+            source.getTable(),
+            source.template().row(),
+            throttle,
+            Long.MAX_VALUE);
     try (BinaryCopy copy = context.getApplier().startCopy(target, freezes)) {
-      for (boolean streams = true; streams && nextBlock < range.end(); ) {
-        streams = Double.isInfinite(throttle.getRowBudget(MAX_STREAM_TIME));
-        BlockRange chunk =
-            new BlockRange(
-                nextBlock,
-                Math.min(
-                    range.end(),
-                    nextBlock + (streams ? CHUNK_BLOCK_COUNT : RATE_LIMITED_BLOCK_COUNT)));
-        throttle.awaitChunk((chunk.end() - chunk.start()) * BLOCK_BYTES);
-        String query = context.source().buildRowQuery(chunk.buildCondition());
-        throttle.correctRowBudget(
-            context
-                .source()
-                .connections()
-                .callWithConnection(
-                    source ->
-                        BinaryCopy.exportBatches(
-                            source, query, BATCH_BYTES, (file, _) -> copy.importRows(file))));
-        nextBlock = chunk.end();
-        copiedBlockCount.set(nextBlock);
-        streams &= System.nanoTime() - deadlineNanos < 0 && !throttle.isPaused();
-      }
-      copy.finishImport();
+      copiedBlockCount.set(
+          stream.copyBlocks(range, copy, block -> admitChunk(block, range, deadlineNanos)));
     }
-    return nextBlock;
+    return copiedBlockCount.get();
+  }
+
+  /** A rate limit, a pause or the deadline ends a stream after its first chunk. */
+  private long admitChunk(long startBlock, BlockRange range, long deadlineNanos)
+      throws SQLException, InterruptedException {
+    Throttle throttle = context.throttle();
+    copiedBlockCount.set(startBlock);
+    boolean rateLimited = Double.isFinite(throttle.getRowBudget(MAX_STREAM_TIME));
+    if (startBlock > range.start()
+        && (rateLimited || throttle.isPaused() || System.nanoTime() - deadlineNanos >= 0)) {
+      return 0;
+    }
+    long blockCount = rateLimited ? RATE_LIMITED_BLOCK_COUNT : CHUNK_BLOCK_COUNT;
+    throttle.awaitChunk(Math.min(blockCount, range.end() - startBlock) * BLOCK_BYTES);
+    return blockCount;
   }
 
   /** Ends the phase INDEXING. */

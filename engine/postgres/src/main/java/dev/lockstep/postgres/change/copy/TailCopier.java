@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.copy;
 
+import static dev.lockstep.postgres.change.copy.BlockStream.BLOCK_BYTES;
 import static dev.lockstep.postgres.change.copy.ReplayStatements.BATCH_WEIGHT;
 import static dev.lockstep.postgres.change.copy.ReplayStatements.BYTES_PER_WEIGHT;
 import static dev.lockstep.postgres.change.copy.ReplayStatements.USE_INDEX_LOOKUPS;
@@ -27,7 +28,6 @@ record TailCopier(ChangeConnections connections, PartitionTables partition, Colu
   private static final long SAMPLE_BLOCK_COUNT = 1_024;
 
   private static final long MAX_BATCH_BLOCK_COUNT = 64;
-  private static final long BLOCK_BYTES = 8_192;
 
   /**
    * The last blocks of a range.
