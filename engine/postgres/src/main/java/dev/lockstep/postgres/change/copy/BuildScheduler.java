@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.change.copy;
 
-import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.change.BuildProgress.PartitionState;
@@ -8,107 +7,68 @@ import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.copy.BuildFailures.ResumableWork;
 import dev.lockstep.postgres.change.copy.Checkpoints.PartitionCheckpoint;
-import dev.lockstep.postgres.change.plan.ChangeEstimator;
-import dev.lockstep.postgres.change.plan.ChangeEstimator.PartitionSize;
 import java.sql.SQLException;
-import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Builds the partitions of one change, least written first, and keeps the finished ones caught up.
+ * Owns the threads that build the partitions of one change, and runs the rounds of its {@link
+ * BuildAdmission}, {@link ReplayScheduler} and {@link FinalMaintenance} under one lock.
  *
  * <p>One thread runs {@link #runUntilInterrupted}; each running build has its own virtual thread.
  * The other methods may be called from any thread.
  */
 final class BuildScheduler {
-  private static final Duration MIN_REPLAY_INTERVAL = Duration.ofMillis(20);
-  private static final Duration MAX_REPLAY_INTERVAL = Duration.ofMillis(500);
-
-  /** A larger round is a burst of WAL and processor use that delays client commits. */
-  private static final long TARGET_ENTRIES_PER_ROUND = 2_500;
-
-  private static final Duration WRITE_RATE_WINDOW = Duration.ofSeconds(1);
-  private static final int MAX_REPLAY_THREAD_COUNT = 6;
-
-  /** A quiet shard replays on few connections, because a new backend costs more than it saves. */
-  private static final long ENTRIES_PER_REPLAY_THREAD = 100;
-
-  /** The share of the 1 s stall limit that Prepare's lock wait leaves to the last replay. */
-  private static final Duration MAX_READY_DRAIN_TIME = Duration.ofMillis(300);
-
-  /** A round that runs longer is blocked, and its measurement of the backlog is outdated. */
-  private static final Duration MAX_READY_ROUND_TIME = Duration.ofSeconds(2);
-
   private final BuildContext context;
   private final BuildFailures failures;
   private final SuspendedPartitions suspended;
   private final UpdateRate updateRate;
-  private final Map<String, Long> lowerBounds;
+  private final ReplayScheduler replay;
+  private final FinalMaintenance finalMaintenance;
   private final Map<String, PartitionBuild> builds = new ConcurrentHashMap<>();
   private final Set<PartitionBuild> rejectedBuilds = ConcurrentHashMap.newKeySet();
   private final Semaphore phaseChanges = new Semaphore(0);
   private final ReentrantLock roundLock = new ReentrantLock(true);
   private volatile boolean loaded;
-  private volatile boolean awaitsFirstRound;
-
-  /** The start of the oldest round that has not succeeded yet. */
-  private volatile @Nullable Long roundStartNanos;
-
-  private volatile boolean parentAnalyzed;
-  private volatile boolean vacuumsComplete;
 
   // Guarded by roundLock.
   private final Map<PartitionBuild, Thread> threads = new HashMap<>();
-  private final Map<Long, PartitionSize> sizes = new HashMap<>();
-  private final Map<Long, Long> recentWriteCounts = new HashMap<>();
+  private final BuildAdmission admission;
   private boolean partitionsChanged = true;
   private boolean initialized;
-  private @Nullable Thread parentAnalysis;
-  private long lastSizeSampleNanos;
-  private long lastBacklog;
-  private long lastReplayNanos = System.nanoTime() - MAX_REPLAY_INTERVAL.toNanos();
-  private long lastFullPollNanos = lastReplayNanos;
-  private long replayIntervalNanos = MAX_REPLAY_INTERVAL.toNanos();
 
-  /**
-   * Until write rates are measured, {@code catalogPartitions} with higher bounds count as busier.
-   */
   BuildScheduler(
       BuildContext context,
       BuildFailures failures,
       SuspendedPartitions suspended,
       List<Partition> catalogPartitions) {
-    this.lowerBounds =
-        catalogPartitions.stream()
-            .collect(Collectors.toMap(Partition::name, Partition::lowerBound));
     this.context = context;
     this.failures = failures;
     this.suspended = suspended;
     this.updateRate = new UpdateRate(context.connections());
+    this.admission = new BuildAdmission(context, updateRate, catalogPartitions, threads.keySet());
+    this.replay = new ReplayScheduler(context, suspended, builds.values());
+    this.finalMaintenance = new FinalMaintenance(context, failures);
   }
 
   BuildContext getContext() {
     return context;
   }
 
+  ReplayScheduler getReplayScheduler() {
+    return replay;
+  }
+
   boolean isReady() {
-    return vacuumsComplete && parentAnalyzed && arePartitionsReady();
+    return finalMaintenance.isComplete() && arePartitionsReady();
   }
 
   private boolean arePartitionsReady() {
@@ -117,25 +77,7 @@ final class BuildScheduler {
 
   /** Describes the invalid rows or the replay backlog that keep Prepare from succeeding. */
   Optional<String> findVoteWait() {
-    return suspended.findWait().or(this::findBacklogWait);
-  }
-
-  private Optional<String> findBacklogWait() {
-    if (awaitsFirstRound && isReady()) {
-      return Optional.of("the first measurement of the replay backlog");
-    }
-    Duration drainTime = Duration.ZERO;
-    long weight = 0;
-    for (LogReplayer replayer : listReplayers()) {
-      drainTime = drainTime.plus(replayer.estimateDrainTime());
-      weight += replayer.getBacklogWeight();
-    }
-    Long startNanos = roundStartNanos;
-    return drainTime.compareTo(MAX_READY_DRAIN_TIME) > 0
-            || (startNanos != null
-                && System.nanoTime() - startNanos > MAX_READY_ROUND_TIME.toNanos())
-        ? Optional.of("a replay backlog of " + weight + " writes to shrink")
-        : Optional.empty();
+    return suspended.findWait().or(() -> replay.findBacklogWait(isReady()));
   }
 
   Map<String, PartitionState> getPartitionStates() {
@@ -150,31 +92,14 @@ final class BuildScheduler {
                         .withInvalidRows(suspended.listInvalidRows(entry.getKey()))));
   }
 
-  /** Returns the finished partitions, least written first. Requires {@link #runExclusively}. */
-  List<LogReplayer> listReplayersByWriteRate() {
-    return listReplayers().stream()
-        .sorted(
-            Comparator.comparingLong((LogReplayer replayer) -> replayer.getBacklogWeight())
-                .thenComparingLong(LogReplayer::getReplayedWeight))
-        .toList();
-  }
-
-  private List<LogReplayer> listReplayers() {
-    return builds.values().stream()
-        .filter(PartitionBuild::isReady)
-        .map(PartitionBuild::getReplayer)
-        .toList();
-  }
-
   /** Runs until an interrupt or a permanent failure, and stops every build before it returns. */
   void runUntilInterrupted() {
-    awaitsFirstRound = true;
+    replay.invalidateBacklog();
     failures.runWithRetries(
         () -> {
           while (failures.getPermanentFailure() == null) {
             runExclusively(new DirectPartitionDdl(context).addRetry(this::runRound));
-            long remainingNanos = lastReplayNanos + replayIntervalNanos - System.nanoTime();
-            var _ = phaseChanges.tryAcquire(remainingNanos, TimeUnit.NANOSECONDS);
+            var _ = phaseChanges.tryAcquire(replay.getNanosUntilNextRound(), TimeUnit.NANOSECONDS);
             phaseChanges.drainPermits();
           }
         });
@@ -182,9 +107,7 @@ final class BuildScheduler {
     try {
       stopBuilds(List.copyOf(threads.keySet()));
       suspended.stopScans(_ -> true);
-      if (parentAnalysis != null) {
-        ParallelTasks.stopThreads(List.of(parentAnalysis));
-      }
+      finalMaintenance.stopAnalysis();
     } finally {
       roundLock.unlock();
     }
@@ -222,72 +145,25 @@ final class BuildScheduler {
         });
   }
 
-  /**
-   * Runs one round of each of {@code replayers} that has a backlog, the busiest first, and returns
-   * the sum of their weights. Requires {@link #runExclusively}.
-   */
-  long replayPartitions(List<LogReplayer> replayers, BooleanSupplier shouldYield)
-      throws SQLException, InterruptedException {
-    Queue<LogReplayer> pending =
-        context
-            .connections()
-            .callWithConnection(
-                connection -> LogReplayer.findPendingReplayers(connection, replayers))
-            .stream()
-            .sorted(Comparator.comparingLong(replayer -> -replayer.getBacklogWeight()))
-            .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
-    AtomicLong weight = new AtomicLong();
-    ParallelTasks.runTasks(
-        Math.min(
-            pending.size(),
-            Math.clamp(lastBacklog / ENTRIES_PER_REPLAY_THREAD, 2, MAX_REPLAY_THREAD_COUNT)),
-        _ -> {
-          for (LogReplayer replayer = pending.poll(); replayer != null; replayer = pending.poll()) {
-            try {
-              weight.addAndGet(replayer.replayBacklog(shouldYield));
-            } catch (SQLException failure) {
-              throw handleReplayFailure(replayer, failure);
-            }
-          }
-        });
-    lastBacklog = weight.get();
-    return lastBacklog;
-  }
-
-  /** Returns the exception to throw, which is transient if the partition is now suspended. */
-  SQLException handleReplayFailure(LogReplayer replayer, SQLException failure) {
-    String name = replayer.getTables().name();
-    return suspended.trySuspend(name, failure)
-        ? new SQLException(
-            "partition " + name + " has an invalid row", SqlState.SERIALIZATION_FAILURE)
-        : BuildFailures.addPartitionName(name, failure);
-  }
-
-  /** Polls the idle partitions less often than the busy ones, because there can be thousands. */
-  private long replayFinishedPartitions() throws SQLException, InterruptedException {
-    long nowNanos = System.nanoTime();
-    boolean pollsAll =
-        awaitsFirstRound || nowNanos - lastFullPollNanos >= MAX_REPLAY_INTERVAL.toNanos() / 2;
-    if (pollsAll) {
-      lastFullPollNanos = nowNanos;
-    }
-    roundStartNanos = Objects.requireNonNullElse(roundStartNanos, nowNanos);
-    List<LogReplayer> polled =
-        listReplayers().stream()
-            .filter(replayer -> !suspended.isSuspended(replayer.getTables().name()))
-            .filter(replayer -> pollsAll || replayer.getBacklogWeight() > 0)
-            .toList();
-    long previousWeight = polled.stream().mapToLong(LogReplayer::getReplayedWeight).sum();
-    replayPartitions(polled, roundLock::hasQueuedThreads);
-    roundStartNanos = null;
-    awaitsFirstRound = false;
-    return polled.stream().mapToLong(LogReplayer::getReplayedWeight).sum() - previousWeight;
-  }
-
   private void runRound() throws SQLException, InterruptedException {
     context.throttle().checkFreeDisk(0);
     new DirectPartitionDdl(context).followPartitions(this);
     if (!initialized) {
+      initializeBuilds();
+      initialized = true;
+    }
+    if (threads.keySet().removeIf(PartitionBuild::isReady)) {
+      replay.recordFinishedBuild();
+    }
+    threads.keySet().removeIf(rejectedBuilds::remove);
+    startBuilds();
+    if (arePartitionsReady()) {
+      finalMaintenance.startRemainingSteps();
+    }
+    replay.replayIfDue(roundLock::hasQueuedThreads);
+  }
+
+  private void initializeBuilds() throws SQLException, InterruptedException {
       Checkpoints.Stage stage =
           context
               .connections()
@@ -295,63 +171,30 @@ final class BuildScheduler {
                   Durability.ASYNCHRONOUS,
                   new CaptureLifecycle(context.layout(), context.checkpoints())
                       ::upgradeAndLockStage);
-      vacuumsComplete = stage != Checkpoints.Stage.BUILDING;
+      finalMaintenance.recordStage(stage);
       EmptyPartitions.capturePartitions(context);
       context.throttle().sampleLoad();
       boolean predecessorsStarted = true;
       for (PartitionBuild build : listWaitingBuilds()) {
-        if (!isSmall(build)) {
+        if (!admission.isSmall(build)) {
           build.detachEarly();
         }
-        predecessorsStarted = predecessorsStarted && !isSmall(build) && tryStartBuild(build);
+        predecessorsStarted = predecessorsStarted && !admission.isSmall(build) && tryStartBuild(build);
       }
-      initialized = true;
-    }
-    if (threads.keySet().removeIf(PartitionBuild::isReady)) {
-      // The write rate of a newly finished partition is unknown.
-      replayIntervalNanos = Math.min(replayIntervalNanos, MAX_REPLAY_INTERVAL.toNanos() / 4);
-    }
-    threads.keySet().removeIf(rejectedBuilds::remove);
-    startBuilds();
-    if (!vacuumsComplete && arePartitionsReady()) {
-      new ShadowMaintenance(context).repeatIncompleteVacuums();
-      vacuumsComplete = true;
-    }
-    if (vacuumsComplete && !parentAnalyzed && parentAnalysis == null && arePartitionsReady()) {
-      parentAnalysis =
-          Thread.ofVirtual()
-              .name("analyze-parent")
-              .start(() -> failures.runWithRetries(this::analyzeParent));
-    }
-    long elapsedNanos = System.nanoTime() - lastReplayNanos;
-    if (elapsedNanos >= replayIntervalNanos) {
-      lastReplayNanos += elapsedNanos;
-      replayIntervalNanos =
-          Math.clamp(
-              elapsedNanos / Math.max(1, replayFinishedPartitions()) * TARGET_ENTRIES_PER_ROUND,
-              MIN_REPLAY_INTERVAL.toNanos(),
-              // A round that an open writer kept from copying says nothing about the write rate.
-              Math.min(MAX_REPLAY_INTERVAL.toNanos(), replayIntervalNanos * 3 / 2));
-    }
-  }
-
-  private void analyzeParent() throws SQLException, InterruptedException {
-    new ShadowMaintenance(context).analyzeParent();
-    parentAnalyzed = true;
   }
 
   private void loadPartitions() throws SQLException, InterruptedException {
     List<PartitionCheckpoint> checkpoints =
         context.connections().callWithConnection(context.checkpoints()::readPartitions);
-    sampleSizes();
+    admission.sampleSizes();
     if (!loaded) {
-      parentAnalyzed = !new ShadowMaintenance(context).requiresParentAnalysis();
+      finalMaintenance.loadAnalysisState();
       context
           .throttle()
           .checkFreeDisk(
               checkpoints.stream()
                   .filter(checkpoint -> checkpoint.phase() == PartitionPhase.PENDING)
-                  .mapToLong(checkpoint -> getSize(checkpoint.tables()).totalBytes())
+                  .mapToLong(checkpoint -> admission.getSize(checkpoint.tables()).totalBytes())
                   .sum());
     }
     Set<PartitionTables> current =
@@ -362,39 +205,15 @@ final class BuildScheduler {
           checkpoint.tables().name(),
           _ ->
               new PartitionBuild(
-                  context, checkpoint, getSize(checkpoint.tables()).rowCount(), updateRate));
+                  context, checkpoint, admission.getSize(checkpoint.tables()).rowCount(), updateRate));
     }
     partitionsChanged = false;
     loaded = true;
   }
 
-  private void sampleSizes() throws SQLException, InterruptedException {
-    updateRate.sampleRate();
-    double elapsedSeconds =
-        Math.max(WRITE_RATE_WINDOW.toNanos(), System.nanoTime() - lastSizeSampleNanos) / 1e9;
-    long previousBytes = sumRunningBytes();
-    lastSizeSampleNanos = System.nanoTime();
-    for (PartitionSize size :
-        context
-            .connections()
-            .callWithConnection(
-                connection -> ChangeEstimator.readPartitionSizes(connection, context.layout()))) {
-      PartitionSize previous = sizes.put(size.oid(), size);
-      long writeCount = previous == null ? 0 : size.writeCount() - previous.writeCount();
-      recentWriteCounts.merge(size.oid(), writeCount, (older, newer) -> older / 2 + newer);
-    }
-    context.throttle().recordGrowth((sumRunningBytes() - previousBytes) / elapsedSeconds);
-  }
-
-  private long sumRunningBytes() {
-    return threads.keySet().stream()
-        .mapToLong(build -> getSize(build.getTables()).totalBytes())
-        .sum();
-  }
-
   private void startBuilds() throws SQLException, InterruptedException {
-    if (System.nanoTime() - lastSizeSampleNanos > WRITE_RATE_WINDOW.toNanos() && !isReady()) {
-      sampleSizes();
+    if (admission.isSampleDue() && !isReady()) {
+      admission.sampleSizes();
     }
     for (PartitionBuild build : listWaitingBuilds()) {
       if (!tryStartBuild(build)) {
@@ -409,49 +228,18 @@ final class BuildScheduler {
         .filter(build -> !build.isReady() && !threads.containsKey(build))
         .filter(build -> !suspended.isSuspended(build.getTables().name()))
         .sorted(
-            Comparator.comparing(
-                    (PartitionBuild build) -> build.getState().phase() == PartitionPhase.PENDING)
-                .thenComparingLong(
-                    build -> recentWriteCounts.getOrDefault(build.getTables().oid(), 0L))
-                .thenComparingLong(
-                    build -> lowerBounds.getOrDefault(build.getTables().name(), Long.MAX_VALUE))
-                .thenComparingLong(build -> build.getTables().oid()))
+            admission.getStartOrder())
         .toList();
   }
 
   private boolean tryStartBuild(PartitionBuild build) {
-    if (!canStart(build)) {
+    if (!admission.canStart(build)) {
       return false;
     }
     threads.put(
         build,
         Thread.ofVirtual().name("build-" + build.getTables().name()).start(() -> runBuild(build)));
     return true;
-  }
-
-  /**
-   * Small partitions run one at a time, because a new backend costs more than one of them does. Any
-   * other partition starts when copy streams are free, unless the index builds are too far behind.
-   */
-  private boolean canStart(PartitionBuild build) {
-    if (isSmall(build)) {
-      return threads.keySet().stream().noneMatch(this::isSmall);
-    }
-    int streamCount = context.throttle().getStreamCount();
-    long copyingCount =
-        threads.keySet().stream()
-            .filter(running -> !isSmall(running) && !running.isCopied())
-            .count();
-    return copyingCount * CopyStreams.USUAL_STREAMS_PER_PARTITION < streamCount
-        && threads.size() <= streamCount + 2;
-  }
-
-  private boolean isSmall(PartitionBuild build) {
-    return getSize(build.getTables()).totalBytes() <= PartitionBuild.SMALL_PARTITION_BYTES;
-  }
-
-  private PartitionSize getSize(PartitionTables partition) {
-    return sizes.getOrDefault(partition.oid(), new PartitionSize(partition.oid(), 0, 0, 0));
   }
 
   private void runBuild(PartitionBuild build) {

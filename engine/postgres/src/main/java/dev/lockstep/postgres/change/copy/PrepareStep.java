@@ -62,7 +62,7 @@ final class PrepareStep {
     }
   }
 
-  private final BuildScheduler scheduler;
+  private final ReplayScheduler scheduler;
   private final BuildContext context;
   private final ShadowHierarchy hierarchy;
   private final BuildFailures failures;
@@ -72,7 +72,7 @@ final class PrepareStep {
   private @Nullable LogReplayer activeReplayer;
 
   PrepareStep(BuildScheduler scheduler, ShadowHierarchy hierarchy, BuildFailures failures) {
-    this.scheduler = scheduler;
+    this.scheduler = scheduler.getReplayScheduler();
     this.context = scheduler.getContext();
     this.hierarchy = hierarchy;
     this.failures = failures;
