@@ -11,6 +11,7 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.TableIndexes;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.VerbatimSql;
@@ -32,12 +33,6 @@ public record PartitionScanner(
   private static final Duration TARGET_BATCH_TIME = Duration.ofMillis(100);
   private static final long INITIAL_BATCH_ROW_COUNT = 100;
   private static final long MAX_BATCH_ROW_COUNT = 10_000;
-
-  private static final String QUERY_KEY_COLUMNS =
-      """
-      SELECT attname FROM pg_constraint, unnest(conkey) WITH ORDINALITY key(number, position), pg_attribute
-      WHERE conrelid = ?::regclass AND contype = 'p' AND attrelid = conrelid AND attnum = number ORDER BY position
-      """;
 
   /** Returns the size and the last key of a batch, unless it is empty. */
   private static final String SELECT_EXTENT =
@@ -124,7 +119,7 @@ public record PartitionScanner(
       this.partitionName = partitionName;
       this.table = layout.qualifyLive(partitionName);
       this.keyColumns =
-          Jdbc.queryList(connection, QUERY_KEY_COLUMNS, row -> row.getString(1), table);
+          TableIndexes.readKeyColumns(connection, table);
       this.probe = RowProbe.createProbe(connection, layout, scanner.plan(), partitionName);
       Jdbc.execute(connection, CREATE_REJECTED_ROWS);
     }

@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change.copy;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.TableIndexes;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.copy.Checkpoints.PartitionCheckpoint;
 import java.sql.Connection;
@@ -37,15 +38,7 @@ record CopyRewind(BuildContext context, PartitionCheckpoint checkpoint) {
   /** The blocks are counted last, so they include the rows of every deleted log entry. */
   private void discardCopy(Connection connection) throws SQLException {
     PartitionTables partition = checkpoint.tables();
-    Jdbc.execute(connection, "TRUNCATE " + partition.getShadowTable());
-    VerbatimSql.executeAll(
-        connection,
-        Jdbc.queryList(
-            connection,
-            "SELECT 'DROP INDEX ' || indexrelid::regclass FROM pg_index WHERE indrelid ="
-                + " ?::regclass",
-            row -> row.getString(1),
-            partition.getShadowTable()));
+    TableIndexes.truncateAndDropIndexes(connection, partition.getShadowTable());
     context.checkpoints().deleteChunks(connection, partition);
     Jdbc.execute(connection, "DELETE FROM " + partition.getLogTable());
     long blockCount = PartitionTables.readBlockCount(connection, partition.getLiveTable());

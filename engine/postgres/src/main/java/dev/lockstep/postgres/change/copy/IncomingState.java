@@ -10,6 +10,7 @@ import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.TableIndexes;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
@@ -133,18 +134,7 @@ record IncomingState(TableLayout layout) {
         connection,
         "SELECT voted FROM " + getChangeTable() + " FOR SHARE",
         row -> row.getBoolean(1))) {
-      Jdbc.execute(connection, "TRUNCATE " + getTable(move));
-      VerbatimSql.executeAll(
-          connection,
-          Jdbc.queryList(
-              connection,
-              """
-              SELECT CASE WHEN conname IS NULL THEN 'DROP INDEX ' || indexrelid::regclass
-                ELSE format('ALTER TABLE %s DROP CONSTRAINT %I', indrelid::regclass, conname) END
-              FROM pg_index LEFT JOIN pg_constraint ON conindid = indexrelid WHERE indrelid = ?::regclass
-              """,
-              row -> row.getString(1),
-              getTable(move)));
+      TableIndexes.truncateAndDropIndexes(connection, getTable(move));
       writeCheckpoint(connection, move, Checkpoint.INITIAL);
     }
   }

@@ -5,6 +5,7 @@ import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ParallelTasks;
+import dev.lockstep.postgres.change.TableIndexes;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.copy.Checkpoints.PartitionCheckpoint;
 import dev.lockstep.postgres.change.copy.PartitionVerifier.KeyedTable;
@@ -32,13 +33,6 @@ final class IncrementalBuild {
   /** A range writes no WAL, so the throttle counts it as a small chunk. */
   private static final long THROTTLED_BYTES_PER_RANGE = 1 << 20;
 
-  private static final String QUERY_KEY_COLUMNS =
-      """
-      SELECT attname FROM pg_index, unnest(indkey::int2[]) WITH ORDINALITY key(number, position), pg_attribute
-      WHERE indrelid = ?::regclass AND indisprimary AND position <= indnkeyatts
-        AND attrelid = indrelid AND attnum = number ORDER BY position
-      """;
-
   private final BuildContext context;
   private final PartitionCheckpoint checkpoint;
   private final PartitionTables partition;
@@ -61,12 +55,12 @@ final class IncrementalBuild {
     return lineage.preservesKey()
         && lineage.mapping().sourceKey().stream()
             .noneMatch(lineage.mapping().sourceOperators().operators()::containsKey)
-        && readKeyColumns(connection, layout.getShadowTable()).stream()
+        && TableIndexes.readKeyColumns(connection, layout.getShadowTable()).stream()
             .flatMap(
                 name -> lineage.columns().stream().filter(column -> column.name().equals(name)))
             .map(ColumnLineage.Column::source)
             .toList()
-            .equals(readKeyColumns(connection, layout.getLiveTable()));
+            .equals(TableIndexes.readKeyColumns(connection, layout.getLiveTable()));
   }
 
   /** Returns whether the tail still includes blocks that predate the capture. */
@@ -187,10 +181,6 @@ final class IncrementalBuild {
   private KeyedTable readKeyedTable(String table) throws SQLException, InterruptedException {
     return new KeyedTable(
         table,
-        context.connections().callWithConnection(connection -> readKeyColumns(connection, table)));
-  }
-
-  static List<String> readKeyColumns(Connection connection, String table) throws SQLException {
-    return Jdbc.queryList(connection, QUERY_KEY_COLUMNS, row -> row.getString(1), table);
+        context.connections().callWithConnection(connection -> TableIndexes.readKeyColumns(connection, table)));
   }
 }

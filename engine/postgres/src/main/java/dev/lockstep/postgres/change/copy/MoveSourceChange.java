@@ -14,6 +14,7 @@ import dev.lockstep.postgres.change.LockPolicy;
 import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.SwapGate;
+import dev.lockstep.postgres.change.TableIndexes;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
@@ -128,7 +129,7 @@ public final class MoveSourceChange implements ChangeExecution {
     CaptureTriggers triggers =
         new CaptureTriggers(
             connections.callWithConnection(
-                connection -> IncrementalBuild.readKeyColumns(connection, layout.getLiveTable())));
+                connection -> TableIndexes.readKeyColumns(connection, layout.getLiveTable())));
     try {
       for (PartitionTables partition :
           connections.callWithConnection(outgoing::readTables).reversed()) {

@@ -7,6 +7,7 @@ import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.TableIndexes;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
@@ -136,7 +137,7 @@ public record MoveTemplate(
                 row -> row.getBoolean(1),
                 layout.getShadowTable()),
         "a column has a user-defined or uncommon type");
-    List<String> targetKey = IncrementalBuild.readKeyColumns(connection, layout.getShadowTable());
+    List<String> targetKey = TableIndexes.readKeyColumns(connection, layout.getShadowTable());
     // Existing rows may violate a NOT VALID constraint, so a partition receives it only at the
     // swap.
     for (CheckConstraint constraint :
@@ -156,7 +157,7 @@ public record MoveTemplate(
         mapping.locator(),
         mapping.verified(),
         mapping.rowHash(),
-        IncrementalBuild.readKeyColumns(connection, layout.getLiveTable()),
+        TableIndexes.readKeyColumns(connection, layout.getLiveTable()),
         targetKey,
         partitions);
   }
