@@ -118,8 +118,7 @@ public record PartitionScanner(
       this.connection = connection;
       this.partitionName = partitionName;
       this.table = layout.qualifyLive(partitionName);
-      this.keyColumns =
-          TableIndexes.readKeyColumns(connection, table);
+      this.keyColumns = TableIndexes.readKeyColumns(connection, table);
       this.probe = RowProbe.createProbe(connection, layout, scanner.plan(), partitionName);
       Jdbc.execute(connection, CREATE_REJECTED_ROWS);
     }

@@ -2,8 +2,8 @@ package dev.lockstep.postgres.change.copy;
 
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionPhase;
-import dev.lockstep.postgres.change.plan.ChangeEstimator.PartitionSize;
 import dev.lockstep.postgres.change.plan.ChangeEstimator;
+import dev.lockstep.postgres.change.plan.ChangeEstimator.PartitionSize;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collection;
@@ -69,20 +69,17 @@ final class BuildAdmission {
   }
 
   private long sumRunningBytes() {
-    return runningBuilds.stream()
-        .mapToLong(build -> getSize(build.getTables()).totalBytes())
-        .sum();
+    return runningBuilds.stream().mapToLong(build -> getSize(build.getTables()).totalBytes()).sum();
   }
 
   /** Orders interrupted builds first, and then the least written partitions. */
   Comparator<PartitionBuild> getStartOrder() {
     return Comparator.comparing(
-                    (PartitionBuild build) -> build.getState().phase() == PartitionPhase.PENDING)
-                .thenComparingLong(
-                    build -> recentWriteCounts.getOrDefault(build.getTables().oid(), 0L))
-                .thenComparingLong(
-                    build -> lowerBounds.getOrDefault(build.getTables().name(), Long.MAX_VALUE))
-                .thenComparingLong(build -> build.getTables().oid());
+            (PartitionBuild build) -> build.getState().phase() == PartitionPhase.PENDING)
+        .thenComparingLong(build -> recentWriteCounts.getOrDefault(build.getTables().oid(), 0L))
+        .thenComparingLong(
+            build -> lowerBounds.getOrDefault(build.getTables().name(), Long.MAX_VALUE))
+        .thenComparingLong(build -> build.getTables().oid());
   }
 
   /**
@@ -95,9 +92,7 @@ final class BuildAdmission {
     }
     int streamCount = context.throttle().getStreamCount();
     long copyingCount =
-        runningBuilds.stream()
-            .filter(running -> !isSmall(running) && !running.isCopied())
-            .count();
+        runningBuilds.stream().filter(running -> !isSmall(running) && !running.isCopied()).count();
     return copyingCount * CopyStreams.USUAL_STREAMS_PER_PARTITION < streamCount
         && runningBuilds.size() <= streamCount + 2;
   }
@@ -109,5 +104,4 @@ final class BuildAdmission {
   PartitionSize getSize(PartitionTables partition) {
     return sizes.getOrDefault(partition.oid(), new PartitionSize(partition.oid(), 0, 0, 0));
   }
-
 }

@@ -164,23 +164,23 @@ final class BuildScheduler {
   }
 
   private void initializeBuilds() throws SQLException, InterruptedException {
-      Checkpoints.Stage stage =
-          context
-              .connections()
-              .callInTransaction(
-                  Durability.ASYNCHRONOUS,
-                  new CaptureLifecycle(context.layout(), context.checkpoints())
-                      ::upgradeAndLockStage);
-      finalMaintenance.recordStage(stage);
-      EmptyPartitions.capturePartitions(context);
-      context.throttle().sampleLoad();
-      boolean predecessorsStarted = true;
-      for (PartitionBuild build : listWaitingBuilds()) {
-        if (!admission.isSmall(build)) {
-          build.detachEarly();
-        }
-        predecessorsStarted = predecessorsStarted && !admission.isSmall(build) && tryStartBuild(build);
+    Checkpoints.Stage stage =
+        context
+            .connections()
+            .callInTransaction(
+                Durability.ASYNCHRONOUS,
+                new CaptureLifecycle(context.layout(), context.checkpoints())::upgradeAndLockStage);
+    finalMaintenance.recordStage(stage);
+    EmptyPartitions.capturePartitions(context);
+    context.throttle().sampleLoad();
+    boolean predecessorsStarted = true;
+    for (PartitionBuild build : listWaitingBuilds()) {
+      if (!admission.isSmall(build)) {
+        build.detachEarly();
       }
+      predecessorsStarted =
+          predecessorsStarted && !admission.isSmall(build) && tryStartBuild(build);
+    }
   }
 
   private void loadPartitions() throws SQLException, InterruptedException {
@@ -205,7 +205,10 @@ final class BuildScheduler {
           checkpoint.tables().name(),
           _ ->
               new PartitionBuild(
-                  context, checkpoint, admission.getSize(checkpoint.tables()).rowCount(), updateRate));
+                  context,
+                  checkpoint,
+                  admission.getSize(checkpoint.tables()).rowCount(),
+                  updateRate));
     }
     partitionsChanged = false;
     loaded = true;
@@ -227,8 +230,7 @@ final class BuildScheduler {
     return builds.values().stream()
         .filter(build -> !build.isReady() && !threads.containsKey(build))
         .filter(build -> !suspended.isSuspended(build.getTables().name()))
-        .sorted(
-            admission.getStartOrder())
+        .sorted(admission.getStartOrder())
         .toList();
   }
 

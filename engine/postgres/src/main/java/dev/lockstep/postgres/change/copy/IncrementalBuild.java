@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.change.copy;
 
-
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
@@ -181,6 +180,8 @@ final class IncrementalBuild {
   private KeyedTable readKeyedTable(String table) throws SQLException, InterruptedException {
     return new KeyedTable(
         table,
-        context.connections().callWithConnection(connection -> TableIndexes.readKeyColumns(connection, table)));
+        context
+            .connections()
+            .callWithConnection(connection -> TableIndexes.readKeyColumns(connection, table)));
   }
 }

@@ -80,7 +80,9 @@ final class ReplayScheduler {
       lastReplayNanos += elapsedNanos;
       replayIntervalNanos =
           Math.clamp(
-              elapsedNanos / Math.max(1, replayFinishedPartitions(shouldYield)) * TARGET_ENTRIES_PER_ROUND,
+              elapsedNanos
+                  / Math.max(1, replayFinishedPartitions(shouldYield))
+                  * TARGET_ENTRIES_PER_ROUND,
               MIN_REPLAY_INTERVAL.toNanos(),
               // A round that an open writer kept from copying says nothing about the write rate.
               Math.min(MAX_REPLAY_INTERVAL.toNanos(), replayIntervalNanos * 3 / 2));
@@ -164,7 +166,8 @@ final class ReplayScheduler {
   }
 
   /** Polls the idle partitions less often than the busy ones, because there can be thousands. */
-  private long replayFinishedPartitions(BooleanSupplier shouldYield) throws SQLException, InterruptedException {
+  private long replayFinishedPartitions(BooleanSupplier shouldYield)
+      throws SQLException, InterruptedException {
     long nowNanos = System.nanoTime();
     boolean pollsAll =
         awaitsFirstRound || nowNanos - lastFullPollNanos >= MAX_REPLAY_INTERVAL.toNanos() / 2;
@@ -183,5 +186,4 @@ final class ReplayScheduler {
     awaitsFirstRound = false;
     return polled.stream().mapToLong(LogReplayer::getReplayedWeight).sum() - previousWeight;
   }
-
 }
