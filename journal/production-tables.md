@@ -26,6 +26,20 @@ The acceptance test found a fault outside the engine: 800 concurrent gateway ins
 transactions, because the agent batches writes and merges inserts. Writes that reach a user's trigger now run in their own
 transactions. The cost in throughput is not measured.
 
+## DEFAULT partitions and other schemas
+
+The engine works on the partitions that PostgreSQL has, not on the catalog's, so a DEFAULT partition needed no copy path. It stays
+outside the catalog's ranges: several servers can have one, and each can hold any key. Routing inserts to one of them was not built,
+because no server can enforce the primary key against the others.
+
+A job that splits the DEFAULT partition deletes rows from it and attaches them as a new partition. The copy's DEFAULT partition keeps
+those rows until its log is replayed, so the same ATTACH fails there. Waiting for the replay does not cover a partition that is
+detached for its bulk copy, whose CHECK constraint has the old ranges. The agent therefore drops that copy first and starts it again last.
+
+A partition's schema is read from `pg_class` when it is needed (`PartitionNamespaces`). Storing it in the checkpoints would let a
+running build follow `SET SCHEMA`, at the price of a format version; today that build fails with 42P01 and the change aborts. The
+shadow keeps one namespace, so names must be unique across the table's schemas.
+
 ## Convergence
 
 | Option | Result |

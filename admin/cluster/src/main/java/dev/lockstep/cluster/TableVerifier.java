@@ -2,11 +2,11 @@ package dev.lockstep.cluster;
 
 import dev.lockstep.common.Parallel;
 import dev.lockstep.common.Polling;
-import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.PartitionNamespaces;
 import dev.lockstep.postgres.change.plan.ChangePlanner;
 import dev.lockstep.postgres.change.plan.TableDependencies;
 import dev.lockstep.postgres.definition.RelationDescription;
@@ -164,15 +164,20 @@ public final class TableVerifier {
         relations.stream().skip(1).map(RelationDescription::name).toList();
     compareLists(
         subject + ", partitions",
-        table.getPartitionsOnShard(shardId).stream().map(Partition::name).toList(),
+        Stream.concat(table.partitions().stream(), table.listDefaultPartitions().stream())
+            .filter(partition -> partition.shardId() == shardId)
+            .map(Partition::name)
+            .toList(),
         partitionNames);
     compareLists(
         subject + ", committed schema",
         describeSchema(table.schema()),
         describeSchema(ChangePlanner.readSchema(primary, location.getTable())));
     Map<String, Contents> contents = new LinkedHashMap<>();
+    PartitionNamespaces namespaces =
+        PartitionNamespaces.readNamespaces(primary, location.namespace(), table.name());
     for (String name : partitionNames) {
-      String partition = Sql.qualifyName(location.namespace(), name);
+      String partition = namespaces.qualifyRelation(name);
       contents.put(partition, TableInspector.readContents(primary, partition));
     }
     return new ShardResult(

@@ -110,6 +110,16 @@ public record Table(
         tableId, definition, schemaVersion, schema, history, partitions, List.copyOf(rejected));
   }
 
+  /** Returns the DEFAULT partitions of adopted servers. Each can have rows with any key. */
+  public List<Partition> listDefaultPartitions() {
+    return rejectedPartitions.stream()
+        .filter(
+            partition ->
+                partition.lowerBound() == Long.MIN_VALUE
+                    && partition.upperBound() == Long.MAX_VALUE)
+        .toList();
+  }
+
   /** Finds a rejected partition on another shard that shares a key with {@code partition}. */
   public Optional<Partition> findOverlap(Partition partition) {
     return rejectedPartitions.stream()

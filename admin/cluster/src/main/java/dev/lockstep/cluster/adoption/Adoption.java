@@ -47,16 +47,22 @@ public record Adoption(ClusterConnection cluster) {
       executeCommand(
           new CatalogCommand.AdoptTable(
               UUID.randomUUID().toString(), reference.definition(), schema, check.getPartitions()));
+      syncShards(shards);
     } else {
       checkSameDefinition(existing, reference, schema);
-      if (shards
-          .followPartitions(cluster.config().shardCount(), SHARD_TIMEOUT)
-          .contains(existing.tableId())) {
-        throw new IllegalStateException(
-            "a partition of \"%s\" conflicts with the catalog; its agent has logged the cause"
-                .formatted(existing.name()));
-      }
     }
+    // Only the agents record DEFAULT partitions.
+    List<Long> incompleteTableIds =
+        shards.followPartitions(cluster.config().shardCount(), SHARD_TIMEOUT);
+    if (existing != null && incompleteTableIds.contains(existing.tableId())) {
+      throw new IllegalStateException(
+          "a partition of \"%s\" conflicts with the catalog; its agent has logged the cause"
+              .formatted(existing.name()));
+    }
+    syncShards(shards);
+  }
+
+  private void syncShards(ShardClient shards) throws IOException, InterruptedException {
     long catalogVersion = readCatalog().version();
     Parallel.forEach(
         getShardIds(),

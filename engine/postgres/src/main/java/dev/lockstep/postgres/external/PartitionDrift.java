@@ -20,14 +20,14 @@ import java.util.stream.Collectors;
  * @param removedIds the recorded partitions that are no longer attached with their name and bounds
  * @param added the attached partitions that have no record
  * @param unsupportedNames the attached partitions that the catalog cannot describe
- * @param unsupportedRanges their ranges; that of a DEFAULT partition has all keys
+ * @param unrecordedRanges their ranges, and that of a DEFAULT partition, which has all keys
  */
 public record PartitionDrift(
     long tableId,
     List<Long> removedIds,
     List<CatalogCommand.NewPartition> added,
     List<String> unsupportedNames,
-    List<CatalogCommand.NewPartition> unsupportedRanges) {
+    List<CatalogCommand.NewPartition> unrecordedRanges) {
   /** Uses only the query's snapshot and locks no table, unlike a cast to regclass. */
   private static final String ADOPTED_TABLES =
       """
@@ -47,7 +47,8 @@ public record PartitionDrift(
 
   private static final String QUERY_PARTITIONS =
       """
-      SELECT c.relname, bounds, c.relkind = 'r' AND c.relnamespace = n.oid AND bounds <> 'DEFAULT'
+      SELECT c.relname, bounds, c.relkind = 'r'
+        AND row_number() OVER (PARTITION BY c.relname ORDER BY c.relnamespace <> n.oid, c.oid) = 1
       FROM %s JOIN pg_inherits ON inhparent = parent.oid JOIN pg_class c ON c.oid = inhrelid,
         pg_get_expr(c.relpartbound, 0) bounds
       WHERE table_id = ? AND NOT inhdetachpending
@@ -77,7 +78,7 @@ public record PartitionDrift(
         drift ->
             drift.removedIds.isEmpty()
                 && drift.added.isEmpty()
-                && drift.unsupportedNames.isEmpty());
+                && drift.unrecordedRanges.isEmpty());
     return drifts;
   }
 
@@ -86,23 +87,23 @@ public record PartitionDrift(
     PartitionBounds bounds = new PartitionBounds(connection, table.keyType());
     Map<String, CatalogCommand.NewPartition> added = new TreeMap<>();
     List<String> unsupportedNames = new ArrayList<>();
-    List<CatalogCommand.NewPartition> unsupportedRanges = new ArrayList<>();
+    List<CatalogCommand.NewPartition> unrecordedRanges = new ArrayList<>();
     for (AttachedPartition partition :
         Jdbc.queryList(
             connection,
             QUERY_PARTITIONS,
             row -> new AttachedPartition(row.getString(1), row.getString(2), row.getBoolean(3)),
             table.tableId())) {
-      if (partition.supported()) {
+      boolean isDefault = partition.bounds().equals("DEFAULT");
+      if (partition.supported() && !isDefault) {
         added.put(
             partition.name(), bounds.parsePartition(partition.name(), partition.bounds(), shardId));
       } else {
-        unsupportedNames.add(partition.name());
-        String range =
-            partition.bounds().equals("DEFAULT")
-                ? "FOR VALUES FROM (MINVALUE) TO (MAXVALUE)"
-                : partition.bounds();
-        unsupportedRanges.add(bounds.parsePartition(partition.name(), range, shardId));
+        if (!partition.supported()) {
+          unsupportedNames.add(partition.name());
+        }
+        String range = isDefault ? "FOR VALUES FROM (MINVALUE) TO (MAXVALUE)" : partition.bounds();
+        unrecordedRanges.add(bounds.parsePartition(partition.name(), range, shardId));
       }
     }
     Map<Long, Partition> partitionsById =
@@ -129,6 +130,6 @@ public record PartitionDrift(
         removedIds,
         List.copyOf(added.values()),
         unsupportedNames,
-        unsupportedRanges);
+        unrecordedRanges);
   }
 }

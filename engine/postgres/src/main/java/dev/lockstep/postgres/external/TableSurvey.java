@@ -60,7 +60,8 @@ public record TableSurvey(
         CAST(? AS name) application, quote_ident(current_user) agent, LATERAL (VALUES
         (current_setting('server_version_num')::int >= 150000, 'PostgreSQL 15 or later is required'),
         (getdatabaseencoding() = 'UTF8', 'the database encoding must be UTF8'),
-        (c.relnamespace = parent.relnamespace, format('partition %s is not in the schema of its table', relid)),
+        (has_schema_privilege(c.relnamespace, 'USAGE'),
+          format('requires: GRANT USAGE ON SCHEMA %s TO %s', c.relnamespace::regnamespace, agent)),
         (pg_has_role(c.relowner, 'USAGE'), format('requires: GRANT %s TO %s', c.relowner::regrole, agent)),
         (has_database_privilege(current_database(), 'CREATE'),
           format('requires: GRANT CREATE ON DATABASE %I TO %s', current_database(), agent)),
@@ -80,7 +81,6 @@ public record TableSurvey(
           'a publication FOR ALL TABLES would send the agent''s own tables to its subscribers; publish tables or schemas instead'),
         (c.relpersistence = 'p', format('table %s is unlogged', relid)),
         (c.oid = parent.oid OR c.relkind = 'r', format('partition %s is subpartitioned or foreign', relid)),
-        (pg_get_expr(c.relpartbound, 0) IS DISTINCT FROM 'DEFAULT', format('partition "%s" is a DEFAULT partition', c.relname)),
         (NOT EXISTS (SELECT FROM pg_class other JOIN pg_namespace n ON n.oid = other.relnamespace
           WHERE other.relname = c.relname AND other.oid <> c.oid AND nspname IN ('public', application)),
         format('the default search path has another relation named %I, which gateways would take for %s', c.relname, relid))

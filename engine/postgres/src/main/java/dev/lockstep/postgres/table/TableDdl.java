@@ -8,6 +8,7 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.PartitionNamespaces;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
@@ -90,7 +91,8 @@ public record TableDdl(String namespace, String tableName) {
   /** Creates a partition of an adopted table, with the parent's owner, unless it exists. */
   public void ensureAdoptedPartition(Connection connection, Partition partition, KeyType keyType)
       throws SQLException {
-    if (!hasPartition(connection, partition.name())) {
+    if (!hasPartition(connection, partition.name())
+        && !hasPartitionInOtherNamespace(connection, partition.name())) {
       AttachLock.lockParent(connection, getTable());
       String owner =
           Jdbc.queryOne(
@@ -114,6 +116,13 @@ public record TableDdl(String namespace, String tableName) {
         row -> row.getBoolean(1),
         qualifyName(namespace, partitionName),
         getTable());
+  }
+
+  private boolean hasPartitionInOtherNamespace(Connection connection, String partitionName)
+      throws SQLException {
+    return PartitionNamespaces.readNamespaces(connection, namespace, tableName)
+        .otherNamespaces()
+        .containsKey(partitionName);
   }
 
   private void attachNewPartition(

@@ -448,6 +448,7 @@ public final class TableFixture implements AutoCloseable {
             PostgresInstallation.findInstallation().binDirectory().resolve("pg_dump").toString(),
             "--schema-only",
             "--schema=" + namespace,
+            "--schema=" + namespace + "_archive",
             "--host=" + login.host(),
             "--port=" + login.port(),
             "--username=" + login.user(),

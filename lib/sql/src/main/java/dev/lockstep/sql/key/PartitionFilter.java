@@ -64,13 +64,10 @@ public final class PartitionFilter {
       Set<Integer> repeatedParameters,
       boolean keyMayWiden) {
     this.keyMayWiden = keyMayWiden;
-    List<Partition> boundedRejections = new ArrayList<>();
-    for (Partition rejected : table.rejectedPartitions()) {
-      if (rejected.lowerBound() == Long.MIN_VALUE && rejected.upperBound() == Long.MAX_VALUE) {
-        defaultShardIds.set(rejected.shardId());
-      } else {
-        boundedRejections.add(rejected);
-      }
+    List<Partition> boundedRejections = new ArrayList<>(table.rejectedPartitions());
+    for (Partition partition : table.listDefaultPartitions()) {
+      defaultShardIds.set(partition.shardId());
+      boundedRejections.remove(partition);
     }
     this.table = table.withRejectedPartitions(boundedRejections);
     this.relationName = relationName;
@@ -81,14 +78,13 @@ public final class PartitionFilter {
   /** Returns the shards that can have matching rows. */
   public Selection selectShards(KeyEvaluator evaluator) {
     BitSet segments = findSegments(root, evaluator);
-    BitSet shardIds = new BitSet();
+    BitSet shardIds = (BitSet) defaultShardIds.clone();
     boolean includesGap = false;
     Partition overlapped = null;
     for (int index = segments.nextSetBit(0); index >= 0; index = segments.nextSetBit(index + 1)) {
       if (index % 2 == 1) {
         Partition partition = table.partitions().get(index / 2);
         shardIds.set(partition.shardId());
-        shardIds.or(defaultShardIds);
         if (!table.rejectedPartitions().isEmpty() && table.findOverlap(partition).isPresent()) {
           overlapped = partition;
         }

@@ -200,6 +200,11 @@ record CatalogEditor(Session session, String lastRequestId) {
       String name = create.partition().name();
       if (getRouter().findRelation(create.partition()) != null || !usedNames.add(name)) {
         reportDuplicate(name, create.ifNotExists());
+      } else if (!table.listDefaultPartitions().isEmpty()) {
+        throw SqlException.createUnsupported(
+            "table \"%s\" has a DEFAULT partition, which can have rows of the new partition"
+                .formatted(table.name()),
+            "Create the partition directly on its server.");
       } else {
         long lowerBound =
             create.lowerBound() == null

@@ -187,8 +187,8 @@ public final class PartitionFollower implements AutoCloseable {
     boolean complete = drift.unsupportedNames().isEmpty();
     if (!complete) {
       LOG.warn(
-          "shard={} cannot follow the partitions {}: they are DEFAULT, not plain tables, or in"
-              + " another schema",
+          "shard={} cannot follow the partitions {}: they are not plain tables, or have the name of"
+              + " another partition",
           shardId,
           drift.unsupportedNames());
     }
@@ -210,7 +210,7 @@ public final class PartitionFollower implements AutoCloseable {
         drifts.stream()
             .filter(drift -> drift.tableId() == table.tableId())
             .flatMap(
-                drift -> Stream.concat(drift.added().stream(), drift.unsupportedRanges().stream()))
+                drift -> Stream.concat(drift.added().stream(), drift.unrecordedRanges().stream()))
             .filter(partition -> !containsPartition(recorded, partition))
             .map(
                 partition ->

@@ -13,6 +13,7 @@ import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.external.Fleet;
+import dev.lockstep.postgres.server.TemporaryPostgres;
 import dev.lockstep.postgres.table.TableDdl;
 import dev.lockstep.testkit.CommandOutput;
 import dev.lockstep.testkit.TestCluster;
@@ -23,8 +24,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -79,6 +84,18 @@ class AdoptionTest {
       CREATE STATISTICS correlation ON id, note FROM events;
       """;
 
+  /** Bucket 1000 + n is in the DEFAULT partition of the server whose first bucket is n. */
+  private static final String IRREGULAR_PARTITIONS =
+      """
+      ALTER PUBLICATION changes SET (publish_via_partition_root);
+      CREATE TABLE events_default PARTITION OF events DEFAULT;
+      INSERT INTO events (bucket, id, note) SELECT 1000 + %1$d, n, 'default' FROM generate_series(1, 500) n;
+      TRUNCATE audit;
+      RESET ROLE; CREATE SCHEMA archive AUTHORIZATION events_owner;
+      ALTER TABLE events_%1$d SET SCHEMA archive;
+      ALTER POLICY recent ON events USING (id > -3000);
+      """;
+
   @TempDir Path directory;
   private final List<PlainServer> servers = new ArrayList<>();
   private TestCluster cluster;
@@ -113,28 +130,22 @@ class AdoptionTest {
   void changesAFleetUnderDirectWritesAndCoordinatorKills() throws Exception {
     startFleet("public");
     Path script = Files.writeString(directory.resolve("writes.sql"), PGBENCH_SCRIPT);
-    AtomicBoolean stopped = new AtomicBoolean();
-    List<Future<Long>> writeCounts;
-    try (ExecutorService executor = Executors.newCachedThreadPool()) {
-      writeCounts =
-          servers.stream()
-              .map(server -> executor.submit(() -> writeUntilStopped(server, script, stopped)))
-              .toList();
-      try {
-        runCli(0, "adopt", shardFile, "events");
-        runChangeWithTakeover("committed", REWRITE.formatted("events"), 0);
-        runChangeWithTakeover("aborted", "ALTER TABLE events ADD CHECK (note <> 'invalid')", 1);
-        runCli(0, "alter", "--strategy", "in-place", "-c", IN_PLACE.formatted("events"));
-        runCli(0, "verify");
-        runCli(0, "release", "events");
-      } finally {
-        stopped.set(true);
-      }
-    }
+    List<Long> writeCounts =
+        runUnderDirectWrites(
+            script,
+            () -> {
+              runCli(0, "adopt", shardFile, "events");
+              runChangeWithTakeover("committed", REWRITE.formatted("events"), 0);
+              runChangeWithTakeover(
+                  "aborted", "ALTER TABLE events ADD CHECK (note <> 'invalid')", 1);
+              runCli(0, "alter", "--strategy", "in-place", "-c", IN_PLACE.formatted("events"));
+              runCli(0, "verify");
+              return runCli(0, "release", "events");
+            });
     for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
       try (Connection connection = servers.get(shardId).connectAsApplication();
           PlainServer reference = new PlainServer(shardId, "public")) {
-        long writeCount = writeCounts.get(shardId).get();
+        long writeCount = writeCounts.get(shardId);
         assertThat(queryLong(connection, "SELECT count(*) FROM events WHERE note IS NULL"))
             .isPositive()
             .isEqualTo(writeCount);
@@ -184,6 +195,120 @@ class AdoptionTest {
     runCli(0, "release", "events");
     assertSchemaEqualsNative(
         2, localObjects + DEPENDENT_OBJECTS + (IN_PLACE + REWRITE).formatted("events"));
+  }
+
+  @Test
+  void productionTableWithASubscriberEqualsNativeDdlAfterCoordinatorKills() throws Exception {
+    startFleet("public");
+    Path script = Files.writeString(directory.resolve("writes.sql"), PGBENCH_SCRIPT);
+    try (TemporaryPostgres replica =
+            new TemporaryPostgres(
+                    Map.of("max_logical_replication_workers", "8", "max_worker_processes", "12"))
+                .start();
+        Connection subscriber = replica.getAdminLogin().openConnection()) {
+      // A repeated insert or a copied row would violate the primary key and stop the replication.
+      Jdbc.execute(
+          subscriber,
+          """
+          CREATE TABLE public.events (bucket int, id bigint, ticket int, note text, amount bigint,
+            state text, code int, priority int, PRIMARY KEY (bucket, id))
+          """);
+      for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
+        PlainServer server = servers.get(shardId);
+        server.executeAsAdmin(DEPENDENT_OBJECTS + IRREGULAR_PARTITIONS.formatted(2 * shardId));
+        Jdbc.execute(
+            subscriber,
+            "CREATE SUBSCRIPTION shard_%d CONNECTION '%s' PUBLICATION changes"
+                .formatted(shardId, server.formatConnectionString()));
+      }
+      waitForSubscriber(subscriber);
+
+      List<Long> writeCounts =
+          runUnderDirectWrites(
+              script,
+              () -> {
+                runCli(0, "adopt", shardFile, "events");
+                runChangeWithTakeover("committed", REWRITE.formatted("events"), 0);
+                runChangeWithTakeover(
+                    "aborted", "ALTER TABLE events ADD CHECK (note <> 'invalid')", 1);
+                runCli(0, "alter", "--strategy", "in-place", "-c", IN_PLACE.formatted("events"));
+                return runCli(0, "verify");
+              });
+
+      waitForSubscriber(subscriber);
+      for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
+        try (Connection admin = servers.get(shardId).connectAsAdmin()) {
+          assertThat(queryLong(admin, "SELECT sum(amount) FROM public.events"))
+              .isPositive()
+              .isEqualTo(writeCounts.get(shardId));
+          assertThat(queryLong(admin, "SELECT count(*) FROM public.audit"))
+              .isEqualTo(
+                  writeCounts.get(shardId)
+                      + queryLong(
+                          admin, "SELECT count(*) FROM public.events WHERE note = 'invalid'"));
+        }
+      }
+      try (Connection gateway = cluster.connectToGateway()) {
+        assertThat(queryLong(gateway, "SELECT count(doubled) FROM events WHERE bucket = 1004"))
+            .isEqualTo(500);
+        assertThat(queryLong(gateway, "SELECT count(*) FROM events WHERE bucket = 2 AND id < 0"))
+            .isEqualTo(2000);
+        assertThatThrownBy(() -> Jdbc.execute(gateway, "INSERT INTO events (bucket) VALUES (1004)"))
+            .hasFieldOrPropertyWithValue("SQLState", "23514");
+        assertThatThrownBy(
+                () ->
+                    Jdbc.execute(
+                        gateway,
+                        "CREATE TABLE late PARTITION OF events FOR VALUES FROM (1004) TO (1005)"))
+            .hasMessageContaining("has a DEFAULT partition");
+      }
+    }
+    runCli(0, "release", "events");
+    for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
+      assertSchemaEqualsNative(
+          shardId,
+          DEPENDENT_OBJECTS
+              + IRREGULAR_PARTITIONS.formatted(2 * shardId)
+              + (REWRITE + IN_PLACE).formatted("events"));
+    }
+  }
+
+  private void waitForSubscriber(Connection subscriber) throws SQLException {
+    String query = "SELECT (bucket, id, ticket, note, amount)::text FROM public.events";
+    Set<String> expected = new HashSet<>();
+    for (PlainServer server : servers) {
+      try (Connection admin = server.connectAsAdmin()) {
+        expected.addAll(Jdbc.queryList(admin, query, row -> row.getString(1)));
+      }
+    }
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(
+            () ->
+                Set.copyOf(Jdbc.queryList(subscriber, query, row -> row.getString(1)))
+                    .equals(expected));
+  }
+
+  /** Runs {@code work}, and returns each server's number of acknowledged transactions. */
+  private List<Long> runUnderDirectWrites(Path script, Callable<?> work) throws Exception {
+    AtomicBoolean stopped = new AtomicBoolean();
+    List<Future<Long>> writers;
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      writers =
+          servers.stream()
+              .map(server -> executor.submit(() -> writeUntilStopped(server, script, stopped)))
+              .toList();
+      try {
+        work.call();
+      } finally {
+        stopped.set(true);
+      }
+    }
+    List<Long> writeCounts = new ArrayList<>();
+    for (Future<Long> writer : writers) {
+      writeCounts.add(writer.get());
+    }
+    return writeCounts;
   }
 
   @Test
@@ -348,9 +473,9 @@ class AdoptionTest {
         .get(0)
         .executeAsAdmin(
             "ALTER TABLE events DROP CONSTRAINT events_key; CREATE TABLE other PARTITION OF events"
-                + " DEFAULT");
+                + " DEFAULT PARTITION BY RANGE (id)");
     assertThat(runCli(2, "adopt", shardFile, "events").stdout())
-        .contains("requires a primary key", "is a DEFAULT partition", "GRANT pg_signal_backend");
+        .contains("requires a primary key", "is subpartitioned", "GRANT pg_signal_backend");
     for (PlainServer server : servers) {
       assertThat(server.dumpSchema()).doesNotContain("SCHEMA lockstep;");
     }

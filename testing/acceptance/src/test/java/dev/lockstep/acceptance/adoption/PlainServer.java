@@ -62,7 +62,8 @@ public final class PlainServer implements AutoCloseable {
       INSERT INTO events (bucket, id, note) SELECT {n}, -n, 'loaded' FROM generate_series(1, 2000) n;
       """;
 
-  private final TemporaryPostgres postgres = new TemporaryPostgres().start();
+  private final TemporaryPostgres postgres =
+      new TemporaryPostgres(Map.of("wal_level", "logical")).start();
   private final int shardId;
 
   /** Creates the buckets {@code 2 * shardId} and {@code 2 * shardId + 1}, of 2,000 rows each. */
@@ -89,6 +90,13 @@ public final class PlainServer implements AutoCloseable {
             agent.database(),
             postgres.getApplicationLogin().user(),
             postgres.getApplicationLogin().password());
+  }
+
+  /** Returns the connection string for a subscription. */
+  String formatConnectionString() {
+    PostgresLogin admin = postgres.getAdminLogin();
+    return "host=%s port=%d dbname=%s user=%s password=%s"
+        .formatted(admin.host(), admin.port(), admin.database(), admin.user(), admin.password());
   }
 
   /** Restarts with the certificate of a cluster node, which names the loopback address. */

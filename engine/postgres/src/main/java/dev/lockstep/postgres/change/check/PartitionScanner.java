@@ -10,6 +10,7 @@ import dev.lockstep.core.model.InvalidRow;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ClientSearchPath;
+import dev.lockstep.postgres.change.PartitionNamespaces;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableIndexes;
 import dev.lockstep.postgres.change.TableLayout;
@@ -117,7 +118,8 @@ public record PartitionScanner(
       this.throttle = scanner.throttle();
       this.connection = connection;
       this.partitionName = partitionName;
-      this.table = layout.qualifyLive(partitionName);
+      this.table =
+          PartitionNamespaces.readNamespaces(connection, layout).qualifyRelation(partitionName);
       this.keyColumns = TableIndexes.readKeyColumns(connection, table);
       this.probe = RowProbe.createProbe(connection, layout, scanner.plan(), partitionName);
       Jdbc.execute(connection, CREATE_REJECTED_ROWS);

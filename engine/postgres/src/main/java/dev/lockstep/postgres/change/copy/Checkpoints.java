@@ -5,6 +5,7 @@ import static dev.lockstep.core.Sql.quoteIdentifier;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.PartitionNamespaces;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
@@ -278,17 +279,13 @@ final class Checkpoints {
   }
 
   List<PartitionCheckpoint> readPartitions(Connection connection) throws SQLException {
-    return Jdbc.queryList(
-        connection,
-        "SELECT * FROM " + partitionTable + " ORDER BY partition_oid",
-        this::mapPartition);
+    return queryPartitions(connection, "ORDER BY partition_oid");
   }
 
   List<PartitionTables> readEmptyPartitions(Connection connection) throws SQLException {
-    return Jdbc.queryList(
-        connection,
-        "SELECT * FROM " + partitionTable + " WHERE " + IS_EMPTY_AND_PENDING,
-        row -> mapPartition(row).tables());
+    return queryPartitions(connection, "WHERE " + IS_EMPTY_AND_PENDING).stream()
+        .map(PartitionCheckpoint::tables)
+        .toList();
   }
 
   /** Makes locked {@code partitions} READY. Throws 40001 unless all are still empty and PENDING. */
@@ -311,11 +308,7 @@ final class Checkpoints {
 
   Optional<PartitionCheckpoint> findPartition(Connection connection, String name)
       throws SQLException {
-    return Jdbc.queryOptional(
-        connection,
-        "SELECT * FROM " + partitionTable + " WHERE name = ?",
-        this::mapPartition,
-        name);
+    return queryPartitions(connection, "WHERE name = ?", name).stream().findFirst();
   }
 
   /**
@@ -468,9 +461,22 @@ final class Checkpoints {
         offset + blockCount);
   }
 
-  private PartitionCheckpoint mapPartition(ResultSet row) throws SQLException {
+  private List<PartitionCheckpoint> queryPartitions(
+      Connection connection, String clauses, Object... parameters) throws SQLException {
+    PartitionNamespaces namespaces = PartitionNamespaces.readNamespaces(connection, layout);
+    return Jdbc.queryList(
+        connection,
+        "SELECT * FROM " + partitionTable + " " + clauses,
+        row -> mapPartition(row, namespaces),
+        parameters);
+  }
+
+  private PartitionCheckpoint mapPartition(ResultSet row, PartitionNamespaces namespaces)
+      throws SQLException {
+    String name = row.getString("name");
     return new PartitionCheckpoint(
-        new PartitionTables(layout, row.getLong("partition_oid"), row.getString("name")),
+        new PartitionTables(
+            layout, row.getLong("partition_oid"), namespaces.getNamespace(name), name),
         PartitionPhase.valueOf(row.getString("phase")),
         row.getLong("block_count"),
         row.getLong("row_count"),

@@ -12,7 +12,9 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the partitions that direct clients create or drop while an adopted table is copied. */
@@ -22,25 +24,41 @@ record DirectPartitionDdl(BuildContext context) {
     boolean isEmpty() {
       return addedNames.isEmpty() && removedNames.isEmpty();
     }
+
+    /**
+     * Also removes the DEFAULT partition {@code name} first and adds it last. Until its log is
+     * replayed, its copy can have rows that were moved to a new partition and would fail the
+     * ATTACH.
+     */
+    Difference withRebuild(String name) {
+      return new Difference(
+          Stream.concat(addedNames.stream().filter(added -> !added.equals(name)), Stream.of(name))
+              .toList(),
+          Stream.concat(Stream.of(name), removedNames.stream()).distinct().toList());
+    }
   }
+
+  private static final String QUERY_DEFAULT_PARTITION =
+      "SELECT relname FROM pg_partitioned_table JOIN pg_class ON oid = partdefid WHERE partrelid ="
+          + " ?::regclass";
 
   /** Compares by OID and name, so a renamed or recreated partition is both removed and added. */
   static Difference readDifference(Connection connection, TableLayout layout) throws SQLException {
-    Set<PartitionTables> added =
+    Set<Map.Entry<Long, String>> added =
         new LinkedHashSet<>(
             Jdbc.queryList(
                 connection,
                 "SELECT oid, relname FROM pg_inherits JOIN pg_class ON oid = inhrelid WHERE"
                     + " inhparent = ?::regclass",
-                row -> new PartitionTables(layout, row.getLong(1), row.getString(2)),
+                row -> Map.entry(row.getLong(1), row.getString(2)),
                 layout.getLiveTable()));
     List<String> removedNames = new ArrayList<>();
     for (var checkpoint : new Checkpoints(layout).readPartitions(connection)) {
-      if (!added.remove(checkpoint.tables())) {
+      if (!added.remove(Map.entry(checkpoint.tables().oid(), checkpoint.tables().name()))) {
         removedNames.add(checkpoint.tables().name());
       }
     }
-    return new Difference(added.stream().map(PartitionTables::name).toList(), removedNames);
+    return new Difference(added.stream().map(Map.Entry::getValue).toList(), removedNames);
   }
 
   /** Throws 40001 until every live partition of an adopted table, and no other, has been copied. */
@@ -57,6 +75,20 @@ record DirectPartitionDdl(BuildContext context) {
   /** Drops the builds of removed partitions from {@code scheduler}, and adds those of new ones. */
   void followPartitions(BuildScheduler scheduler) throws SQLException, InterruptedException {
     Difference difference = findDifference();
+    if (!difference.isEmpty()) {
+      difference =
+          context
+              .connections()
+              .callWithConnection(
+                  connection ->
+                      Jdbc.queryOptional(
+                          connection,
+                          QUERY_DEFAULT_PARTITION,
+                          row -> row.getString(1),
+                          context.layout().getLiveTable()))
+              .map(difference::withRebuild)
+              .orElse(difference);
+    }
     ShadowHierarchy hierarchy = new ShadowHierarchy(context.layout(), context.checkpoints());
     for (String name : difference.removedNames()) {
       modifyPartition(scheduler, name, connection -> hierarchy.dropPartition(connection, name));

@@ -33,7 +33,7 @@ record OutgoingPartitions(Intent intent, TableLayout layout) {
     List<String> names = readNames(connection);
     return RelationDefinition.readRelations(connection, layout, layout.tableName()).stream()
         .filter(relation -> names.contains(relation.name()))
-        .map(relation -> new PartitionTables(layout, relation.oid(), relation.name()))
+        .map(relation -> new PartitionTables(layout, relation))
         .toList();
   }
 

@@ -1,7 +1,9 @@
 package dev.lockstep.postgres.change.copy;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.plan.RelationDefinition;
 import java.sql.Connection;
 import java.sql.SQLException;
 
@@ -9,8 +11,12 @@ import java.sql.SQLException;
  * The quoted, qualified names of one partition's objects. {@code oid} is that of the live
  * partition.
  */
-record PartitionTables(TableLayout layout, long oid, String name) {
+record PartitionTables(TableLayout layout, long oid, String liveNamespace, String name) {
   static final String FUNCTION_PREFIX = "capture_";
+
+  PartitionTables(TableLayout layout, RelationDefinition partition) {
+    this(layout, partition.oid(), partition.namespace(), partition.name());
+  }
 
   static long readBlockCount(Connection connection, String table) throws SQLException {
     return Jdbc.queryOne(
@@ -31,7 +37,7 @@ record PartitionTables(TableLayout layout, long oid, String name) {
   }
 
   String getLiveTable() {
-    return layout.qualifyLive(name);
+    return Sql.qualifyName(liveNamespace, name);
   }
 
   String getShadowTable() {

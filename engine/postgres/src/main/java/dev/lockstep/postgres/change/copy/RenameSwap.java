@@ -2,6 +2,7 @@ package dev.lockstep.postgres.change.copy;
 
 import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.PartitionNamespaces;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.plan.ColumnMapping;
@@ -44,8 +45,16 @@ public final class RenameSwap implements SwapMethod {
     List<String> statements = new ArrayList<>();
     keys.forEach(key -> statements.add(key.dropStatement()));
     statements.add("CREATE SCHEMA " + Sql.quoteIdentifier(layout.retiredNamespace()));
-    statements.addAll(buildMoves(connection, layout.getLiveTable(), layout.retiredNamespace()));
-    statements.addAll(buildMoves(connection, layout.getShadowTable(), layout.liveNamespace()));
+    statements.addAll(
+        buildMoves(
+            connection,
+            layout.getLiveTable(),
+            PartitionNamespaces.ofSingleNamespace(layout.retiredNamespace())));
+    statements.addAll(
+        buildMoves(
+            connection,
+            layout.getShadowTable(),
+            PartitionNamespaces.readNamespaces(connection, layout)));
     dependents.forEach(dependent -> statements.add(dependent.script()));
     if (!keys.isEmpty()) {
       keys.forEach(key -> statements.addAll(key.reserveStatements()));
@@ -57,14 +66,16 @@ public final class RenameSwap implements SwapMethod {
   }
 
   /** Indexes, constraints and owned sequences move with their table. */
-  private static List<String> buildMoves(Connection connection, String table, String namespace)
-      throws SQLException {
+  private static List<String> buildMoves(
+      Connection connection, String table, PartitionNamespaces targets) throws SQLException {
     return Jdbc.queryList(
         connection,
-        "SELECT format('ALTER TABLE %s.%I SET SCHEMA %I', relnamespace::regnamespace, relname,"
-            + " ?::text) FROM pg_partition_tree(?::regclass) JOIN pg_class ON oid = relid",
-        row -> row.getString(1),
-        namespace,
+        "SELECT format('%s.%I', relnamespace::regnamespace, relname), relname FROM"
+            + " pg_partition_tree(?::regclass) JOIN pg_class ON oid = relid",
+        row ->
+            "ALTER TABLE %s SET SCHEMA %s"
+                .formatted(
+                    row.getString(1), Sql.quoteIdentifier(targets.getNamespace(row.getString(2)))),
         table);
   }
 }

@@ -133,7 +133,7 @@ final class ShadowHierarchy {
                     new SQLException(
                         "table \"%s\" has no partition \"%s\"".formatted(layout.tableName(), name),
                         SqlState.UNDEFINED_TABLE));
-    PartitionTables partition = new PartitionTables(layout, relation.oid(), name);
+    PartitionTables partition = new PartitionTables(layout, relation);
     List<String> statements = new ArrayList<>(List.of(WriterLocks.SET_LONG_LOCK_TIMEOUT));
     statements.addAll(
         relation.buildCreateStatements(layout, layout.getShadowTable() + " INCLUDING CONSTRAINTS"));

@@ -59,7 +59,8 @@ record SourcePartition(
             QUERY_CAPTURE.formatted(SERVER_RUN),
             row ->
                 new Capture(
-                    new PartitionTables(layout, row.getLong(1), move.partition().name()),
+                    new PartitionTables(
+                        layout, row.getLong(1), layout.liveNamespace(), move.partition().name()),
                     row.getString(2),
                     row.getLong(3),
                     row.getLong(4)),

@@ -9,6 +9,7 @@ import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Action;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.LockPolicy;
+import dev.lockstep.postgres.change.PartitionNamespaces;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.WriterLocks;
@@ -72,7 +73,11 @@ record EarlyObjects(
   /** Scans a partition for a violation of {@code check}, and validates it if {@code isAdded}. */
   void scanPartition(String partitionName, EarlyCheck check, boolean isAdded)
       throws SQLException, InterruptedException {
-    String partition = layout.qualifyLive(partitionName);
+    String partition =
+        connections
+            .callWithConnection(
+                connection -> PartitionNamespaces.readNamespaces(connection, layout))
+            .qualifyRelation(partitionName);
     Action search = connection -> check.checkRows(connection, partition);
     try {
       runTransaction(

@@ -10,6 +10,7 @@ import dev.lockstep.postgres.change.ChangeConnections.Action;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ChangeExecution;
 import dev.lockstep.postgres.change.ClientSearchPath;
+import dev.lockstep.postgres.change.PartitionNamespaces;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.TableLayout;
@@ -206,10 +207,11 @@ public final class InPlaceChange implements ChangeExecution {
           hook.run(connection);
           if (vote.isWritten(connection)) {
             InPlacePlan plan = planner.planPartitions(connection);
+            PartitionNamespaces namespaces = PartitionNamespaces.readNamespaces(connection, layout);
             VerbatimSql.executeAll(
                 connection,
                 plan.getIndexes(partitionName).stream()
-                    .map(index -> index.buildCreateStatement(layout, false))
+                    .map(index -> index.buildCreateStatement(namespaces, false))
                     .toList());
             vote.writeStatements(connection, plan.swapStatements());
           }

@@ -1,9 +1,8 @@
 package dev.lockstep.postgres.change.inplace;
 
-import static dev.lockstep.core.Sql.qualifyName;
-
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.PartitionNamespaces;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
@@ -153,10 +152,11 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
         effects.stream()
             .map(effect -> effect.restrictToPartitions(partitionOids.keySet()))
             .toList();
+    PartitionNamespaces namespaces = PartitionNamespaces.readNamespaces(connection, layout);
+    checkIndexNames(connection, liveEffects, namespaces);
     List<String> swapStatements =
         new ArrayList<>(placeholders.buildCreateStatements(layout.liveNamespace()));
-    swapStatements.addAll(
-        buildSwapStatements(liveEffects, layout.liveNamespace(), addsColumnsEarly));
+    swapStatements.addAll(buildSwapStatements(liveEffects, namespaces, addsColumnsEarly));
     swapStatements.addAll(placeholders.buildDropStatements(layout.liveNamespace()));
     InPlacePlan result =
         new InPlacePlan(
@@ -178,11 +178,31 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
           .checkPlan(
               result,
               listIndexes(effects),
-              buildSwapStatements(effects, layout.shadowNamespace(), addsColumnsEarly),
+              buildSwapStatements(
+                  effects,
+                  PartitionNamespaces.ofSingleNamespace(layout.shadowNamespace()),
+                  addsColumnsEarly),
               expected);
     }
     Jdbc.execute(connection, "ROLLBACK TO empty_copy; RELEASE empty_copy");
     return result;
+  }
+
+  /**
+   * Throws 42P07 if a new index of a partition in another namespace has a name that is used there.
+   */
+  private static void checkIndexNames(
+      Connection connection, List<StatementEffect> effects, PartitionNamespaces namespaces)
+      throws SQLException {
+    for (StatementEffect effect : effects) {
+      for (NewPartitionIndex index : effect.partitionIndexes()) {
+        String namespace = namespaces.otherNamespaces().get(index.early().partitionName());
+        if (namespace != null) {
+          ReservedNames.checkUnusedByOtherTables(
+              connection, namespace, index.definition().name(), index.early().partitionOid());
+        }
+      }
+    }
   }
 
   private static List<PartitionIndex> listIndexes(List<StatementEffect> effects) {
@@ -194,18 +214,19 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
 
   /** The validation of the parent skips the partitions that are already validated. */
   private List<String> buildSwapStatements(
-      List<StatementEffect> effects, String namespace, boolean addsColumnsEarly) {
+      List<StatementEffect> effects, PartitionNamespaces namespaces, boolean addsColumnsEarly) {
     return Stream.concat(
             effects.stream()
                 .flatMap(effect -> effect.checks().stream())
                 .map(
                     check ->
-                        check.buildValidateStatement(qualifyName(namespace, layout.tableName()))),
+                        check.buildValidateStatement(
+                            namespaces.qualifyRelation(layout.tableName()))),
             effects.stream()
                 .flatMap(
                     effect ->
                         effect
-                            .buildSwapStatements(namespace, layout.tableName(), addsColumnsEarly)
+                            .buildSwapStatements(namespaces, layout.tableName(), addsColumnsEarly)
                             .stream()))
         .toList();
   }

@@ -1,8 +1,9 @@
 package dev.lockstep.postgres.change.inplace;
 
+import static dev.lockstep.core.Sql.qualifyName;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
-import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.PartitionNamespaces;
 
 /**
  * An index that is built on a live partition before the swap.
@@ -12,13 +13,17 @@ import dev.lockstep.postgres.change.TableLayout;
  */
 record PartitionIndex(
     long partitionOid, String partitionName, String temporaryName, boolean unique, String method) {
-  String buildCreateStatement(TableLayout layout, boolean concurrently) {
+  String qualifyTemporaryName(PartitionNamespaces namespaces) {
+    return qualifyName(namespaces.getNamespace(partitionName), temporaryName);
+  }
+
+  String buildCreateStatement(PartitionNamespaces namespaces, boolean concurrently) {
     return "CREATE %sINDEX %s%s ON %s %s"
         .formatted(
             unique ? "UNIQUE " : "",
             concurrently ? "CONCURRENTLY " : "",
             quoteIdentifier(temporaryName),
-            layout.qualifyLive(partitionName),
+            namespaces.qualifyRelation(partitionName),
             method);
   }
 }

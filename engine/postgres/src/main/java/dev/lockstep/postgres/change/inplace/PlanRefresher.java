@@ -5,6 +5,7 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.OnlineIndexBuild;
+import dev.lockstep.postgres.change.PartitionNamespaces;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.WriterLocks;
 import java.sql.Connection;
@@ -21,11 +22,12 @@ record PlanRefresher(InPlacePlanner planner, ChangeConnections connections) {
   /** Also finds the index of a partition that has been detached. */
   private static final String QUERY_INDEXES =
       """
-      SELECT oid::bigint, relname, pg_get_indexdef(oid) FROM pg_class
-      WHERE relkind = 'i' AND starts_with(relname, ?) AND relnamespace = ?::regnamespace
+      SELECT c.oid::bigint, relname, pg_get_indexdef(c.oid), nspname
+      FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE relkind = 'i' AND starts_with(relname, ?)
       """;
 
-  private record TemporaryIndex(long oid, String name, String definition) {
+  private record TemporaryIndex(long oid, String name, String definition, String namespace) {
     boolean matchesIndex(PartitionIndex planned) {
       return name.equals(planned.temporaryName()) && definition.endsWith(" " + planned.method());
     }
@@ -52,11 +54,14 @@ record PlanRefresher(InPlacePlanner planner, ChangeConnections connections) {
         new ArrayList<>(
             connections.callInTransaction(
                 Durability.ASYNCHRONOUS, connection -> retireIndexes(connection, plan)));
+    PartitionNamespaces namespaces =
+        connections.callWithConnection(
+            connection -> PartitionNamespaces.readNamespaces(connection, layout));
     for (PartitionIndex index : plan.indexes()) {
       new OnlineIndexBuild(
-              layout.qualifyLive(index.partitionName()),
-              layout.qualifyLive(index.temporaryName()),
-              index.buildCreateStatement(layout, false))
+              namespaces.qualifyRelation(index.partitionName()),
+              index.qualifyTemporaryName(namespaces),
+              index.buildCreateStatement(namespaces, false))
           .buildIndex(connections);
     }
     statements.addAll(plan.swapStatements());
@@ -71,9 +76,10 @@ record PlanRefresher(InPlacePlanner planner, ChangeConnections connections) {
         Jdbc.queryList(
             connection,
             QUERY_INDEXES,
-            row -> new TemporaryIndex(row.getLong(1), row.getString(2), row.getString(3)),
-            layout.getTemporaryName(""),
-            Sql.quoteIdentifier(layout.liveNamespace()))) {
+            row ->
+                new TemporaryIndex(
+                    row.getLong(1), row.getString(2), row.getString(3), row.getString(4)),
+            layout.getTemporaryName(""))) {
       if (plan.indexes().stream().noneMatch(index::matchesIndex)) {
         String name = layout.getTemporaryName("obsolete_" + index.oid());
         if (!name.equals(index.name())) {
@@ -82,10 +88,10 @@ record PlanRefresher(InPlacePlanner planner, ChangeConnections connections) {
               "%s; ALTER INDEX %s RENAME TO %s"
                   .formatted(
                       WriterLocks.SET_LONG_LOCK_TIMEOUT,
-                      layout.qualifyLive(index.name()),
+                      Sql.qualifyName(index.namespace(), index.name()),
                       Sql.quoteIdentifier(name)));
         }
-        drops.add("DROP INDEX IF EXISTS " + layout.qualifyLive(name));
+        drops.add("DROP INDEX IF EXISTS " + Sql.qualifyName(index.namespace(), name));
       }
     }
     return drops;

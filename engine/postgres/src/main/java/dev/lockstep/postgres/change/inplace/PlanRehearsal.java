@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.change.inplace;
 
 import dev.lockstep.postgres.change.ClientSearchPath;
+import dev.lockstep.postgres.change.PartitionNamespaces;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
@@ -39,7 +40,7 @@ record PlanRehearsal(Connection connection, TableLayout layout) {
               .map(
                   index ->
                       index.buildCreateStatement(
-                          layout.withLiveNamespace(layout.shadowNamespace()), false))
+                          PartitionNamespaces.ofSingleNamespace(layout.shadowNamespace()), false))
               .toList());
       for (EarlyCheck check : plan.checks()) {
         VerbatimSql.executeAll(

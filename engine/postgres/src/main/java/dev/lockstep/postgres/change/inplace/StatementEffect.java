@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change.inplace;
 import static dev.lockstep.core.Sql.qualifyName;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
+import dev.lockstep.postgres.change.PartitionNamespaces;
 import dev.lockstep.postgres.change.plan.AlterAction;
 import dev.lockstep.postgres.change.plan.CheckConstraint;
 import dev.lockstep.postgres.change.plan.ColumnDefinition;
@@ -128,7 +129,9 @@ record StatementEffect(
         partitionIndexes.stream().map(index -> index.early().method()));
   }
 
-  List<String> buildSwapStatements(String namespace, String tableName, boolean addsColumnsEarly) {
+  List<String> buildSwapStatements(
+      PartitionNamespaces namespaces, String tableName, boolean addsColumnsEarly) {
+    String namespace = namespaces.tableNamespace();
     List<String> statements = new ArrayList<>();
     boolean isRewritten = isRewritten(addsColumnsEarly);
     if (isRewritten) {
@@ -142,7 +145,7 @@ record StatementEffect(
       statements.add(statement.redirectTo(namespace) + "\n");
     }
     for (NewPartitionIndex index : partitionIndexes) {
-      String temporaryName = qualifyName(namespace, index.early().temporaryName());
+      String temporaryName = index.early().qualifyTemporaryName(namespaces);
       index
           .columnNames()
           .forEach(
@@ -155,7 +158,10 @@ record StatementEffect(
       statements.add(
           "ALTER INDEX %s RENAME TO %s"
               .formatted(temporaryName, quoteIdentifier(index.definition().name())));
-      statements.addAll(index.definition().buildFinishStatements(namespace));
+      statements.addAll(
+          index
+              .definition()
+              .buildFinishStatements(namespaces.getNamespace(index.early().partitionName())));
     }
     if (isRewritten) {
       // The constraint of the parent attaches those of the partitions.

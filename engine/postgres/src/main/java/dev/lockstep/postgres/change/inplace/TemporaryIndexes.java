@@ -6,6 +6,7 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.PartitionNamespaces;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
@@ -24,9 +25,10 @@ import java.util.stream.Collectors;
 record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
   private static final int SORT_MEMORY_MIB_PER_WORKER = 64;
 
-  private static final String QUERY_VALIDITY =
+  private static final String QUERY_INDEXES =
       """
-      SELECT relname, indisvalid FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+      SELECT relname, indisvalid, format('%s.%I', relnamespace::regnamespace, relname)
+      FROM pg_index JOIN pg_class c ON c.oid = indexrelid
       WHERE indrelid = ANY (ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = to_regclass(?)))
         AND relname ~ ?
       """;
@@ -44,6 +46,8 @@ record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
         AND to_regclass(format('%s.%I', c.relnamespace::regnamespace, new_name)) IS NULL
       ORDER BY number LIMIT 1
       """;
+
+  private record StoredIndex(String name, boolean valid, String qualifiedName) {}
 
   /** Gives up, by renaming them, the indexes that a direct client's CREATE INDEX has attached. */
   void releaseAttachedIndexes() throws SQLException, InterruptedException {
@@ -68,14 +72,17 @@ record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
 
   /** Returns whether each temporary index of the table is valid, by name, for every change. */
   Map<String, Boolean> readValidity(Connection connection) throws SQLException {
+    return readIndexes(connection).stream()
+        .collect(Collectors.toMap(StoredIndex::name, StoredIndex::valid));
+  }
+
+  private List<StoredIndex> readIndexes(Connection connection) throws SQLException {
     return Jdbc.queryList(
-            connection,
-            QUERY_VALIDITY,
-            row -> Map.entry(row.getString(1), row.getBoolean(2)),
-            layout.getLiveTable(),
-            TableLayout.TEMPORARY_NAME_PATTERN)
-        .stream()
-        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        connection,
+        QUERY_INDEXES,
+        row -> new StoredIndex(row.getString(1), row.getBoolean(2), row.getString(3)),
+        layout.getLiveTable(),
+        TableLayout.TEMPORARY_NAME_PATTERN);
   }
 
   boolean isOwnIndex(String name) {
@@ -84,9 +91,10 @@ record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
 
   /** Builds {@code index} without blocking writers, unless it is already valid. */
   void buildIndex(PartitionIndex index, int workerCount) throws SQLException, InterruptedException {
-    String name = layout.qualifyLive(index.temporaryName());
     connections.callWithConnection(
         connection -> {
+          PartitionNamespaces namespaces = PartitionNamespaces.readNamespaces(connection, layout);
+          String name = index.qualifyTemporaryName(namespaces);
           // After a failure the lock lasts until the backend exits, which can be after its client
           // has
           // disconnected.
@@ -106,16 +114,18 @@ record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
             if (valid.isPresent()) {
               Jdbc.execute(connection, "DROP INDEX CONCURRENTLY IF EXISTS " + name);
             }
-            createIndex(connection, index);
+            createIndex(connection, index, namespaces);
           }
           Jdbc.execute(connection, "SELECT pg_advisory_unlock_all()");
           return true;
         });
   }
 
-  private void createIndex(Connection connection, PartitionIndex index) throws SQLException {
+  private static void createIndex(
+      Connection connection, PartitionIndex index, PartitionNamespaces namespaces)
+      throws SQLException {
     try {
-      Jdbc.execute(connection, index.buildCreateStatement(layout, true));
+      Jdbc.execute(connection, index.buildCreateStatement(namespaces, true));
     } catch (SQLException failure) {
       throw SqlState.DUPLICATE_TABLE.equals(failure.getSQLState())
           ? new SQLException(
@@ -148,10 +158,12 @@ record TemporaryIndexes(TableLayout layout, ChangeConnections connections) {
     releaseAttachedIndexes();
     connections.callWithConnection(
         connection -> {
-          for (String name : readValidity(connection).keySet().stream().filter(filter).toList()) {
-            Jdbc.execute(connection, "SET lock_timeout = '2s'");
-            Jdbc.execute(
-                connection, "DROP INDEX CONCURRENTLY IF EXISTS " + layout.qualifyLive(name));
+          for (StoredIndex index : readIndexes(connection)) {
+            if (filter.test(index.name())) {
+              Jdbc.execute(connection, "SET lock_timeout = '2s'");
+              Jdbc.execute(
+                  connection, "DROP INDEX CONCURRENTLY IF EXISTS " + index.qualifiedName());
+            }
           }
           return true;
         });

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.plan;
 
+import static dev.lockstep.core.Sql.qualifyName;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
 import dev.lockstep.core.SqlState;
@@ -95,7 +96,12 @@ public record HierarchyDefinition(
       String definition =
           String.join(
               "\n",
-              relation.oid() + " " + relation.bound(),
+              relation.oid()
+                  + " "
+                  + relation.bound()
+                  + (relation.namespace().equals(layout.liveNamespace())
+                      ? ""
+                      : " " + relation.namespace()),
               relation.storageClauses(),
               relation.columnSignature(),
               String.join(";", relation.tableStatements()),
@@ -137,7 +143,7 @@ public record HierarchyDefinition(
     for (RelationDefinition relation : relations) {
       statements.addAll(
           relation.buildCreateStatements(
-              layout, layout.qualifyLive(relation.name()) + " INCLUDING COMMENTS"));
+              layout, qualifyName(relation.namespace(), relation.name()) + " INCLUDING COMMENTS"));
     }
     List<IndexDefinition> ordered =
         indexes.stream().sorted(IndexDefinition.CREATION_ORDER).toList();

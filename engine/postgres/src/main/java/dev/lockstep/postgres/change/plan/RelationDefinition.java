@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RelationDefinition(
     long oid,
+    String namespace,
     String name,
     @Nullable String bound,
     String storageClauses,
@@ -30,7 +31,8 @@ public record RelationDefinition(
 
   private static final String QUERY =
       """
-      SELECT c.oid::bigint, c.relname, pg_get_expr(c.relpartbound, c.oid) AS bound,
+      SELECT c.oid::bigint, c.relname, (SELECT nspname FROM pg_namespace WHERE oid = c.relnamespace),
+        pg_get_expr(c.relpartbound, c.oid) AS bound,
         concat(' PARTITION BY ' || pg_get_partkeydef(c.oid),
           (SELECT format(' USING %I', amname) FROM pg_am WHERE oid = c.relam),
           ' WITH (' || nullif(concat_ws(', ', array_to_string(c.reloptions, ', '),
@@ -86,6 +88,7 @@ public record RelationDefinition(
         row ->
             new RelationDefinition(
                 row.getLong("oid"),
+                row.getString("nspname"),
                 row.getString("relname"),
                 row.getString("bound"),
                 row.getString("storage_clauses"),

@@ -91,6 +91,20 @@ public record ReservedNames(List<String> names) {
     }
   }
 
+  /** Throws 42P07 if a relation other than an index of table {@code tableOid} has {@code name}. */
+  public static void checkUnusedByOtherTables(
+      Connection connection, String namespace, String name, long tableOid) throws SQLException {
+    if (Jdbc.queryOne(
+        connection,
+        "SELECT EXISTS (SELECT FROM pg_class c LEFT JOIN pg_index ON indexrelid = c.oid WHERE c.oid"
+            + " = to_regclass(?) AND indrelid IS DISTINCT FROM ?::oid)",
+        row -> row.getBoolean(1),
+        Sql.qualifyName(namespace, name),
+        tableOid)) {
+      throw createDuplicateError(name);
+    }
+  }
+
   /** Returns a modifiable set of the relation names in {@code namespace}. */
   public static Set<String> readRelationNames(Connection connection, String namespace)
       throws SQLException {

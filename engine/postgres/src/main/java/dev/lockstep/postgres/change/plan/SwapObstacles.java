@@ -19,7 +19,7 @@ public final class SwapObstacles {
   private static final String QUERY =
       """
       WITH member AS MATERIALIZED (
-        SELECT oid, reltype, relname, relkind, relispartition, relpersistence, relrowsecurity
+        SELECT oid, reltype, relname, relnamespace, relkind, relispartition, relpersistence, relrowsecurity
         FROM pg_class WHERE oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass))))
       SELECT pg_describe_object(d.classid, d.objid, 0)
       FROM member m, LATERAL (
@@ -47,6 +47,9 @@ public final class SwapObstacles {
                          WHEN relpersistence <> 'p' THEN 'unlogged table %I'
                          ELSE 'subpartitioned table %I' END, relname)
       FROM member WHERE relrowsecurity OR relpersistence <> 'p' OR relispartition AND relkind <> 'r'
+      UNION SELECT format('two partitions named %I', relname) FROM member GROUP BY relname HAVING count(*) > 1
+      UNION SELECT format('a partition in schema %s, on which the agent''s role lacks CREATE', relnamespace::regnamespace)
+        FROM member WHERE NOT has_schema_privilege(relnamespace, 'CREATE')
       UNION SELECT format('publication %I FOR ALL TABLES', pubname) FROM pg_publication WHERE puballtables
       UNION SELECT 'a subscription' FROM pg_subscription_rel JOIN member ON oid = srrelid
       EXCEPT SELECT unnest(?::text[])
@@ -61,7 +64,10 @@ public final class SwapObstacles {
       """
       WITH member AS MATERIALIZED (SELECT relid::oid FROM pg_partition_tree(?::regclass))
       SELECT live.relname FROM pg_class shadow JOIN pg_class live USING (relname)
-      WHERE shadow.relnamespace = ?::regnamespace AND live.relnamespace = ?::regnamespace
+      WHERE shadow.relnamespace = ?::regnamespace AND live.relnamespace = coalesce((
+          SELECT relnamespace FROM pg_class WHERE oid IN (TABLE member) AND relname = (SELECT relname FROM pg_class
+            WHERE oid = coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = shadow.oid), shadow.oid))
+          LIMIT 1), ?::regnamespace)
         AND coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = live.oid),
           (SELECT refobjid FROM pg_depend WHERE live.relkind = 'S' AND classid = live.tableoid
              AND objid = live.oid AND refclassid = live.tableoid), live.oid) NOT IN (TABLE member)
@@ -76,7 +82,8 @@ public final class SwapObstacles {
   private SwapObstacles() {}
 
   /**
-   * Throws 42P07 if the shadow has a name that another table's relation has in the live namespace.
+   * Throws 42P07 if the shadow has a name that another table's relation has in the namespace to
+   * which the swap moves it.
    */
   public static void checkNames(Connection connection, TableLayout layout) throws SQLException {
     if (!layout.sharesNamespace()) {

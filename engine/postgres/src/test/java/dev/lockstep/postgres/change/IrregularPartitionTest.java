@@ -1,0 +1,132 @@
+package dev.lockstep.postgres.change;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.Strategy;
+import dev.lockstep.postgres.server.TemporaryPostgres;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Changes an adopted table that has a DEFAULT partition and a partition in another schema. */
+class IrregularPartitionTest {
+  @RegisterExtension static final TemporaryPostgres POSTGRES = new TemporaryPostgres();
+
+  private static final String IN_PLACE_DDL =
+      "ALTER TABLE t ADD x int DEFAULT 1; CREATE INDEX ON t (n)";
+  private static final String DDL =
+      IN_PLACE_DDL + "; ALTER TABLE t ADD CHECK (n >= 0), ADD UNIQUE (day, v)";
+
+  private static final String WRITES =
+      "UPDATE t SET n = n + 1 WHERE id % 50 < 3; UPDATE t SET day = day + 20 WHERE id = (SELECT"
+          + " min(id) FROM t WHERE day = 0)";
+
+  /** Moves the rows of day 5 from the DEFAULT partition to a new one. */
+  private static final String SPLIT_DEFAULT =
+      """
+      CREATE TABLE p5 (LIKE t INCLUDING DEFAULTS);
+      WITH moved AS (DELETE FROM other WHERE day = 5 RETURNING *) INSERT INTO p5 TABLE moved;
+      ALTER TABLE t ATTACH PARTITION p5 FOR VALUES FROM (5) TO (6)
+      """;
+
+  private TableFixture table;
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    table = TableFixture.createAdoptedTable(POSTGRES, 6_000);
+    executeOnBoth(
+        """
+        CREATE TABLE other PARTITION OF t DEFAULT;
+        INSERT INTO t SELECT 5 + i % 2, i, i FROM generate_series(1, 2000) i;
+        CREATE SCHEMA {archive} CREATE TABLE t (); ALTER TABLE p0 SET SCHEMA {archive};
+        COMMENT ON TABLE {archive}.p0 IS 'archived'; CREATE INDEX local_index ON {archive}.p0 (v)
+        """);
+  }
+
+  @AfterEach
+  void closeTable() {
+    table.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"IN_PLACE", "COPY"})
+  void partitionsSurviveAnAbortAndACommit(Strategy strategy) throws Exception {
+    ChangeExecution aborted = table.setStrategy(strategy).beginChange(IN_PLACE_DDL);
+    table.prepareChange(aborted);
+    executeOnBoth(WRITES);
+    table.abortAndCompare(aborted);
+
+    table.buildChange(IN_PLACE_DDL).close();
+    executeOnBoth(WRITES);
+    ChangeExecution change = table.reopenChange();
+    table.prepareChange(change);
+    executeOnBoth(WRITES);
+    table.retrySwapAndCompare(change);
+  }
+
+  @Test
+  void copyFollowsPartitionDdlThatChangesTheKeysOfTheDefaultPartition() throws Exception {
+    table.buildChange(DDL).close();
+    // The log of the DEFAULT partition is not replayed before the agent sees the new partition.
+    executeOnBoth(SPLIT_DEFAULT + "; DROP TABLE p1; INSERT INTO t VALUES (1, 1)");
+    ChangeExecution change = table.reopenChange();
+    drainAndCommit(change);
+  }
+
+  @Test
+  void runningCopyFollowsASplitOfTheDefaultPartition() throws Exception {
+    ChangeExecution change = table.startThrottledChange(DDL, 500);
+    executeOnBoth(SPLIT_DEFAULT + "; DROP TABLE p1; INSERT INTO t VALUES (1, 1)");
+    drainAndCommit(change);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"IN_PLACE", "COPY"})
+  void swapFollowsPartitionDdlSinceTheVote(Strategy strategy) throws Exception {
+    ChangeExecution change = table.setStrategy(strategy).beginChange(IN_PLACE_DDL);
+    table.prepareChange(change);
+    executeOnBoth(SPLIT_DEFAULT + "; ALTER TABLE p1 SET SCHEMA {archive};" + WRITES);
+    table.retrySwapAndCompare(change);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"IN_PLACE", "COPY"})
+  void indexNameThatIsUsedInThePartitionsSchemaIsRefused(Strategy strategy) throws Exception {
+    executeOnBoth("CREATE TABLE {archive}.p0_n_idx ()");
+
+    assertThatThrownBy(
+            () -> table.setStrategy(strategy).commitChange(table.beginChange(IN_PLACE_DDL)))
+        .hasMessageContaining("relation \"p0_n_idx\" already exists");
+    assertThat(table.queryNumber("SELECT count(*) FROM t")).isEqualTo(8_000);
+  }
+
+  /** Repeats the drain as an agent does, until the copy has followed the direct DDL. */
+  private void drainAndCommit(ChangeExecution change) throws Exception {
+    change.setControls(ChangeControls.DEFAULT);
+    change.startBuild();
+    await()
+        .atMost(TableFixture.TIMEOUT)
+        .pollInSameThread()
+        .ignoreExceptionsInstanceOf(SQLException.class)
+        .untilAsserted(
+            () -> {
+              TableFixture.waitUntilReady(change);
+              change.drainSnapshots(TableFixture.NO_HOOK);
+            });
+    change.prepare(TableFixture.NO_HOOK);
+    table.retrySwapAndCompare(change);
+  }
+
+  private void executeOnBoth(String script) throws SQLException {
+    for (String namespace : new String[] {table.getControlNamespace(), table.getLiveNamespace()}) {
+      table.executeIn(namespace, script.replace("{archive}", namespace + "_archive"));
+    }
+  }
+}
