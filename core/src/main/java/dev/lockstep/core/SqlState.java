@@ -8,6 +8,7 @@ public final class SqlState {
   public static final String CONNECTION_FAILURE = "08006";
   public static final String PROTOCOL_VIOLATION = "08P01";
   public static final String FEATURE_NOT_SUPPORTED = "0A000";
+  public static final String STRING_DATA_RIGHT_TRUNCATION = "22001";
   public static final String INVALID_ROW_COUNT_IN_LIMIT = "2201W";
   public static final String INVALID_ROW_COUNT_IN_OFFSET = "2201X";
   public static final String CHARACTER_NOT_IN_REPERTOIRE = "22021";

@@ -13,6 +13,7 @@ import dev.lockstep.postgres.definition.RelationDescription;
 import dev.lockstep.postgres.table.TableDdl;
 import dev.lockstep.postgres.table.TableInspector;
 import dev.lockstep.postgres.table.TableInspector.Contents;
+import dev.lockstep.sql.key.BoundCodec;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -108,10 +110,21 @@ public final class TableVerifier {
     }
     ShardResult reference = shards.getFirst();
     List<String> structure = reference.relations().getFirst().listStructure();
+    Set<String> leafNames =
+        table.partitions().stream()
+            .filter(partition -> partition.parent() != null)
+            .map(Partition::name)
+            .collect(Collectors.toSet());
     for (ShardResult shard : shards) {
       String subject = "shard " + shard.shardId() + ", ";
       for (RelationDescription relation : shard.relations()) {
-        compareLists(subject + relation.name(), structure, relation.listStructure());
+        RelationDescription common =
+            relation.withoutObjects(object -> object.name().equals(BoundCodec.LEAF_CONSTRAINT));
+        compareLists(subject + relation.name(), structure, common.listStructure());
+        if (common.equals(relation) && leafNames.contains(relation.name())) {
+          problems.add(
+              subject + relation.name() + ": missing constraint " + BoundCodec.LEAF_CONSTRAINT);
+        }
       }
       compareLists(subject + "dependencies", reference.dependencies(), shard.dependencies());
       // The owners of adopted servers may set local properties differently on each.

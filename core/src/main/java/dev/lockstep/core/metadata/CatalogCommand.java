@@ -2,7 +2,9 @@ package dev.lockstep.core.metadata;
 
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.TypeName;
+import dev.lockstep.core.model.DiscreteBound;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.PartitionedRange;
 import dev.lockstep.core.model.TableDefinition;
 import dev.lockstep.core.model.TableSchema;
 import java.util.List;
@@ -48,7 +50,21 @@ public sealed interface CatalogCommand extends Command {
   record CreatePartitions(String requestId, long tableId, List<NewPartition> partitions)
       implements CatalogCommand {}
 
-  /** Drops a partition. Rejected with VOTE_OPEN during a vote. */
+  /**
+   * Creates a partitioned range without leaves.
+   *
+   * @param range its id is ignored
+   * @param schemaVersion the version for which its key was validated
+   */
+  @TypeName("CreatePartitionedRange")
+  record CreatePartitionedRange(
+      String requestId, long tableId, long schemaVersion, PartitionedRange range)
+      implements CatalogCommand {}
+
+  /**
+   * Drops a partition, or a partitioned range with its leaves. Rejected with VOTE_OPEN during a
+   * vote.
+   */
   @TypeName("DropPartition")
   record DropPartition(String requestId, long tableId, long partitionId)
       implements CatalogCommand {}
@@ -73,9 +89,38 @@ public sealed interface CatalogCommand extends Command {
       long lowerBound,
       long upperBound,
       @Nullable Integer shardId,
-      @OptionalField boolean considersHosts) {
+      @OptionalField boolean considersHosts,
+      @OptionalField @Nullable DiscreteBound discreteBound,
+      @OptionalField @Nullable PartitionedRange parent) {
+    /** Creates a request for a range partition. */
     public NewPartition(String name, long lowerBound, long upperBound, @Nullable Integer shardId) {
-      this(name, lowerBound, upperBound, shardId, true);
+      this(name, lowerBound, upperBound, shardId, true, null, null);
+    }
+
+    /** Creates a request for a leaf of {@code parent}, or of the table if that is null. */
+    public NewPartition(
+        String name,
+        DiscreteBound bound,
+        @Nullable PartitionedRange parent,
+        @Nullable Integer shardId) {
+      this(
+          name,
+          parent == null ? Long.MIN_VALUE : parent.lowerBound(),
+          parent == null ? Long.MAX_VALUE : parent.upperBound(),
+          shardId,
+          true,
+          bound,
+          parent);
+    }
+
+    public Partition toPartition(long partitionId, int ownerShardId) {
+      return new Partition(
+          partitionId, name, lowerBound, upperBound, ownerShardId, discreteBound, parent);
+    }
+
+    /** Returns whether {@code partition} has this name and these bounds. */
+    public boolean matchesPartition(Partition partition) {
+      return toPartition(partition.partitionId(), partition.shardId()).equals(partition);
     }
   }
 }

@@ -5,15 +5,22 @@ import dev.lockstep.core.metadata.CommandResult.Rejected;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.PartitionKey;
+import dev.lockstep.core.model.PartitionedRange;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Creates and drops tables and partitions. Runs on the state machine's thread. */
 final class CatalogHandler {
@@ -40,12 +47,19 @@ final class CatalogHandler {
           case CatalogCommand.CreatePartitions create ->
               modifyPartitions(
                   create.tableId(), table -> createPartitions(table, create.partitions()));
+          case CatalogCommand.CreatePartitionedRange create ->
+              applyToTable(create.tableId(), table -> createPartitionedRange(table, create));
           case CatalogCommand.SetRejectedPartitions update ->
               applyToTable(update.tableId(), table -> setRejectedPartitions(table, update));
           case CatalogCommand.DropPartition drop ->
               modifyPartitions(drop.tableId(), table -> dropPartition(table, drop.partitionId()));
         };
     if (result instanceof CommandResult.Accepted) {
+      if (state.catalog.tables().stream()
+          .anyMatch(table -> table.listKeys().getLast().isDiscrete())) {
+        // An earlier release would ignore the discrete bounds.
+        state.formatVersion = MetadataSnapshot.FORMAT_VERSION;
+      }
       state.recentRequests.add(command.requestId());
       if (state.recentRequests.size() > MAX_RECENT_REQUESTS) {
         state.recentRequests.removeFirst();
@@ -139,7 +153,7 @@ final class CatalogHandler {
       return new Rejected(RejectionCode.INVALID_STATE, "the topology is not initialized");
     }
     Set<String> names = collectRelationNames();
-    PartitionLayout layout = new PartitionLayout(table.partitions(), state.placements);
+    PartitionLayout layout = createLayout(table);
     long lastId = state.lastId;
     for (NewPartition request : requests) {
       Rejected rejection =
@@ -156,6 +170,67 @@ final class CatalogHandler {
     return state.acceptCommand();
   }
 
+  private PartitionLayout createLayout(Table table) {
+    List<Move> moves =
+        state
+            .findRunningChange(table.tableId())
+            .filter(change -> change.decision() == null)
+            .map(change -> change.plan().moves())
+            .orElse(List.of());
+    return new PartitionLayout(
+        table.partitions(), table.partitionedRanges(), moves, state.placements);
+  }
+
+  private CommandResult createPartitionedRange(
+      Table table, CatalogCommand.CreatePartitionedRange command) {
+    PartitionedRange range = command.range();
+    Rejected rejection =
+        collectRelationNames().contains(range.name())
+            ? rejectDuplicateName(range.name())
+            : createLayout(table)
+                .validatePartition(
+                    new NewPartition(range.name(), range.lowerBound(), range.upperBound(), null));
+    if (rejection == null) {
+      rejection = validateSubpartitionKey(table, range.key(), command.schemaVersion());
+    }
+    if (rejection != null) {
+      return rejection;
+    }
+    List<PartitionedRange> ranges = new ArrayList<>(table.partitionedRanges());
+    ranges.add(
+        new PartitionedRange(
+            ++state.lastId, range.name(), range.lowerBound(), range.upperBound(), range.key()));
+    state.putTable(table.withPartitionedRanges(ranges));
+    return state.acceptCommand();
+  }
+
+  /**
+   * While a table has a subpartition key, each change preserves it. The first use must exclude
+   * others.
+   */
+  private @Nullable Rejected validateSubpartitionKey(
+      Table table, PartitionKey key, long schemaVersion) {
+    PartitionKey existing = table.findSubpartitionKey();
+    if (existing != null) {
+      return existing.equals(key)
+          ? null
+          : new Rejected(
+              RejectionCode.UNSUPPORTED,
+              "all partitioned partitions of \"%s\" must use PARTITION BY %s"
+                  .formatted(table.name(), existing.formatClause()));
+    }
+    Change running = state.findRunningChange(table.tableId()).orElse(null);
+    if (running != null && !running.plan().preservesSubpartitionKey(key)) {
+      return rejectRunningChange(running);
+    }
+    return schemaVersion == table.schemaVersion()
+        ? null
+        : new Rejected(
+            RejectionCode.STALE_SCHEMA_VERSION,
+            "the partition key was validated for schema version %d, but table \"%s\" is at version %d"
+                .formatted(schemaVersion, table.name(), table.schemaVersion()));
+  }
+
   private CommandResult setRejectedPartitions(
       Table table, CatalogCommand.SetRejectedPartitions command) {
     Stream<Partition> retained =
@@ -168,20 +243,31 @@ final class CatalogHandler {
   }
 
   private CommandResult dropPartition(Table table, long partitionId) {
-    List<Partition> remaining =
+    Map<Boolean, List<Partition>> byRemoval =
         table.partitions().stream()
-            .filter(partition -> partition.partitionId() != partitionId)
-            .toList();
-    if (remaining.size() == table.partitions().size()) {
+            .collect(
+                Collectors.partitioningBy(
+                    partition ->
+                        partition.partitionId() == partitionId
+                            || (partition.parent() != null
+                                && partition.parent().partitionId() == partitionId)));
+    List<Partition> dropped = byRemoval.getOrDefault(true, List.of());
+    List<PartitionedRange> ranges = new ArrayList<>(table.partitionedRanges());
+    if (!ranges.removeIf(range -> range.partitionId() == partitionId) && dropped.isEmpty()) {
       return new Rejected(
           RejectionCode.UNKNOWN_RELATION,
           "table \"%s\" has no partition with id %d".formatted(table.name(), partitionId));
     }
-    state.putTable(table.withPartitions(remaining));
-    state
-        .findRunningChange(table.tableId())
-        .filter(change -> change.decision() == null)
-        .ifPresent(change -> new MoveHandler(state).cancelMove(change, partitionId));
+    state.putTable(
+        table
+            .withPartitions(byRemoval.getOrDefault(false, List.of()))
+            .withPartitionedRanges(ranges));
+    for (Partition partition : dropped) {
+      state
+          .findRunningChange(table.tableId())
+          .filter(change -> change.decision() == null)
+          .ifPresent(change -> new MoveHandler(state).cancelMove(change, partition.partitionId()));
+    }
     return state.acceptCommand();
   }
 
@@ -194,6 +280,7 @@ final class CatalogHandler {
     for (Table table : state.catalog.tables()) {
       names.add(table.name());
       table.partitions().forEach(partition -> names.add(partition.name()));
+      table.partitionedRanges().forEach(range -> names.add(range.name()));
       table.schema().indexes().forEach(index -> names.add(index.name()));
     }
     for (ActiveChange active : state.activeChanges.values()) {

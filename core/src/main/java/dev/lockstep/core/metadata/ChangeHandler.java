@@ -9,6 +9,7 @@ import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Decision;
 import dev.lockstep.core.model.Outcome;
+import dev.lockstep.core.model.PartitionKey;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.core.model.TimelineEvent;
@@ -99,6 +100,13 @@ final class ChangeHandler {
           RejectionCode.STALE_SCHEMA_VERSION,
           "the change was planned for schema version %d, but table \"%s\" is at version %d"
               .formatted(command.sourceVersion(), table.name(), table.schemaVersion()));
+    }
+    PartitionKey subpartitionKey = table.findSubpartitionKey();
+    if (subpartitionKey != null && !command.plan().preservesSubpartitionKey(subpartitionKey)) {
+      return new Rejected(
+          RejectionCode.STALE_SCHEMA_VERSION,
+          "table \"%s\" received its first partitioned partition while the change was planned"
+              .formatted(table.name()));
     }
     // Each table has its own namespace on the shards, so PostgreSQL cannot detect this conflict.
     Set<String> usedNames = new CatalogHandler(state).collectRelationNames();

@@ -36,7 +36,7 @@ public record MetadataSnapshot(
   /** The version from the first tick on, which release 0.1.0 refuses. */
   public static final int TICK_FORMAT_VERSION = 2;
 
-  /** The version from the first move on, which a release without moves refuses. */
+  /** The version from the first move or discrete key on, which a release without them refuses. */
   public static final int FORMAT_VERSION = 3;
 
   public static final MetadataSnapshot EMPTY =

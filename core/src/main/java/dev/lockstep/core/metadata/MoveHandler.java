@@ -1,5 +1,7 @@
 package dev.lockstep.core.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.metadata.CommandResult.Rejected;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangePhase;
@@ -25,7 +27,8 @@ final class MoveHandler {
   /** Returns the reason why the moves of {@code plan} cannot be submitted, or null if they can. */
   @Nullable Rejected validateMoves(Table table, ChangePlan plan) {
     Set<Partition> remaining = new HashSet<>(table.partitions());
-    for (Move move : plan.moves()) {
+    for (int index = 0; index < plan.moves().size(); index++) {
+      Move move = plan.moves().get(index);
       if (!remaining.remove(move.partition())) {
         return new Rejected(
             RejectionCode.STALE_SCHEMA_VERSION,
@@ -40,6 +43,15 @@ final class MoveHandler {
         return new Rejected(
             RejectionCode.INVALID_ARGUMENT,
             "partition \"%s\" cannot move to shard %d".formatted(move.partition().name(), target));
+      }
+      if (!Move.permitsTarget(table, plan.moves().subList(0, index), move.partition(), target)) {
+        return new Rejected(
+            RejectionCode.UNSUPPORTED,
+            "partition \"%s\" cannot move to shard %d, because a shard stores at most one partition of \"%s\""
+                .formatted(
+                    move.partition().name(),
+                    target,
+                    requireNonNull(move.partition().parent()).name()));
       }
     }
     return null;

@@ -15,6 +15,7 @@ public enum RejectionCode {
   /** The change id belongs to a different request. */
   DUPLICATE_CHANGE_ID(SqlState.DUPLICATE_OBJECT),
   INVALID_PARTITION_BOUNDS(SqlState.INVALID_OBJECT_DEFINITION),
+  UNSUPPORTED(SqlState.FEATURE_NOT_SUPPORTED),
   CHANGE_IN_PROGRESS(SqlState.OBJECT_IN_USE),
   /** The plan was computed against a schema version that is no longer current. */
   STALE_SCHEMA_VERSION(SqlState.SERIALIZATION_FAILURE),

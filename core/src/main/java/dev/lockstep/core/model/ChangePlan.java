@@ -1,6 +1,7 @@
 package dev.lockstep.core.model;
 
 import dev.lockstep.core.OptionalField;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -30,6 +31,9 @@ public record ChangePlan(
     @OptionalField boolean waitsOnInvalidRow) {
   /** The plan that the shards {@code shardIds} run. */
   public record ShardPlan(List<Integer> shardIds, ChangePlan plan) {}
+
+  /** The constant that names the subpartition key column for which the statements were checked. */
+  private static final String SUBPARTITION_COLUMN = "subpartition_column";
 
   /** The plan of a tombstone. */
   public static final ChangePlan EMPTY =
@@ -89,6 +93,26 @@ public record ChangePlan(
         newStrategy,
         reason,
         constants,
+        resultingSchema,
+        moves,
+        shardPlans,
+        waitsOnInvalidRow);
+  }
+
+  /** Returns whether the statements are known to be valid for partitions with {@code key}. */
+  public boolean preservesSubpartitionKey(PartitionKey key) {
+    return statements.isEmpty() || key.column().equals(constants.get(SUBPARTITION_COLUMN));
+  }
+
+  public ChangePlan withSubpartitionKey(PartitionKey key) {
+    Map<String, String> newConstants = new HashMap<>(constants);
+    newConstants.put(SUBPARTITION_COLUMN, key.column());
+    return new ChangePlan(
+        statements,
+        settings,
+        strategy,
+        strategyReason,
+        Map.copyOf(newConstants),
         resultingSchema,
         moves,
         shardPlans,

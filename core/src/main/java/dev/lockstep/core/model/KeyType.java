@@ -10,5 +10,9 @@ public enum KeyType {
   /** Microseconds since 2000-01-01 00:00. */
   TIMESTAMP,
   /** Microseconds since 2000-01-01 00:00 UTC. */
-  TIMESTAMPTZ
+  TIMESTAMPTZ,
+  /** Also varchar. Only for HASH and LIST, so it is never stored as a long. */
+  TEXT,
+  /** Only for HASH and LIST. */
+  UUID
 }

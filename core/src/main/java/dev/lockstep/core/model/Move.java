@@ -1,5 +1,6 @@
 package dev.lockstep.core.model;
 
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -24,17 +25,26 @@ public record Move(
     this(partition, keyType, indexNames, targetShardId, 0, false);
   }
 
+  /**
+   * Returns whether {@code shardId} neither has a sibling of {@code partition} nor receives one in
+   * {@code moves}.
+   */
+  public static boolean permitsTarget(
+      Table table, List<Move> moves, Partition partition, int shardId) {
+    return partition.parent() == null
+        || (!table.findSiblingShardIds(partition).contains(shardId)
+            && moves.stream()
+                .noneMatch(
+                    move ->
+                        move.targetShardId == shardId && move.partition.hasSameParent(partition)));
+  }
+
   public int getSourceShardId() {
     return partition.shardId();
   }
 
   public Partition getMovedPartition() {
-    return new Partition(
-        newPartitionId,
-        partition.name(),
-        partition.lowerBound(),
-        partition.upperBound(),
-        targetShardId);
+    return partition.withLocation(newPartitionId, targetShardId);
   }
 
   public Move withNewPartitionId(long partitionId) {

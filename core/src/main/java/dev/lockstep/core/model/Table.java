@@ -5,16 +5,20 @@ import dev.lockstep.core.OptionalField;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A managed table at its committed schema version.
  *
  * @param history committed changes, oldest first
- * @param partitions disjoint and sorted by lower bound
+ * @param partitions disjoint and in the order of {@link PartitionSet}
  * @param rejectedPartitions partitions that direct clients have created on adopted servers, and
  *     that cannot be added to {@code partitions}; their ids are 0
+ * @param partitionedRanges the parents of subpartitions, which all have the same key
  */
 public record Table(
     long tableId,
@@ -23,7 +27,8 @@ public record Table(
     TableSchema schema,
     List<SchemaRevision> history,
     List<Partition> partitions,
-    @OptionalField List<Partition> rejectedPartitions) {
+    @OptionalField List<Partition> rejectedPartitions,
+    @OptionalField List<PartitionedRange> partitionedRanges) {
   /** The schema version of a new table. */
   public static final long INITIAL_VERSION = 1;
 
@@ -34,7 +39,7 @@ public record Table(
       TableSchema schema,
       List<SchemaRevision> history,
       List<Partition> partitions) {
-    this(tableId, definition, schemaVersion, schema, history, partitions, List.of());
+    this(tableId, definition, schemaVersion, schema, history, partitions, List.of(), List.of());
   }
 
   public String name() {
@@ -63,23 +68,81 @@ public record Table(
     return definition.keyType();
   }
 
-  /** Finds the partition that contains {@code key}, by binary search. */
-  public Optional<Partition> findPartition(long key) {
-    int low = 0;
-    int high = partitions.size() - 1;
-    while (low <= high) {
-      int middle = (low + high) >>> 1;
-      Partition partition = partitions.get(middle);
-      if (partition.containsKey(key)) {
-        return Optional.of(partition);
+  /** Returns the key of the partitioned ranges, or null if there are none. */
+  public @Nullable PartitionKey findSubpartitionKey() {
+    return partitionedRanges.isEmpty() ? null : partitionedRanges.getFirst().key();
+  }
+
+  /** Returns the keys that route a row: the table's, and then any subpartition key. */
+  public List<PartitionKey> listKeys() {
+    PartitionKey subpartitionKey = findSubpartitionKey();
+    return subpartitionKey == null
+        ? List.of(definition.getKey())
+        : List.of(definition.getKey(), subpartitionKey);
+  }
+
+  /** Returns the distinct columns of {@link #listKeys}. */
+  public List<String> listKeyColumns() {
+    return listKeys().stream().map(PartitionKey::column).distinct().toList();
+  }
+
+  /** Returns the partitions whose range contains {@code key}: a range partition, or siblings. */
+  public List<Partition> findPartitions(long key) {
+    int end = findFirstIndex(partition -> partition.lowerBound() > key);
+    if (end == 0 || !partitions.get(end - 1).containsKey(key)) {
+      return List.of();
+    }
+    Partition last = partitions.get(end - 1);
+    return partitions.subList(
+        last.discreteBound() == null
+            ? end - 1
+            : findFirstIndex(partition -> partition.lowerBound() >= last.lowerBound()),
+        end);
+  }
+
+  /**
+   * Finds the partition of a row.
+   *
+   * @param key the range key; any number if the table has none
+   * @param value the discrete key; null if it is NULL or the table has none
+   */
+  public Optional<Partition> findPartition(long key, @Nullable KeyValue value) {
+    List<Partition> siblings = findPartitions(key);
+    int count = siblings.size();
+    // The first candidate matches if the siblings are a complete set with one modulus.
+    int start = value == null || count == 0 ? 0 : (int) Long.remainderUnsigned(value.hash(), count);
+    for (int offset = 0; offset < count; offset++) {
+      Partition candidate = siblings.get((start + offset) % count);
+      if (candidate.containsValue(value)) {
+        return Optional.of(candidate);
       }
-      if (key < partition.lowerBound()) {
-        high = middle - 1;
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the index of the first partition that satisfies {@code monotonic}, or their count. */
+  public int findFirstIndex(Predicate<Partition> monotonic) {
+    int low = 0;
+    int high = partitions.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (monotonic.test(partitions.get(middle))) {
+        high = middle;
       } else {
         low = middle + 1;
       }
     }
-    return Optional.empty();
+    return low;
+  }
+
+  /**
+   * Returns the shards that have a leaf of the parent of {@code partition}, and cannot receive it.
+   */
+  public Set<Integer> findSiblingShardIds(Partition partition) {
+    return findPartitions(partition.lowerBound()).stream()
+        .filter(partition::hasSameParent)
+        .map(Partition::shardId)
+        .collect(Collectors.toSet());
   }
 
   public Optional<Partition> findPartitionByName(String name) {
@@ -102,12 +165,32 @@ public record Table(
         schema,
         history,
         List.copyOf(newPartitions),
-        rejectedPartitions);
+        rejectedPartitions,
+        partitionedRanges);
   }
 
   public Table withRejectedPartitions(List<Partition> rejected) {
     return new Table(
-        tableId, definition, schemaVersion, schema, history, partitions, List.copyOf(rejected));
+        tableId,
+        definition,
+        schemaVersion,
+        schema,
+        history,
+        partitions,
+        List.copyOf(rejected),
+        partitionedRanges);
+  }
+
+  public Table withPartitionedRanges(List<PartitionedRange> ranges) {
+    return new Table(
+        tableId,
+        definition,
+        schemaVersion,
+        schema,
+        history,
+        partitions,
+        rejectedPartitions,
+        List.copyOf(ranges));
   }
 
   /** Returns the DEFAULT partitions of adopted servers. Each can have rows with any key. */
@@ -116,7 +199,8 @@ public record Table(
         .filter(
             partition ->
                 partition.lowerBound() == Long.MIN_VALUE
-                    && partition.upperBound() == Long.MAX_VALUE)
+                    && partition.upperBound() == Long.MAX_VALUE
+                    && partition.discreteBound() == null)
         .toList();
   }
 
@@ -124,10 +208,7 @@ public record Table(
   public Optional<Partition> findOverlap(Partition partition) {
     return rejectedPartitions.stream()
         .filter(
-            other ->
-                other.shardId() != partition.shardId()
-                    && other.lowerBound() < partition.upperBound()
-                    && partition.lowerBound() < other.upperBound())
+            other -> other.shardId() != partition.shardId() && other.overlapsPartition(partition))
         .findFirst();
   }
 
@@ -144,7 +225,8 @@ public record Table(
         revision.plan().resultingSchema(),
         Stream.concat(history.stream(), Stream.of(revision)).toList(),
         partitions.stream().map(partition -> moved.getOrDefault(partition, partition)).toList(),
-        rejectedPartitions);
+        rejectedPartitions,
+        partitionedRanges);
   }
 
   /**

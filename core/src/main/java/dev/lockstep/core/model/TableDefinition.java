@@ -1,6 +1,10 @@
 package dev.lockstep.core.model;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.lockstep.core.OptionalField;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,14 +21,32 @@ public record TableDefinition(
     Map<String, String> settings,
     String keyColumn,
     KeyType keyType,
-    @Nullable String adoptedNamespace) {
-  /** Defines a table that Lockstep creates. */
+    @Nullable String adoptedNamespace,
+    @OptionalField @Nullable PartitionMethod method) {
+  public TableDefinition {
+    method = Objects.requireNonNullElse(method, PartitionMethod.RANGE);
+  }
+
+  public TableDefinition(
+      String name,
+      String createStatement,
+      Map<String, String> settings,
+      PartitionKey key,
+      @Nullable String adoptedNamespace) {
+    this(name, createStatement, settings, key.column(), key.type(), adoptedNamespace, key.method());
+  }
+
+  /** Defines a range-partitioned table that Lockstep creates. */
   public TableDefinition(
       String name,
       String createStatement,
       Map<String, String> settings,
       String keyColumn,
       KeyType keyType) {
-    this(name, createStatement, settings, keyColumn, keyType, null);
+    this(name, createStatement, settings, keyColumn, keyType, null, PartitionMethod.RANGE);
+  }
+
+  public PartitionKey getKey() {
+    return new PartitionKey(requireNonNull(method), keyColumn, keyType);
   }
 }

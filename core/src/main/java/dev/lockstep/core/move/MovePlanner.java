@@ -100,7 +100,7 @@ public final class MovePlanner {
     return sources.stream().map(ShardLoad::shardId).toList();
   }
 
-  /** Assigns a target to each partition of the sources. */
+  /** Assigns a target to each partition of the sources, unless every target has a sibling of it. */
   public List<Move> planMoves(Table table, List<PartitionLoad> loads) {
     Map<Long, Partition> partitions =
         table.partitions().stream()
@@ -115,12 +115,19 @@ public final class MovePlanner {
                     .reversed())
             .toList()) {
       Partition partition = partitions.get(load.partitionId());
-      if (partition != null) {
+      List<ShardLoad> candidates =
+          targets.stream()
+              .filter(
+                  shard ->
+                      partition != null
+                          && Move.permitsTarget(table, moves, partition, shard.shardId()))
+              .toList();
+      if (partition != null && !candidates.isEmpty()) {
         boolean isBusy = load.writesPerSecond() > MIN_BUSY_PARTITION_SHARE * totalWrites;
         ShardLoad target =
             isBusy
-                ? selectTarget(hostWrites, load.writesPerSecond())
-                : selectTarget(hostBytes, (double) load.bytes());
+                ? selectTarget(candidates, hostWrites, load.writesPerSecond())
+                : selectTarget(candidates, hostBytes, (double) load.bytes());
         addLoad(
             target,
             load.writesPerSecond(),
@@ -136,9 +143,10 @@ public final class MovePlanner {
    * Among the shards of equal hosts, a busy partition's target receives the fewest others: they
    * lengthen its swap.
    */
-  private ShardLoad selectTarget(Map<String, Double> hostLoads, double addedLoad) {
+  private ShardLoad selectTarget(
+      List<ShardLoad> candidates, Map<String, Double> hostLoads, double addedLoad) {
     return Collections.min(
-        targets,
+        candidates,
         Comparator.comparingDouble(
                 (ShardLoad shard) ->
                     (getMaximum(hostLoads, shard) + addedLoad) / shard.processorCount())

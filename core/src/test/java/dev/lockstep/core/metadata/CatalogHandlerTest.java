@@ -76,8 +76,8 @@ class CatalogHandlerTest {
             createRange(10, 20)));
     Table table = metadata.getTable();
     assertThat(table.partitions()).extracting(Partition::shardId).containsExactly(0, 2, 1, 2);
-    assertThat(table.findPartition(10)).map(Partition::name).hasValue("p10");
-    assertThat(table.findPartition(30)).isEmpty();
+    assertThat(table.findPartition(10, null)).map(Partition::name).hasValue("p10");
+    assertThat(table.findPartition(30, null)).isEmpty();
   }
 
   @Test

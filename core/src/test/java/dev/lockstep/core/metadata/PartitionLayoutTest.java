@@ -23,6 +23,8 @@ class PartitionLayoutTest {
     var layout =
         new PartitionLayout(
             List.of(),
+            List.of(),
+            List.of(),
             IntStream.range(0, 9)
                 .mapToObj(
                     id ->
@@ -31,7 +33,9 @@ class PartitionLayoutTest {
                 .toList());
     for (int day = 0; day < 12; day++) {
       layout.addPartition(
-          day, new CatalogCommand.NewPartition("p" + day, day, day + 1L, null, considersHosts));
+          day,
+          new CatalogCommand.NewPartition(
+              "p" + day, day, day + 1L, null, considersHosts, null, null));
     }
     return layout.getPartitions().stream().map(Partition::shardId).toList();
   }

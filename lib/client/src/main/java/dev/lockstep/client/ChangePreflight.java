@@ -184,7 +184,8 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
               table.schemaVersion(),
               request.statements(),
               request.settings(),
-              request.options().strategy());
+              request.options().strategy(),
+              table.findSubpartitionKey());
       try {
         return switch (shards.call(shardId, ShardMethods.PLAN_CHANGE, planRequest, PLAN_TIMEOUT)) {
           case ShardMethods.Planned(ChangePlan plan) -> request.applyInvalidRowPolicy(plan);

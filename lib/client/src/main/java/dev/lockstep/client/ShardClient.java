@@ -2,6 +2,7 @@ package dev.lockstep.client;
 
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.model.Topology;
+import dev.lockstep.rpc.NodeHealth;
 import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.rpc.RpcMethod;
@@ -15,6 +16,8 @@ import java.util.stream.IntStream;
 public final class ShardClient {
   private static final long MAX_ATTEMPT_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(2);
 
   private final RpcClient rpc;
   private final CatalogCache cache;
@@ -72,5 +75,16 @@ public final class ShardClient {
           RpcException.Kind.NOT_EXECUTED, "shard " + shardId + " has no primary");
     }
     return primary;
+  }
+
+  /**
+   * Returns whether a node of any role answers that it runs a release without moves and discrete
+   * keys.
+   */
+  public boolean hasOutdatedNode() {
+    return !rpc
+        .collectReplies(rpc.getCluster().nodes(), NodeHealth.METHOD, "", HEALTH_TIMEOUT)
+        .stream()
+        .allMatch(NodeHealth::supportsMoves);
   }
 }

@@ -5,6 +5,8 @@ import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.PartitionKey;
+import dev.lockstep.core.model.PartitionMethod;
 import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.ShardReport;
 import dev.lockstep.core.model.Step;
@@ -46,6 +48,10 @@ public final class ShardMethods {
       new RpcMethod<>(
           "ValidateTable", ValidateRequest.class, ValidateResult.class, Set.of(NodeRole.GATEWAY));
 
+  /** Validates the key of a table's first partitioned range, without effect. */
+  public static final RpcMethod<KeyRequest, KeyResult> VALIDATE_KEY =
+      new RpcMethod<>("ValidateKey", KeyRequest.class, KeyResult.class, Set.of(NodeRole.GATEWAY));
+
   /**
    * Returns once the shard serves and has applied a catalog version, so version 0 is a readiness
    * probe. The shard declines the request if that takes longer than five seconds.
@@ -77,7 +83,7 @@ public final class ShardMethods {
 
   /** The statement is invalid or unsupported; no retry can succeed unless the state is 40001. */
   public record Refusal(String sqlState, String message)
-      implements PlanResult, EstimateResult, ValidateResult {}
+      implements KeyResult, PlanResult, EstimateResult, ValidateResult {}
 
   /** Refused with 40001 unless {@code sourceVersion} is the committed version. */
   public record PlanRequest(
@@ -86,7 +92,8 @@ public final class ShardMethods {
       long sourceVersion,
       List<String> statements,
       Map<String, String> settings,
-      Strategy strategy) {}
+      Strategy strategy,
+      @OptionalField @Nullable PartitionKey subpartitionKey) {}
 
   public sealed interface PlanResult {}
 
@@ -106,6 +113,13 @@ public final class ShardMethods {
   /** {@code createStatement} is the client's text, with or without the qualifier {@code public}. */
   public record ValidateRequest(
       int shardId, String createStatement, Map<String, String> settings) {}
+
+  public record KeyRequest(
+      int shardId, long tableId, long schemaVersion, PartitionMethod method, String column) {}
+
+  public sealed interface KeyResult {}
+
+  public record ValidKey(PartitionKey key) implements KeyResult {}
 
   public sealed interface ValidateResult {}
 

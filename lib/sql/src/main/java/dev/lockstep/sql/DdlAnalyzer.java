@@ -1,9 +1,7 @@
 package dev.lockstep.sql;
 
-import dev.lockstep.core.SqlState;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Analyzes table and index DDL. Every other statement is a {@link Statement.Utility}. */
 final class DdlAnalyzer {
@@ -73,16 +71,9 @@ final class DdlAnalyzer {
     if (clauseIndex == tokens.size()) {
       return new Statement.Utility(sql, tokens);
     }
-    TokenCursor clause = new TokenCursor(tokens.sliceFrom(clauseIndex + 2));
-    String strategy = clause.readIdentifier();
-    TokenRange key = clause.readGroup();
-    if (!strategy.equals("range") || key.size() != 1 || !key.get(0).isIdentifier()) {
-      throw SqlException.createUnsupported(
-          "PARTITION BY %s (%s) is not supported".formatted(strategy, key.getText()),
-          "Use PARTITION BY RANGE on one date, timestamp or integer column.");
-    }
+    PartitionClauses.readKey(new TokenCursor(tokens.sliceFrom(clauseIndex + 2)));
     checkPublicSchema(table);
-    return new Statement.CreatePartitionedTable(sql, table, ifNotExists, key.get(0).value());
+    return new Statement.CreatePartitionedTable(sql, table, ifNotExists);
   }
 
   private static Statement analyzeCreatePartition(
@@ -92,48 +83,19 @@ final class DdlAnalyzer {
     if (cursor.peekToken().isWord("default") || cursor.peekToken().isSymbol("(")) {
       throw createPartitionClauseError(cursor);
     }
-    cursor.expectWords("for", "values");
-    if (cursor.acceptWords("in") || cursor.acceptWords("with")) {
-      throw new SqlException(
-          SqlState.INVALID_TABLE_DEFINITION,
-          "invalid bound specification for a range partition",
-          null);
-    }
-    cursor.expectWords("from");
-    String lowerBound = readBound(cursor, "minvalue");
-    cursor.expectWords("to");
-    String upperBound = readBound(cursor, "maxvalue");
+    BoundClause bound = PartitionClauses.readBound(cursor);
+    Statement.KeyClause key =
+        cursor.acceptWords("partition", "by") ? PartitionClauses.readKey(cursor) : null;
     if (!cursor.isAtEnd()) {
       throw createPartitionClauseError(cursor);
     }
-    return new Statement.CreatePartition(
-        sql, partition, ifNotExists, parent, lowerBound, upperBound);
+    return new Statement.CreatePartition(sql, partition, ifNotExists, parent, bound, key);
   }
 
   private static SqlException createPartitionClauseError(TokenCursor cursor) {
     return SqlException.createUnsupported(
         "partition clause \"" + cursor.getRemainder().getText() + "\" is not supported",
-        "Use CREATE TABLE name PARTITION OF parent FOR VALUES FROM (lower) TO (upper).");
-  }
-
-  private static @Nullable String readBound(TokenCursor cursor, String unboundedKeyword) {
-    TokenRange bound = cursor.readGroup();
-    if (bound.isEmpty()) {
-      throw bound.createSyntaxError(0);
-    } else if (bound.splitAtCommas().size() > 1) {
-      throw new SqlException(
-          SqlState.INVALID_TABLE_DEFINITION,
-          "partition bound (" + bound.getText() + ") must have exactly one value",
-          null);
-    } else if (bound.size() == 1 && bound.get(0).isWord(unboundedKeyword)) {
-      return null;
-    } else if (bound.get(0).isWord("minvalue") || bound.get(0).isWord("maxvalue")) {
-      throw new SqlException(
-          SqlState.INVALID_OBJECT_DEFINITION,
-          "partition bound (" + bound.getText() + ") specifies an empty range",
-          null);
-    }
-    return bound.getText();
+        "Use CREATE TABLE name PARTITION OF parent FOR VALUES ... [PARTITION BY ...].");
   }
 
   private static void checkPublicSchema(QualifiedName table) {

@@ -1,5 +1,6 @@
 package dev.lockstep.sql;
 
+import dev.lockstep.core.model.PartitionMethod;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -105,25 +106,25 @@ public sealed interface Statement {
   /** DEALLOCATE. {@code name} is null for ALL. */
   record Deallocate(String sql, @Nullable String name) implements Statement {}
 
-  /** {@code CREATE TABLE ... PARTITION BY RANGE (keyColumn)}. */
-  record CreatePartitionedTable(
-      String sql, QualifiedName table, boolean ifNotExists, String keyColumn)
+  /** {@code PARTITION BY method (column)}. */
+  record KeyClause(PartitionMethod method, String column) {}
+
+  /** {@code CREATE TABLE ... PARTITION BY ...}. */
+  record CreatePartitionedTable(String sql, QualifiedName table, boolean ifNotExists)
       implements Statement {}
 
   /**
-   * {@code CREATE TABLE partition PARTITION OF parent FOR VALUES FROM (...) TO (...)}. {@code
-   * Router.evaluateBound} converts a bound to a key.
+   * {@code CREATE TABLE partition PARTITION OF parent FOR VALUES ...}.
    *
-   * @param lowerBound SQL expression; null for MINVALUE
-   * @param upperBound SQL expression; null for MAXVALUE
+   * @param key null unless the partition is itself partitioned
    */
   record CreatePartition(
       String sql,
       QualifiedName partition,
       boolean ifNotExists,
       QualifiedName parent,
-      @Nullable String lowerBound,
-      @Nullable String upperBound)
+      BoundClause bound,
+      @Nullable KeyClause key)
       implements Statement {}
 
   /** ALTER TABLE. {@code actions} has the tokens of each comma-separated action. */

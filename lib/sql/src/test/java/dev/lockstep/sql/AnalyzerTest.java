@@ -44,7 +44,7 @@ class AnalyzerTest {
           SELECT 1; SELECT 2                            | 42601
           SELECT (1]                                    | 42601
           BEGIN ISOLATION LEVEL none                    | 42601
-          CREATE TABLE t (a int) PARTITION BY HASH (a)  | 0A000
+          CREATE TABLE t (a int) PARTITION BY HASH (a,b)| 0A000
           CREATE TABLE p PARTITION OF t DEFAULT         | 0A000
           COPY t FROM 'rows.csv'                        | 0A000
           COMMIT PREPARED 'x'                           | 0A000

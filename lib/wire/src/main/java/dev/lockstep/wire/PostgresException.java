@@ -10,6 +10,7 @@ public final class PostgresException extends RuntimeException {
   public static final char POSITION_FIELD = 'P';
   public static final char CONTEXT_FIELD = 'W';
   public static final char SCHEMA_FIELD = 's';
+  public static final char CONSTRAINT_FIELD = 'n';
   public static final char ROUTINE_FIELD = 'R';
   public static final char HINT_FIELD = 'H';
   public static final char MESSAGE_FIELD = 'M';

@@ -24,6 +24,7 @@ final class CommandSenders {
           PlacementCommand.AcceptDataLoss _ ->
           Set.of();
       case CatalogCommand.CreateTable _,
+          CatalogCommand.CreatePartitionedRange _,
           CatalogCommand.DropTable _,
           ChangeCommand.Submit _,
           ChangeCommand.Cancel _ ->

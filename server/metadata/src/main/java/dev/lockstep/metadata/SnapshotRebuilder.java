@@ -17,6 +17,8 @@ import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.PartitionSet;
+import dev.lockstep.core.model.PartitionedRange;
 import dev.lockstep.core.model.SchemaRevision;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.Table;
@@ -25,7 +27,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -98,7 +99,10 @@ final class SnapshotRebuilder {
                     .flatMapToLong(
                         table ->
                             LongStream.concat(
-                                LongStream.of(table.tableId()),
+                                LongStream.concat(
+                                    LongStream.of(table.tableId()),
+                                    table.partitionedRanges().stream()
+                                        .mapToLong(PartitionedRange::partitionId)),
                                 table.partitions().stream().mapToLong(Partition::partitionId))));
     long lastSchemaVersion = epoch + skipCounter(changes.stream().mapToLong(Change::targetVersion));
     return new MetadataSnapshot(
@@ -310,9 +314,7 @@ final class SnapshotRebuilder {
   private Table rebuildTable(Table stored, List<Change> changes) {
     // The stored rejections can be outdated, and the agents report the current ones again.
     Table table =
-        stored
-            .withPartitions(mergePartitions(stored.tableId(), changes))
-            .withRejectedPartitions(List.of());
+        stored.withPartitions(mergePartitions(stored, changes)).withRejectedPartitions(List.of());
     for (Change change : changes) {
       // A shard swaps before it stores the catalog that contains the revision.
       if (change.tableId() == table.tableId()
@@ -330,23 +332,33 @@ final class SnapshotRebuilder {
    * A partition whose name or range belongs to a newer one was dropped or moved, and its shard
    * lags.
    */
-  private List<Partition> mergePartitions(long tableId, List<Change> changes) {
+  private List<Partition> mergePartitions(Table stored, List<Change> changes) {
     List<Partition> newestFirst =
         IntStream.range(0, shards.size())
             .boxed()
-            .flatMap(shardId -> streamPartitions(shardId, tableId, changes))
+            .flatMap(shardId -> streamPartitions(shardId, stored.tableId(), changes))
+            .filter(partition -> fitsRanges(partition, stored.partitionedRanges()))
             .sorted(Comparator.comparingLong(Partition::partitionId).reversed())
             .toList();
-    NavigableMap<Long, Partition> byLowerBound = new TreeMap<>();
+    PartitionSet merged = new PartitionSet();
     Set<String> names = new HashSet<>();
+    stored.partitionedRanges().forEach(range -> names.add(range.name()));
     for (Partition partition : newestFirst) {
-      Map.Entry<Long, Partition> preceding = byLowerBound.lowerEntry(partition.upperBound());
-      if ((preceding == null || preceding.getValue().upperBound() <= partition.lowerBound())
-          && names.add(partition.name())) {
-        byLowerBound.put(partition.lowerBound(), partition);
+      if (merged.findOverlap(partition).isEmpty() && names.add(partition.name())) {
+        merged.addPartition(partition);
       }
     }
-    return List.copyOf(byLowerBound.values());
+    return merged.toList();
+  }
+
+  /**
+   * Every shard stores all partitioned ranges, so {@code ranges} of the newest catalog are exact.
+   */
+  private static boolean fitsRanges(Partition partition, List<PartitionedRange> ranges) {
+    return partition.parent() == null
+        ? ranges.stream()
+            .noneMatch(range -> range.overlapsRange(partition.lowerBound(), partition.upperBound()))
+        : ranges.contains(partition.parent());
   }
 
   /**

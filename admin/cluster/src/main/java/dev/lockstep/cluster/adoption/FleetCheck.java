@@ -1,7 +1,11 @@
 package dev.lockstep.cluster.adoption;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.metadata.CatalogCommand.NewPartition;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.PartitionSet;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.definition.RelationDescription;
@@ -68,7 +72,10 @@ public record FleetCheck(List<TableSurvey> surveys, List<String> problems, List<
         collectMessages(
             surveys,
             survey ->
-                List.of(survey.definition().keyColumn() + " " + survey.definition().keyType()));
+                List.of(
+                    survey.definition().getKey().formatClause()
+                        + " "
+                        + survey.definition().keyType()));
     if (keys.size() > 1) {
       problems.add("the partition keys differ: " + String.join("; ", keys));
     }
@@ -175,23 +182,25 @@ public record FleetCheck(List<TableSurvey> surveys, List<String> problems, List<
 
   private static List<String> findPartitionConflicts(List<TableSurvey> surveys) {
     List<String> problems = new ArrayList<>();
-    Map<String, NewPartition> partitionsByName = new HashMap<>();
-    NewPartition highest = null;
-    for (NewPartition partition : sortPartitions(surveys)) {
-      NewPartition duplicate = partitionsByName.putIfAbsent(partition.name(), partition);
-      if (highest != null && highest.upperBound() > partition.lowerBound()) {
-        problems.add(describePartition(partition) + " overlaps " + describePartition(highest));
+    Map<String, Partition> partitionsByName = new HashMap<>();
+    PartitionSet disjoint = new PartitionSet();
+    for (NewPartition request : sortPartitions(surveys)) {
+      Partition partition = request.toPartition(0, requireNonNull(request.shardId()));
+      Partition duplicate = partitionsByName.putIfAbsent(partition.name(), partition);
+      Partition overlap = disjoint.findOverlap(partition).orElse(null);
+      if (overlap != null) {
+        problems.add(describePartition(partition) + " overlaps " + describePartition(overlap));
+        continue;
       } else if (duplicate != null) {
         problems.add(
             describePartition(partition) + " has the name of " + describePartition(duplicate));
       }
-      highest =
-          highest == null || partition.upperBound() > highest.upperBound() ? partition : highest;
+      disjoint.addPartition(partition);
     }
     return problems;
   }
 
-  private static String describePartition(NewPartition partition) {
+  private static String describePartition(Partition partition) {
     return "partition \"" + partition.name() + "\" on shard " + partition.shardId();
   }
 

@@ -9,6 +9,7 @@ import dev.lockstep.common.Polling;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.PartitionSet;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
@@ -20,7 +21,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +31,6 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -118,9 +117,13 @@ final class ClusterSnapshot implements AutoCloseable {
     Parallel.forEach(getShards(), shard -> shard.checkCatalog(catalog));
     List<Table> tables = new ArrayList<>();
     for (Table table : catalog.tables()) {
-      tables.add(
-          table.withPartitions(
-              selectPartitions(table, laterCatalog.findTable(table.tableId()).orElse(table))));
+      Table later = laterCatalog.findTable(table.tableId()).orElse(table);
+      if (!later.partitionedRanges().equals(table.partitionedRanges())) {
+        throw new IOException(
+            "a partitioned partition of \"%s\" was created or dropped during the snapshot"
+                .formatted(table.name()));
+      }
+      tables.add(table.withPartitions(selectPartitions(table, later)));
     }
     catalog = new Catalog(catalog.version(), tables);
   }
@@ -134,22 +137,19 @@ final class ClusterSnapshot implements AutoCloseable {
             .distinct()
             .filter(
                 partition -> primaries.get(partition.shardId()).snapshot().hasPartition(partition))
-            .sorted(Comparator.comparingLong(Partition::lowerBound))
             .toList();
     Set<Partition> missing = new HashSet<>(earlier.partitions());
     missing.retainAll(Set.copyOf(later.partitions()));
     partitions.forEach(missing::remove);
+    PartitionSet sorted = new PartitionSet();
     if (!missing.isEmpty()
         || partitions.stream().map(Partition::name).distinct().count() < partitions.size()
-        || IntStream.range(1, partitions.size())
-            .anyMatch(
-                index ->
-                    partitions.get(index - 1).upperBound() > partitions.get(index).lowerBound())) {
+        || !partitions.stream().allMatch(sorted::addIfDisjoint)) {
       throw new IOException(
           "a partition of \"%s\" is missing or was replaced during the snapshot"
               .formatted(earlier.name()));
     }
-    return partitions;
+    return sorted.toList();
   }
 
   private Primary openPrimary(ShardPlacement placement) throws SQLException, IOException {

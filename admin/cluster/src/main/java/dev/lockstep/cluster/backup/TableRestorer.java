@@ -10,11 +10,13 @@ import dev.lockstep.common.Parallel;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.PartitionedRange;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.plan.DdlStatement;
 import dev.lockstep.postgres.definition.RelationDescription;
 import dev.lockstep.postgres.table.TableDdl;
+import dev.lockstep.sql.key.BoundCodec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -46,6 +48,7 @@ record TableRestorer(
 
   /** Returns the differences between the restored definition and the backup's. */
   List<String> restoreRows() throws SQLException, IOException, InterruptedException {
+    runDdl(entry.table().partitionedRanges().stream().map(this::formatCreateStatement).toList());
     runDdl(entry.table().partitions().stream().map(this::formatCreateStatement).toList());
     loadPartitions();
     runChanges(script.finalStatements());
@@ -95,12 +98,25 @@ record TableRestorer(
     }
   }
 
+  private String formatCreateStatement(PartitionedRange range) {
+    return "CREATE TABLE %s PARTITION OF %s %s PARTITION BY %s"
+        .formatted(
+            Sql.quoteIdentifier(range.name()),
+            getQuotedName(),
+            BoundCodec.formatRange(entry.table().keyType(), range.lowerBound(), range.upperBound()),
+            range.key().formatClause());
+  }
+
   private String formatCreateStatement(Partition partition) {
+    PartitionedRange parent = partition.parent();
     return "CREATE TABLE %s PARTITION OF %s %s"
         .formatted(
             Sql.quoteIdentifier(partition.name()),
-            getQuotedName(),
-            TableDdl.formatBounds(partition, entry.table().keyType()));
+            parent == null ? getQuotedName() : Sql.quoteIdentifier(parent.name()),
+            parent == null
+                ? TableDdl.formatBounds(partition, entry.table().keyType())
+                : BoundCodec.formatDiscreteBound(
+                    parent.key().type(), requireNonNull(partition.discreteBound())));
   }
 
   private String getQuotedName() {

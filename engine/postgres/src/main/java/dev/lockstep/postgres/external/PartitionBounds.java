@@ -1,37 +1,29 @@
 package dev.lockstep.postgres.external;
 
 import dev.lockstep.core.metadata.CatalogCommand;
-import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.sql.Analyzer;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.key.BoundCodec;
 import dev.lockstep.sql.key.EvaluationContext;
-import dev.lockstep.sql.key.KeyEvaluator;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Converts PostgreSQL's text of a range partition's bounds to the catalog's keys. */
-record PartitionBounds(Connection connection, KeyType keyType) implements EvaluationContext {
+/** Converts PostgreSQL's text of a partition's bounds to the catalog's form. */
+record PartitionBounds(Connection connection, Table table) implements EvaluationContext {
   /** {@code bounds} is a FOR VALUES clause as pg_get_expr prints it. */
   CatalogCommand.NewPartition parsePartition(String name, String bounds, int shardId) {
-    var range =
+    var create =
         (Statement.CreatePartition)
             Analyzer.analyzeStatement("CREATE TABLE p PARTITION OF t " + bounds);
-    return new CatalogCommand.NewPartition(
-        name,
-        range.lowerBound() == null
-            ? Long.MIN_VALUE
-            : KeyEvaluator.evaluateBound(range.lowerBound(), keyType, this),
-        range.upperBound() == null
-            ? Long.MAX_VALUE
-            : KeyEvaluator.evaluateBound(range.upperBound(), keyType, this),
-        shardId);
+    return new BoundCodec(table, this).evaluatePartition(name, create.bound(), null, shardId);
   }
 
   /** A printed bound carries its own UTC offset. */

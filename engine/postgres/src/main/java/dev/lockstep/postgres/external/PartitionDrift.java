@@ -84,7 +84,7 @@ public record PartitionDrift(
 
   private static PartitionDrift readDrift(Connection connection, Table table, int shardId)
       throws SQLException {
-    PartitionBounds bounds = new PartitionBounds(connection, table.keyType());
+    PartitionBounds bounds = new PartitionBounds(connection, table);
     Map<String, CatalogCommand.NewPartition> added = new TreeMap<>();
     List<String> unsupportedNames = new ArrayList<>();
     List<CatalogCommand.NewPartition> unrecordedRanges = new ArrayList<>();
@@ -102,8 +102,11 @@ public record PartitionDrift(
         if (!partition.supported()) {
           unsupportedNames.add(partition.name());
         }
-        String range = isDefault ? "FOR VALUES FROM (MINVALUE) TO (MAXVALUE)" : partition.bounds();
-        unrecordedRanges.add(bounds.parsePartition(partition.name(), range, shardId));
+        unrecordedRanges.add(
+            isDefault
+                ? new CatalogCommand.NewPartition(
+                    partition.name(), Long.MIN_VALUE, Long.MAX_VALUE, shardId)
+                : bounds.parsePartition(partition.name(), partition.bounds(), shardId));
       }
     }
     Map<Long, Partition> partitionsById =
@@ -116,10 +119,7 @@ public record PartitionDrift(
               CatalogCommand.NewPartition actual = added.get(name);
               // The stored catalog lacks a partition that the shard does not serve yet.
               Partition expected = partitionsById.get(partitionId);
-              if (actual != null
-                  && (expected == null
-                      || (actual.lowerBound() == expected.lowerBound()
-                          && actual.upperBound() == expected.upperBound()))) {
+              if (actual != null && (expected == null || actual.matchesPartition(expected))) {
                 added.remove(name);
               } else {
                 removedIds.add(partitionId);

@@ -1,18 +1,19 @@
 package dev.lockstep.postgres.external;
 
 import dev.lockstep.core.metadata.CatalogCommand;
-import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.PartitionKey;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableDefinition;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.plan.ChangePlanner;
 import dev.lockstep.postgres.change.plan.TableDependencies;
+import dev.lockstep.postgres.definition.PartitionKeys;
 import dev.lockstep.postgres.definition.RelationDescription;
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.postgres.table.TableDdl;
 import dev.lockstep.postgres.table.TableInspector;
-import dev.lockstep.postgres.table.TableValidator;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -37,12 +38,6 @@ public record TableSurvey(
     String platform,
     List<String> problems,
     List<String> warnings) {
-  private static final String QUERY_KEY_COLUMN =
-      """
-      SELECT attname FROM pg_partitioned_table
-      JOIN pg_attribute ON attrelid = partrelid AND attnum = partattrs[0]
-      WHERE partrelid = ?::regclass AND partstrat = 'r' AND partnatts = 1
-      """;
   private static final String QUERY_BOUNDS =
       """
       SELECT relname, pg_get_expr(relpartbound, oid) FROM pg_inherits JOIN pg_class ON oid = inhrelid
@@ -116,20 +111,19 @@ public record TableSurvey(
                   row -> row.getString(1),
                   server.applicationUser(),
                   name));
-      String keyColumn;
-      KeyType keyType;
+      PartitionKey key;
       try {
-        keyColumn =
-            Jdbc.queryOptional(connection, QUERY_KEY_COLUMN, row -> row.getString(1), name)
-                .orElseThrow(
-                    () ->
-                        SqlFailures.createRefusal(
-                            name + " is not partitioned by range on one column"));
-        keyType = TableValidator.readKeyType(connection, table);
+        key = PartitionKeys.readKey(connection, name);
       } catch (SQLException failure) {
         problems.addFirst(SqlFailures.describeFailure(failure));
         throw new SQLException(String.join("; ", problems), failure.getSQLState(), failure);
       }
+      var definition = new TableDefinition(table.tableName(), "", Map.of(), key, table.namespace());
+      TableSchema schema = ChangePlanner.readSchema(connection, name);
+      var bounds =
+          new PartitionBounds(
+              connection,
+              new Table(0, definition, Table.INITIAL_VERSION, schema, List.of(), List.of()));
       List<CatalogCommand.NewPartition> partitions = new ArrayList<>();
       for (var bound :
           Jdbc.queryList(
@@ -138,14 +132,12 @@ public record TableSurvey(
               row -> Map.entry(row.getString(1), row.getString(2)),
               name)) {
         partitions.add(
-            new PartitionBounds(connection, keyType)
-                .parsePartition(bound.getKey(), bound.getValue(), attachment.shardId()));
+            bounds.parsePartition(bound.getKey(), bound.getValue(), attachment.shardId()));
       }
       return new TableSurvey(
           attachment.shardId(),
-          new TableDefinition(
-              table.tableName(), "", Map.of(), keyColumn, keyType, table.namespace()),
-          ChangePlanner.readSchema(connection, name),
+          definition,
+          schema,
           RelationDescription.omitLocalObjects(TableInspector.readDescriptions(connection, table)),
           partitions,
           TableDependencies.readDefinitions(connection, name),

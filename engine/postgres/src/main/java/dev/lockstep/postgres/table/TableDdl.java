@@ -2,6 +2,7 @@ package dev.lockstep.postgres.table;
 
 import static dev.lockstep.core.Sql.qualifyName;
 import static dev.lockstep.core.Sql.quoteIdentifier;
+import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.SqlState;
@@ -15,7 +16,7 @@ import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.plan.ReservedNames;
 import dev.lockstep.sql.Analyzer;
 import dev.lockstep.sql.Statement;
-import dev.lockstep.sql.key.KeyCodec;
+import dev.lockstep.sql.key.BoundCodec;
 import java.sql.Connection;
 import java.sql.SQLException;
 
@@ -44,7 +45,7 @@ public record TableDdl(String namespace, String tableName) {
     if (Analyzer.analyzeStatement(sql) instanceof Statement.CreatePartitionedTable statement) {
       return statement;
     }
-    throw SqlFailures.createRefusal("expected CREATE TABLE ... PARTITION BY RANGE (column)");
+    throw SqlFailures.createRefusal("expected CREATE TABLE ... PARTITION BY ...");
   }
 
   /** Creates the namespace and in it the parent table of a client's {@code createStatement}. */
@@ -86,6 +87,16 @@ public record TableDdl(String namespace, String tableName) {
         partition,
         keyType,
         ClientRoles.buildTableGrants(qualifyName(namespace, partition.name())));
+    if (partition.parent() != null) {
+      Jdbc.execute(
+          connection,
+          "ALTER TABLE %s ADD CONSTRAINT %s CHECK (%s)"
+              .formatted(
+                  qualifyName(namespace, partition.name()),
+                  BoundCodec.LEAF_CONSTRAINT,
+                  BoundCodec.formatCondition(
+                      partition.parent().key(), requireNonNull(partition.discreteBound()))));
+    }
   }
 
   /** Creates a partition of an adopted table, with the parent's owner, unless it exists. */
@@ -172,18 +183,10 @@ public record TableDdl(String namespace, String tableName) {
             .formatted(WriterLocks.SET_LONG_LOCK_TIMEOUT, getTable(), relation));
   }
 
-  /** Returns the FOR VALUES clause of {@code partition}. */
+  /** Returns the FOR VALUES clause with which {@code partition} is attached on its shard. */
   public static String formatBounds(Partition partition, KeyType keyType) {
-    return "FOR VALUES FROM (%s) TO (%s)"
-        .formatted(
-            formatBound(keyType, partition.lowerBound()),
-            formatBound(keyType, partition.upperBound()));
-  }
-
-  private static String formatBound(KeyType keyType, long bound) {
-    if (bound == Long.MIN_VALUE) {
-      return "MINVALUE";
-    }
-    return bound == Long.MAX_VALUE ? "MAXVALUE" : KeyCodec.formatConstant(keyType, bound);
+    return partition.discreteBound() != null && partition.parent() == null
+        ? BoundCodec.formatDiscreteBound(keyType, partition.discreteBound())
+        : BoundCodec.formatRange(keyType, partition.lowerBound(), partition.upperBound());
   }
 }

@@ -1,6 +1,5 @@
 package dev.lockstep.postgres.table;
 
-import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.TableDefinition;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.ConnectionSource;
@@ -13,6 +12,7 @@ import dev.lockstep.postgres.change.plan.RelativeTimeCheck;
 import dev.lockstep.postgres.change.plan.ReservedNames;
 import dev.lockstep.postgres.change.plan.SwapObstacles;
 import dev.lockstep.postgres.change.plan.TableDependencies;
+import dev.lockstep.postgres.definition.PartitionKeys;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.TokenRange;
 import java.sql.Connection;
@@ -27,24 +27,6 @@ public final class TableValidator {
   /** What the catalog records of a new table, and its {@link TableDependencies}. */
   public record ValidTable(
       TableDefinition definition, TableSchema schema, List<String> dependencies) {}
-
-  private static final Map<String, KeyType> KEY_TYPES =
-      Map.of(
-          "int2", KeyType.SMALLINT,
-          "int4", KeyType.INTEGER,
-          "int8", KeyType.BIGINT,
-          "date", KeyType.DATE,
-          "timestamp", KeyType.TIMESTAMP,
-          "timestamptz", KeyType.TIMESTAMPTZ);
-
-  private static final String QUERY_KEY_TYPE =
-      """
-      SELECT typname FROM pg_partitioned_table
-        JOIN pg_attribute ON attrelid = partrelid AND attnum = partattrs[0]
-        JOIN pg_type t ON t.oid = atttypid
-      WHERE partrelid = ?::regclass
-        AND EXISTS (SELECT FROM pg_index WHERE indrelid = partrelid AND indisprimary)
-      """;
 
   /** Object ids from 16384 belong to objects that users created. */
   private static final String QUERY_EXTERNAL_OBJECTS =
@@ -101,8 +83,8 @@ public final class TableValidator {
               name,
               sql,
               reservedNames.addTo(settings.values()),
-              statement.keyColumn(),
-              readKeyType(connection, ddl)),
+              PartitionKeys.readKey(connection, ddl.getTable()),
+              null),
           ChangePlanner.readSchema(connection, ddl.getTable()),
           TableDependencies.readDefinitions(connection, ddl.getTable()));
     }
@@ -126,21 +108,5 @@ public final class TableValidator {
           "partitioned table \"%s\" cannot depend on objects that exist on one shard only: %s"
               .formatted(ddl.tableName(), String.join(", ", objects)));
     }
-  }
-
-  /** Throws 0A000 unless the table has a primary key and a supported partition key. */
-  public static KeyType readKeyType(Connection connection, TableDdl ddl) throws SQLException {
-    String typeName =
-        Jdbc.queryOptional(connection, QUERY_KEY_TYPE, row -> row.getString(1), ddl.getTable())
-            .orElseThrow(
-                () ->
-                    SqlFailures.createRefusal(
-                        "partitioned table \"" + ddl.tableName() + "\" requires a primary key"));
-    KeyType keyType = KEY_TYPES.get(typeName);
-    if (keyType == null) {
-      throw SqlFailures.createRefusal(
-          "the partition key has type " + typeName + "; expected a date, timestamp or integer");
-    }
-    return keyType;
   }
 }

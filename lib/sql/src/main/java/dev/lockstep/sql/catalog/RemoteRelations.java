@@ -6,6 +6,7 @@ import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.key.BoundCodec;
 import dev.lockstep.sql.key.KeyCodec;
 import dev.lockstep.sql.query.ManagedRelation;
 import java.util.List;
@@ -109,15 +110,15 @@ record RemoteRelations(Catalog catalog) {
         """
         SELECT pg_catalog.json_object_agg(oid, pg_catalog.json_build_object('name', name,
           'kind', 'r', 'parent', parent, 'namespace', namespace,
-          'pg_get_expr', 'FOR VALUES FROM (' || low || ') TO (' || high || ')'))
-        FROM (VALUES %s) AS partitions (oid, name, namespace, parent, low, high)
+          'pg_get_expr', bound))
+        FROM (VALUES %s) AS partitions (oid, name, namespace, parent, bound)
         """
             .formatted(rows);
     return rows.isEmpty() ? "{}" : context.queryShards(Map.of(localShardId, sql)).getFirst();
   }
 
   private static String renderRow(Entry entry) {
-    return "(%d,%s,%s,%s,%s,%s)"
+    return "(%d,%s,%s,%s,%s)"
         .formatted(
             entry.getVirtualOid(),
             Sql.quoteLiteral(entry.partition().name()),
@@ -126,8 +127,16 @@ record RemoteRelations(Catalog catalog) {
                     ? Sql.quoteIdentifier(entry.table().getNamespace())
                     : "public"),
             Sql.quoteLiteral(new ManagedRelation(entry.table(), null).getParentName()),
-            renderBound(entry.table().keyType(), entry.partition().lowerBound()),
-            renderBound(entry.table().keyType(), entry.partition().upperBound()));
+            renderClause(entry.table().keyType(), entry.partition()));
+  }
+
+  private static String renderClause(KeyType type, Partition partition) {
+    return partition.discreteBound() != null && partition.parent() == null
+        ? Sql.quoteLiteral(BoundCodec.formatDiscreteBound(type, partition.discreteBound()))
+        : "'FOR VALUES FROM (' || %s || ') TO (' || %s || ')'"
+            .formatted(
+                renderBound(type, partition.lowerBound()),
+                renderBound(type, partition.upperBound()));
   }
 
   /** Returns an expression for the text that pg_get_expr prints under the session's settings. */

@@ -1,6 +1,7 @@
 package dev.lockstep.sql.key;
 
 import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.KeyValue;
 
 /**
  * An expression whose value depends only on parameters and session settings, so that the gateway
@@ -9,6 +10,9 @@ import dev.lockstep.core.model.KeyType;
 sealed interface Constant {
   /** A value of a key type. */
   record Typed(KeyType type, long value) implements Constant {}
+
+  /** A value of type text or uuid. */
+  record TypedString(KeyType type, KeyValue value) implements Constant {}
 
   /** A string constant, whose type is determined by its context. */
   record Untyped(String text) implements Constant {}

@@ -3,10 +3,13 @@ package dev.lockstep.sql.key;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.KeyValue;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.key.Constant.Typed;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 
 /**
  * Evaluates the common forms of a key without a round trip: literals, parameters, casts between key
@@ -15,13 +18,19 @@ import java.util.OptionalLong;
  */
 record ConstantFolder(List<Parameter> parameters, String timeZone) {
   private static final Constant OPAQUE = new Constant.Opaque();
+  private static final int UUID_BYTES = 16;
+  private static final Pattern UUID_TEXT =
+      Pattern.compile("\\p{XDigit}{8}(-?\\p{XDigit}{4}){3}-?\\p{XDigit}{12}");
 
-  /** Returns {@code constant} cast to {@code type}: a Typed, Null or Opaque constant. */
+  /** Returns {@code constant} cast to {@code type}: a value, Null or Opaque. */
   Constant foldAs(Constant constant, KeyType type) {
     return switch (foldConstant(constant)) {
-      case Typed typed -> convertValue(typed, type);
-      case Constant.Untyped(String text) ->
-          wrapValue(type, KeyCodec.decodeText(type, text, timeZone));
+      case Typed typed -> KeyTypes.isString(type) ? OPAQUE : convertValue(typed, type);
+      case Constant.TypedString string ->
+          string.type() == type
+              ? string
+              : KeyTypes.isString(type) ? decodeText(type, string.value().text()) : OPAQUE;
+      case Constant.Untyped(String text) -> decodeText(type, text);
       case Constant.Placeholder(int number) -> decodeParameter(parameters.get(number - 1), type);
       case Constant.Null value -> value;
       default -> OPAQUE;
@@ -50,11 +59,24 @@ record ConstantFolder(List<Parameter> parameters, String timeZone) {
     if (value == null) {
       return new Constant.Null();
     }
-    return wrapValue(
-        type,
-        parameter.binary()
-            ? KeyCodec.decodeBinary(type, value)
-            : KeyCodec.decodeText(type, new String(value, UTF_8), timeZone));
+    if (!parameter.binary() || type == KeyType.TEXT) {
+      return decodeText(type, new String(value, UTF_8));
+    }
+    return type == KeyType.UUID && value.length == UUID_BYTES
+        ? new Constant.TypedString(type, KeyValue.ofUuid(value))
+        : wrapValue(type, KeyCodec.decodeBinary(type, value));
+  }
+
+  Constant decodeText(KeyType type, String text) {
+    return switch (type) {
+      case TEXT -> new Constant.TypedString(type, KeyValue.ofText(text));
+      case UUID ->
+          UUID_TEXT.matcher(text).matches()
+              ? new Constant.TypedString(
+                  type, KeyValue.ofUuid(HexFormat.of().parseHex(text.replace("-", ""))))
+              : OPAQUE;
+      default -> wrapValue(type, KeyCodec.decodeText(type, text, timeZone));
+    };
   }
 
   private static Constant wrapValue(KeyType type, OptionalLong value) {

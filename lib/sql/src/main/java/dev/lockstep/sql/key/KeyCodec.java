@@ -90,6 +90,7 @@ public final class KeyCodec {
           value.length == 4 ? OptionalLong.of(buffer.getInt()) : OptionalLong.empty();
       case BIGINT, TIMESTAMP, TIMESTAMPTZ ->
           value.length == 8 ? OptionalLong.of(buffer.getLong()) : OptionalLong.empty();
+      case TEXT, UUID -> OptionalLong.empty();
     };
   }
 

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.KeyValue;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.ParameterMapper;
 import dev.lockstep.sql.RelativeTime;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
-import dev.lockstep.sql.tree.Parser;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -17,6 +17,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * and otherwise in PostgreSQL. An empty result is SQL NULL.
  */
 public final class KeyEvaluator {
-  private static final KeyExpression FIRST_PARAMETER =
-      new KeyExpression(Parser.parseExpression("$1"));
   private static final Pattern LOCAL_TIMESTAMP =
       Pattern.compile("\\d{4}-\\d\\d-\\d\\d([ T][\\d:.]+)?");
   private static final Pattern INTEGER_OR_DATE =
@@ -41,18 +40,12 @@ public final class KeyEvaluator {
     this.folder = new ConstantFolder(parameters, context.getTimeZone());
   }
 
-  /** Returns the key for one text or binary value, such as a COPY field. */
-  public static OptionalLong evaluateValue(
-      Parameter value, KeyType type, EvaluationContext context) {
-    return new KeyEvaluator(List.of(value), context).evaluateKey(FIRST_PARAMETER, type);
-  }
-
   /**
    * Returns the key for a partition bound. PostgreSQL always evaluates it, so that a value outside
    * the type's range is rejected before it reaches the catalog.
    */
-  public static long evaluateBound(String expression, KeyType type, EvaluationContext context) {
-    String sql = "SELECT " + formatHexEncoding(expression, type);
+  static long evaluateBound(String expression, KeyType type, EvaluationContext context) {
+    String sql = "SELECT " + formatEncoding(expression, type);
     return decodeHex(type, context.evaluateQuery(sql, List.of(), false).getFirst())
         .orElseThrow(
             () ->
@@ -67,34 +60,127 @@ public final class KeyEvaluator {
   }
 
   /** Returns each expression cast to {@code type}, with at most one round trip. */
-  public List<OptionalLong> evaluateKeys(List<KeyExpression> expressions, KeyType type) {
+  List<OptionalLong> evaluateKeys(List<KeyExpression> expressions, KeyType type) {
     List<OptionalLong> keys = new ArrayList<>(expressions.size());
-    List<Integer> remoteIndexes = new ArrayList<>();
-    for (KeyExpression expression : expressions) {
-      Constant value = folder.foldAs(expression.getConstant(), type);
-      if (value instanceof Constant.Opaque) {
-        remoteIndexes.add(keys.size());
-      }
+    for (Constant value : evaluateConstants(expressions, type)) {
       keys.add(
           value instanceof Constant.Typed typed
               ? OptionalLong.of(typed.value())
               : OptionalLong.empty());
     }
+    return keys;
+  }
+
+  /** Like {@link #evaluateKeys}, for a discrete key. An element is null for SQL NULL. */
+  List<@Nullable KeyValue> evaluateValues(List<KeyExpression> expressions, KeyType type) {
+    List<@Nullable KeyValue> values = new ArrayList<>(expressions.size());
+    evaluateConstants(expressions, type).forEach(value -> values.add(toKeyValue(value)));
+    return values;
+  }
+
+  private static @Nullable KeyValue toKeyValue(Constant value) {
+    return switch (value) {
+      case Constant.Typed integer -> KeyValue.ofInteger(integer.value());
+      case Constant.TypedString string -> string.value();
+      default -> null;
+    };
+  }
+
+  private List<Constant> evaluateConstants(List<KeyExpression> expressions, KeyType type) {
+    List<Constant> constants = new ArrayList<>(expressions.size());
+    List<Integer> remoteIndexes = new ArrayList<>();
+    for (KeyExpression expression : expressions) {
+      Constant value = folder.foldAs(expression.getConstant(), type);
+      if (value instanceof Constant.Opaque) {
+        remoteIndexes.add(constants.size());
+      }
+      constants.add(value);
+    }
     if (!remoteIndexes.isEmpty()) {
       List<@Nullable String> values =
           evaluateRemotely(remoteIndexes.stream().map(expressions::get).toList(), type);
       for (int index = 0; index < remoteIndexes.size(); index++) {
-        keys.set(remoteIndexes.get(index), decodeHex(type, values.get(index)));
+        constants.set(remoteIndexes.get(index), decodeResult(type, values.get(index)));
       }
     }
-    return keys;
+    return constants;
+  }
+
+  /** Has PostgreSQL evaluate the values of a list bound, so that it rejects invalid ones. */
+  static List<@Nullable KeyValue> evaluateListBound(
+      List<String> expressions, KeyType type, EvaluationContext context) {
+    KeyEvaluator evaluator = new KeyEvaluator(List.of(), context);
+    String sql =
+        expressions.stream()
+            .map(expression -> formatEncoding(expression, type))
+            .collect(Collectors.joining("), (", "VALUES (", ")"));
+    List<@Nullable KeyValue> values = new ArrayList<>();
+    context
+        .evaluateQuery(sql, List.of(), false)
+        .forEach(result -> values.add(toKeyValue(evaluator.decodeResult(type, result))));
+    return values;
+  }
+
+  /**
+   * Returns the values of a discrete key that can equal a constant: at most one, or null if they
+   * are unknown.
+   */
+  @Nullable Set<KeyValue> findEqualValues(
+      KeyExpression expression, KeyType type, Set<Integer> repeatedParameters) {
+    if (!KeyTypes.isString(type)) {
+      KeyRange range = evaluateComparand(expression, type, repeatedParameters);
+      if (range == null) {
+        return Set.of();
+      }
+      return range.minimum() == range.maximum()
+          ? Set.of(KeyValue.ofInteger(range.minimum()))
+          : null;
+    } else if (type == KeyType.TEXT && mayCompareInexactly(expression, repeatedParameters)) {
+      return null;
+    }
+    Constant value = folder.foldAs(expression.getConstant(), type);
+    if (value instanceof Constant.Opaque) {
+      List<@Nullable String> result = queryComparand(expression, type);
+      if (result == null || !"true".equals(result.get(1))) {
+        return null;
+      }
+      value = decodeResult(type, result.getFirst());
+    }
+    return value instanceof Constant.TypedString string ? Set.of(string.value()) : Set.of();
+  }
+
+  /**
+   * A collation can be nondeterministic, and another occurrence can give a parameter the type
+   * character, which ignores trailing spaces.
+   */
+  private boolean mayCompareInexactly(KeyExpression expression, Set<Integer> repeatedParameters) {
+    for (Token token : expression.getTokens().asList()) {
+      if (token.isWord("collate")) {
+        return true;
+      } else if (token.kind() == Token.Kind.PARAMETER) {
+        int number = ParameterMapper.parseNumber(token);
+        if (parameters.get(number - 1).typeOid() == 0 && repeatedParameters.contains(number)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private Constant decodeResult(KeyType type, @Nullable String result) {
+    if (result == null) {
+      return new Constant.Null();
+    }
+    return KeyTypes.isString(type)
+        ? folder.decodeText(type, result)
+        : new Constant.Typed(type, decodeHex(type, result).orElseThrow());
   }
 
   private List<@Nullable String> evaluateRemotely(List<KeyExpression> expressions, KeyType type) {
     ParameterMapper mapper = new ParameterMapper(parameters);
     StringJoiner sql = new StringJoiner("), (", "VALUES (", ")");
     for (KeyExpression expression : expressions) {
-      sql.add(formatHexEncoding(mapper.renderText(expression.getTokens()), type));
+      sql.add(formatEncoding(mapper.renderText(expression.getTokens()), type));
     }
     return expressions.stream().allMatch(KeyExpression::isConstant)
         ? context.evaluateQuery(sql.toString(), mapper.getParameters(), false)
@@ -160,6 +246,7 @@ public final class KeyEvaluator {
     for (KeyExpression item : items) {
       switch (folder.foldConstant(item.getConstant())) {
         case Constant.Untyped _, Constant.Placeholder _ -> hasUntypedItem = true;
+        case Constant.TypedString string -> hasOtherType |= string.type() != type;
         case Constant.Typed typed ->
             hasOtherType |= typed.type() != type && !KeyTypes.isInteger(type);
         default -> hasOtherType |= !(item.getConstant() instanceof Constant.Null);
@@ -168,10 +255,13 @@ public final class KeyEvaluator {
     return !hasUntypedItem || !hasOtherType;
   }
 
-  /** Returns whether an untyped constant can have a time or a zone that {@code type} discards. */
+  /**
+   * Returns whether a comparison can depend on a time, a zone, a padding or a collation that {@code
+   * type} lacks.
+   */
   boolean dependsOnColumnType(KeyExpression expression, KeyType type) {
     if (type != KeyType.DATE && type != KeyType.TIMESTAMP) {
-      return false;
+      return type == KeyType.TEXT;
     }
     Pattern exactText = type == KeyType.DATE ? INTEGER_OR_DATE : LOCAL_TIMESTAMP;
     return switch (folder.foldConstant(expression.getConstant())) {
@@ -197,22 +287,8 @@ public final class KeyEvaluator {
   }
 
   private @Nullable KeyRange evaluateComparandRemotely(KeyExpression expression, KeyType type) {
-    ParameterMapper mapper = new ParameterMapper(parameters);
-    String sql =
-        """
-        SELECT pg_catalog.unnest(ARRAY[%s, (pg_catalog.pg_typeof(v) = '%s'::regtype)::text])
-        FROM (SELECT COALESCE(%s, NULL::%s)) AS comparand (v)\
-        """
-            .formatted(
-                formatHexEncoding("v", type),
-                KeyTypes.getTypeName(type),
-                mapper.renderText(expression.getTokens()),
-                KeyTypes.getTypeName(type));
-    List<@Nullable String> values;
-    try {
-      values = context.evaluateQuery(sql, mapper.getParameters(), false);
-    } catch (SqlException castFailure) {
-      // The comparison can be valid although the cast is not. If not, the shards report the error.
+    List<@Nullable String> values = queryComparand(expression, type);
+    if (values == null) {
       return KeyRange.ALL;
     }
     OptionalLong key = decodeHex(type, values.getFirst());
@@ -223,18 +299,49 @@ public final class KeyEvaluator {
     return KeyRange.createAround(key.getAsLong(), margin);
   }
 
+  /**
+   * Returns the constant cast to {@code type}, and whether it has that type; null after an error.
+   */
+  private @Nullable List<@Nullable String> queryComparand(KeyExpression expression, KeyType type) {
+    ParameterMapper mapper = new ParameterMapper(parameters);
+    String sql =
+        """
+        SELECT pg_catalog.unnest(ARRAY[%s, (pg_catalog.pg_typeof(v) = '%s'::regtype)::text])
+        FROM (SELECT COALESCE(%s, NULL::%s)) AS comparand (v)\
+        """
+            .formatted(
+                formatEncoding("v", type),
+                KeyTypes.getTypeName(type),
+                mapper.renderText(expression.getTokens()),
+                KeyTypes.getTypeName(type));
+    try {
+      return context.evaluateQuery(sql, mapper.getParameters(), false);
+    } catch (SqlException castFailure) {
+      // The comparison can be valid although the cast is not. If not, the shards report the error.
+      return null;
+    }
+  }
+
   /** Bounds the error of a cast from a wider type: rounding, or a time zone transition. */
   private static long getCastMargin(KeyType type, long key) {
     return switch (type) {
       case SMALLINT, INTEGER, BIGINT -> 1 + Math.abs(key >> 50);
       case DATE -> 1;
       case TIMESTAMP, TIMESTAMPTZ -> KeyCodec.MICROS_PER_DAY;
+      case TEXT, UUID ->
+          throw new IllegalArgumentException("type " + type + " is no range key type");
     };
   }
 
-  /** The hexadecimal binary format does not depend on DateStyle or TimeZone. */
-  private static String formatHexEncoding(String expression, KeyType type) {
+  /**
+   * Encodes a long in the hexadecimal binary format, which depends on no setting, and a string as
+   * text.
+   */
+  private static String formatEncoding(String expression, KeyType type) {
     String typeName = KeyTypes.getTypeName(type);
+    if (KeyTypes.isString(type)) {
+      return "CAST((%s) AS pg_catalog.%s)::pg_catalog.text".formatted(expression, typeName);
+    }
     String sendFunction = typeName + (KeyTypes.isInteger(type) ? "send" : "_send");
     return "pg_catalog.encode(pg_catalog.%s(CAST((%s) AS pg_catalog.%s)), 'hex')"
         .formatted(sendFunction, expression, typeName);

@@ -1,9 +1,9 @@
 package dev.lockstep.sql.key;
 
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** The keys from {@code minimum} to {@code maximum}, both inclusive. */
 record KeyRange(long minimum, long maximum) {
@@ -30,30 +30,16 @@ record KeyRange(long minimum, long maximum) {
    * Returns the segments of the key space that overlap this range. Segment {@code 2i + 1} is
    * partition {@code i}, and segment {@code 2i} is the gap before it, which may be empty.
    */
-  BitSet findSegments(List<Partition> partitions) {
+  BitSet findSegments(Table table) {
+    List<Partition> partitions = table.partitions();
     int first =
-        findFirstIndex(
-            partitions,
+        table.findFirstIndex(
             partition -> partition.upperBound() > minimum || partition.containsKey(minimum));
-    int end = findFirstIndex(partitions, partition -> partition.lowerBound() > maximum);
+    int end = table.findFirstIndex(partition -> partition.lowerBound() > maximum);
     boolean startsInPartition = first < end && partitions.get(first).containsKey(minimum);
     boolean endsInPartition = first < end && partitions.get(end - 1).containsKey(maximum);
     BitSet segments = new BitSet();
     segments.set(2 * first + (startsInPartition ? 1 : 0), 2 * end + (endsInPartition ? 0 : 1));
     return segments;
-  }
-
-  private static int findFirstIndex(List<Partition> partitions, Predicate<Partition> monotonic) {
-    int low = 0;
-    int high = partitions.size();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (monotonic.test(partitions.get(middle))) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return low;
   }
 }

@@ -18,11 +18,18 @@ public final class KeyTypes {
       case DATE -> "date";
       case TIMESTAMP -> "timestamp";
       case TIMESTAMPTZ -> "timestamptz";
+      case TEXT -> "text";
+      case UUID -> "uuid";
     };
   }
 
   public static boolean isInteger(KeyType type) {
     return type == KeyType.SMALLINT || type == KeyType.INTEGER || type == KeyType.BIGINT;
+  }
+
+  /** Returns whether the values of {@code type} are represented by their text instead of a long. */
+  public static boolean isString(KeyType type) {
+    return type == KeyType.TEXT || type == KeyType.UUID;
   }
 
   static @Nullable KeyType findByOid(int typeOid) {
@@ -33,11 +40,14 @@ public final class KeyTypes {
       case 1082 -> KeyType.DATE;
       case 1114 -> KeyType.TIMESTAMP;
       case TIMESTAMPTZ_OID -> KeyType.TIMESTAMPTZ;
+      case 25, 1043 -> KeyType.TEXT;
+      case 2950 -> KeyType.UUID;
       default -> null;
     };
   }
 
-  static @Nullable KeyType findByName(String name) {
+  /** Returns the key type that has {@code name} in {@code pg_type}, or null. */
+  public static @Nullable KeyType findByName(String name) {
     return switch (name) {
       case "int2" -> KeyType.SMALLINT;
       case "int4" -> KeyType.INTEGER;
@@ -45,6 +55,8 @@ public final class KeyTypes {
       case "date" -> KeyType.DATE;
       case "timestamp" -> KeyType.TIMESTAMP;
       case "timestamptz" -> KeyType.TIMESTAMPTZ;
+      case "text", "varchar" -> KeyType.TEXT;
+      case "uuid" -> KeyType.UUID;
       default -> null;
     };
   }

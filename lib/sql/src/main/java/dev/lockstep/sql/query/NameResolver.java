@@ -4,6 +4,7 @@ import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.PartitionedRange;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SqlEditor;
@@ -23,11 +24,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Maps the names that clients use to the managed relations of one catalog version. Immutable. */
 public final class NameResolver {
+  /** A partitioned range with its table. */
+  public record RangeRelation(Table table, PartitionedRange range) {}
+
   private static final Pattern INTERNAL_NAMESPACE = Pattern.compile("lockstep_t[0-9].*");
 
   private static final Pattern INDEX_NAME = Pattern.compile(".{1,63}_(idx|p?key)[0-9]*");
 
   private final Map<String, ManagedRelation> relations = new HashMap<>();
+  private final Map<String, RangeRelation> ranges = new HashMap<>();
   private final Set<String> indexNames = new HashSet<>();
 
   public NameResolver(Catalog catalog) {
@@ -36,6 +41,9 @@ public final class NameResolver {
       if (new QualifiedName("public", table.name(), 0, 0).isInSchemaOf(table)) {
         table.schema().indexes().forEach(index -> indexNames.add(index.name()));
       }
+      table
+          .partitionedRanges()
+          .forEach(range -> ranges.put(range.name(), new RangeRelation(table, range)));
       for (Partition partition : table.partitions()) {
         relations.put(partition.name(), new ManagedRelation(table, partition));
       }
@@ -67,7 +75,21 @@ public final class NameResolver {
     return relations.get(name);
   }
 
+  public @Nullable RangeRelation findRange(QualifiedName name) {
+    RangeRelation relation = ranges.get(name.name());
+    return relation != null && name.isInSchemaOf(relation.table()) ? relation : null;
+  }
+
+  /** Throws 0A000 for a partitioned range, which exists on no shard. */
   public @Nullable ManagedRelation findRelation(QualifiedName name) {
+    RangeRelation range = findRange(name);
+    if (range != null) {
+      throw SqlException.createUnsupported(
+          "partitioned partition \"%s\" can be named only in CREATE TABLE ... PARTITION OF and DROP TABLE"
+              .formatted(name.name()),
+          "Use table \"%s\" with a condition on its key, or one of the leaves."
+              .formatted(range.table().name()));
+    }
     ManagedRelation relation = relations.get(name.name());
     if (relation == null || !name.isInSchemaOf(relation.table())) {
       return null;

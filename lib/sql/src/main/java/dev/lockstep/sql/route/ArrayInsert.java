@@ -49,7 +49,7 @@ public final class ArrayInsert {
 
   private final InsertTarget target;
   private final List<Integer> typeOids;
-  private final int keyIndex;
+  private final List<Integer> keyIndexes;
   private final List<KeyExpression> keyPlaceholders = new ArrayList<>();
   private final List<Parameter> suffixParameters;
   private final String sql;
@@ -57,12 +57,12 @@ public final class ArrayInsert {
   private ArrayInsert(
       InsertTarget target,
       List<Integer> typeOids,
-      int keyIndex,
+      List<Integer> keyIndexes,
       List<Parameter> clientParameters,
       RoutingContext context) {
     this.target = target;
     this.typeOids = typeOids;
-    this.keyIndex = keyIndex;
+    this.keyIndexes = keyIndexes;
     ParameterMapper mapper = new ParameterMapper(clientParameters);
     String suffix = mapper.renderText(target.insert().getSuffix());
     this.suffixParameters = mapper.getParameters();
@@ -90,9 +90,10 @@ public final class ArrayInsert {
     SplitWriteChecker.checkInsertedDefaults(target, typeOids.size());
     SplitWriteChecker.checkAssignedDefaults(target.relation(), target.insert().node());
     List<String> columns = target.getColumnNames(typeOids.size());
-    int keyIndex = columns.indexOf(target.getTable().keyColumn());
+    List<Integer> keyIndexes =
+        target.getTable().listKeyColumns().stream().map(columns::indexOf).toList();
     boolean supported =
-        keyIndex >= 0
+        !keyIndexes.contains(-1)
             && ARRAY_TYPE_OIDS.keySet().containsAll(typeOids)
             && IntStream.range(0, typeOids.size())
                 .allMatch(
@@ -100,7 +101,7 @@ public final class ArrayInsert {
                         typeOids.get(index) != TEXT_OID
                             || isStringColumn(target, columns.get(index)));
     return supported
-        ? new ArrayInsert(target, typeOids, keyIndex, clientParameters, context)
+        ? new ArrayInsert(target, typeOids, keyIndexes, clientParameters, context)
         : null;
   }
 
@@ -113,20 +114,18 @@ public final class ArrayInsert {
 
   /** Routes rows of values in binary format. */
   public Route routeRows(List<List<byte @Nullable []>> rows, RoutingContext context) {
-    while (keyPlaceholders.size() < rows.size()) {
+    while (keyPlaceholders.size() < keyIndexes.size() * rows.size()) {
       keyPlaceholders.add(
           new KeyExpression(Parser.parseExpression("$" + (keyPlaceholders.size() + 1))));
     }
-    List<Parameter> keys =
-        rows.stream()
-            .map(row -> new Parameter(typeOids.get(keyIndex), true, row.get(keyIndex)))
-            .toList();
+    List<Parameter> keys = new ArrayList<>();
+    List<List<KeyExpression>> keyColumns = new ArrayList<>();
+    for (int keyIndex : keyIndexes) {
+      keyColumns.add(keyPlaceholders.subList(keys.size(), keys.size() + rows.size()));
+      rows.forEach(row -> keys.add(new Parameter(typeOids.get(keyIndex), true, row.get(keyIndex))));
+    }
     List<RoutedRow> routedRows =
-        RoutedRow.routeKeys(
-            target,
-            new KeyEvaluator(keys, context),
-            keyPlaceholders.subList(0, rows.size()),
-            context);
+        RoutedRow.routeKeys(target, new KeyEvaluator(keys, context), keyColumns, context);
     return RoutedRow.splitRows(target.insert(), routedRows, shardRows -> bindRows(shardRows, rows));
   }
 

@@ -7,6 +7,7 @@ import dev.lockstep.sql.key.KeyExpression;
 import dev.lockstep.sql.query.ClockFunctions;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -19,15 +20,13 @@ final class InsertDefaults {
   private final InsertTarget target;
   private final List<List<Node>> rows;
   private final List<String> columns;
-  private final String keyColumn;
-  private final int keyIndex;
+  private final List<String> keyColumns;
 
   InsertDefaults(InsertTarget target) {
     this.target = target;
     this.rows = target.insert().rows();
     this.columns = target.getColumnNames(rows.getFirst().size());
-    this.keyColumn = target.getTable().keyColumn();
-    this.keyIndex = columns.indexOf(keyColumn);
+    this.keyColumns = target.getTable().listKeyColumns();
     rows.forEach(this::checkValueCount);
   }
 
@@ -43,33 +42,48 @@ final class InsertDefaults {
 
   /** Returns whether routing can replace the key of a row by a value that it has computed. */
   boolean hasComputedKey() {
-    return (usesKeyDefault() && target.relation().findDefault(keyColumn) == null)
-        || containsKey(
-            key ->
-                !key.hasKind(NodeKind.DEFAULT)
-                    && !ClockFunctions.containsCall(key)
-                    && !new KeyExpression(key).isConstant());
+    return keyColumns.stream()
+        .anyMatch(
+            column ->
+                (usesDefault(column) && target.relation().findDefault(column) == null)
+                    || containsValue(
+                        column,
+                        key ->
+                            !key.hasKind(NodeKind.DEFAULT)
+                                && !ClockFunctions.containsCall(key)
+                                && !new KeyExpression(key).isConstant()));
   }
 
   boolean isKeyClockDependent() {
-    return containsKey(ClockFunctions::containsCall);
+    return keyColumns.stream()
+        .anyMatch(column -> containsValue(column, ClockFunctions::containsCall));
   }
 
-  private boolean containsKey(Predicate<Node> predicate) {
+  private boolean containsValue(String column, Predicate<Node> predicate) {
+    int index = columns.indexOf(column);
     for (List<Node> row : rows) {
-      if (keyIndex >= 0 && predicate.test(row.get(keyIndex))) {
+      if (index >= 0 && predicate.test(row.get(index))) {
         return true;
       }
     }
     return false;
   }
 
+  private boolean usesDefault(String column) {
+    return !columns.contains(column)
+        || containsValue(column, value -> value.hasKind(NodeKind.DEFAULT));
+  }
+
   boolean usesKeyDefault() {
-    return keyIndex < 0 || containsKey(key -> key.hasKind(NodeKind.DEFAULT));
+    return keyColumns.stream().anyMatch(this::usesDefault);
   }
 
   void expandKeyDefault(SqlEditor editor) {
-    expandDefaults(Map.of(keyColumn, target.getKeyDefault()), editor);
+    Map<String, String> expressions = new LinkedHashMap<>();
+    keyColumns.stream()
+        .filter(this::usesDefault)
+        .forEach(column -> expressions.put(column, target.getKeyDefault(column)));
+    expandDefaults(expressions, editor);
   }
 
   /** Gives the columns in {@code expressions} those values wherever a row uses their default. */
@@ -82,11 +96,13 @@ final class InsertDefaults {
       return;
     }
     String header = target.renderHeader(columns.size(), addedColumns);
-    if (expressions.containsKey(keyColumn)
-        && keyIndex >= 0
-        && target.insert().getOverridingClause().isEmpty()
-        && target.relation().findDefault(keyColumn) == null
-        && !containsKey(key -> !key.hasKind(NodeKind.DEFAULT))) {
+    if (target.insert().getOverridingClause().isEmpty()
+        && addedColumns.stream().noneMatch(target::mayBeIdentityKey)
+        && expressions.keySet().stream()
+            .anyMatch(
+                column ->
+                    target.mayBeIdentityKey(column)
+                        && !containsValue(column, value -> !value.hasKind(NodeKind.DEFAULT)))) {
       header += "OVERRIDING SYSTEM VALUE";
     }
     TokenRange beforeTarget =

@@ -1,11 +1,9 @@
 package dev.lockstep.sql.route;
 
-import dev.lockstep.core.model.KeyType;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.ParameterMapper;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.TokenRange;
-import dev.lockstep.sql.key.KeyCodec;
 import dev.lockstep.sql.key.KeyEvaluator;
 import dev.lockstep.sql.key.KeyExpression;
 import dev.lockstep.sql.query.Calls;
@@ -28,9 +26,12 @@ final class InsertResolver implements RouteResolver {
   private final InsertStatement insert;
   private final SourceFilters filters;
   private final String sql;
-  private final KeyType keyType;
-  private final int keyIndex;
-  private final List<KeyExpression> keys;
+  private final List<String> keyColumns;
+  private final List<Integer> keyIndexes;
+
+  /** The expressions of all rows, for each key column. */
+  private final List<List<KeyExpression>> keys;
+
   private final boolean keysConstant;
 
   InsertResolver(ResolvedQuery query, InsertTarget target) {
@@ -39,11 +40,14 @@ final class InsertResolver implements RouteResolver {
     this.insert = target.insert();
     this.filters = SourceFilters.createForInsert(query, insert);
     this.sql = query.syntax().tokens().getSource();
-    this.keyType = target.getTable().keyType();
+    this.keyColumns = target.getTable().listKeyColumns();
     List<String> columns = target.getColumnNames(insert.rows().getFirst().size());
-    this.keyIndex = columns.indexOf(target.getTable().keyColumn());
-    this.keys = insert.rows().stream().map(row -> parseKey(row.get(keyIndex))).toList();
-    this.keysConstant = keys.stream().allMatch(KeyExpression::isConstant);
+    this.keyIndexes = keyColumns.stream().map(columns::indexOf).toList();
+    this.keys =
+        keyIndexes.stream()
+            .map(index -> insert.rows().stream().map(row -> parseKey(row.get(index))).toList())
+            .toList();
+    this.keysConstant = keys.stream().flatMap(List::stream).allMatch(KeyExpression::isConstant);
   }
 
   private static KeyExpression parseKey(Node value) {
@@ -57,7 +61,7 @@ final class InsertResolver implements RouteResolver {
 
   @Override
   public boolean maySplitComputedKeys() {
-    return !keysConstant && keys.size() > 1;
+    return !keysConstant && insert.rows().size() > 1;
   }
 
   @Override
@@ -93,11 +97,11 @@ final class InsertResolver implements RouteResolver {
     List<Node> values = insert.rows().get(row.index());
     StringJoiner text = new StringJoiner(", ", "(", ")");
     for (int index = 0; index < values.size(); index++) {
-      if (index != keyIndex || keys.get(row.index()).isConstant()) {
+      int keyNumber = keyIndexes.indexOf(index);
+      if (keyNumber < 0 || keys.get(keyNumber).get(row.index()).isConstant()) {
         text.add(mapper.renderText(values.get(index).getTokens()));
       } else {
-        text.add(
-            row.key().isEmpty() ? "NULL" : KeyCodec.formatConstant(keyType, row.key().getAsLong()));
+        text.add(row.key().formatConstant(target.getTable(), keyColumns.get(keyNumber)));
       }
     }
     return text.toString();

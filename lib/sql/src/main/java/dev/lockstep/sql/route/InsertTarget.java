@@ -5,16 +5,14 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.SqlException;
-import dev.lockstep.sql.key.KeyCodec;
-import dev.lockstep.sql.key.KeyPrecision;
 import dev.lockstep.sql.key.KeyTypes;
+import dev.lockstep.sql.key.RowKey;
 import dev.lockstep.sql.query.InsertStatement;
 import dev.lockstep.sql.query.ManagedRelation;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -26,8 +24,7 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
     Node clause = insert.node().findChild(NodeKind.OVERRIDING);
     if (clause != null
         && clause.getName().equals("user")
-        && KeyTypes.isInteger(getTable().keyType())
-        && relation.findDefault(getTable().keyColumn()) == null) {
+        && getTable().listKeyColumns().stream().anyMatch(this::mayBeIdentityKey)) {
       throw SqlException.createUnsupported(
           "OVERRIDING USER VALUE is not supported if the partition key can be an identity column",
           "Omit the clause and the values of the identity columns.");
@@ -48,11 +45,8 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
    *
    * @throws SqlException 23514, as PostgreSQL does, if no partition contains it
    */
-  public int findShard(OptionalLong key, RoutingContext context) {
-    Optional<Partition> partition =
-        key.isEmpty()
-            ? Optional.empty()
-            : getTable().findPartition(KeyPrecision.roundKey(getTable(), key.getAsLong()));
+  public int findShard(RowKey key, RoutingContext context) {
+    Optional<Partition> partition = key.findPartition(getTable());
     if (partition.isPresent()) {
       if (!getTable().rejectedPartitions().isEmpty()
           && insert.getSuffix().matchesWords(0, "on", "conflict")) {
@@ -60,7 +54,7 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
       }
       return partition.get().shardId();
     }
-    if (key.isPresent() && !context.confirmPartitions(getTable())) {
+    if (key.rangeKey().isPresent() && !context.confirmPartitions(getTable())) {
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW,
           "the partitions of \""
@@ -75,20 +69,24 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
     throw new SqlException(
         SqlState.CHECK_VIOLATION,
         "no partition of relation \"" + getTable().name() + "\" found for row",
-        "No partition contains %s = %s."
-            .formatted(
-                getTable().keyColumn(),
-                key.isEmpty()
-                    ? "NULL"
-                    : KeyCodec.formatText(getTable().keyType(), key.getAsLong())));
+        "No partition contains " + key.describeValues(getTable()) + ".");
   }
 
-  /** Returns the expression that DEFAULT stands for in the partition key. */
-  String getKeyDefault() {
-    String columnName = getTable().keyColumn();
+  private boolean isIntegerKey(String columnName) {
+    return getTable().listKeys().stream()
+        .anyMatch(key -> key.column().equals(columnName) && KeyTypes.isInteger(key.type()));
+  }
+
+  /** The catalog does not distinguish an identity column from one without a default. */
+  boolean mayBeIdentityKey(String columnName) {
+    return isIntegerKey(columnName) && relation.findDefault(columnName) == null;
+  }
+
+  /** Returns the expression that DEFAULT stands for in the key column {@code columnName}. */
+  String getKeyDefault(String columnName) {
     String expression = relation.findDefault(columnName);
     boolean mayOwnSequence =
-        KeyTypes.isInteger(getTable().keyType())
+        isIntegerKey(columnName)
             && (expression == null || expression.matches("nextval\\('[^']*'::regclass\\)"));
     if (mayOwnSequence) {
       return "pg_catalog.nextval(pg_catalog.pg_get_serial_sequence(%s, %s))"
@@ -109,9 +107,7 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
             ? Sql.joinIdentifiers(getColumnNames(valueCount))
             : insert.getColumnList().getText();
     String separator = columns.isEmpty() || addedColumns.isEmpty() ? "" : ", ";
-    String keyColumn = getTable().keyColumn();
-    boolean addsIdentityKey =
-        addedColumns.contains(keyColumn) && relation.findDefault(keyColumn) == null;
+    boolean addsIdentityKey = addedColumns.stream().anyMatch(this::mayBeIdentityKey);
     return "INSERT INTO %s (%s) %s"
         .formatted(
             insert.getTarget().getText(),

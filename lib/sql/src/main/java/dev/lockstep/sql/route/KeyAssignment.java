@@ -1,34 +1,41 @@
 package dev.lockstep.sql.route;
 
-import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.key.KeyEvaluator;
 import dev.lockstep.sql.key.KeyExpression;
-import dev.lockstep.sql.key.KeyPrecision;
+import dev.lockstep.sql.key.PartitionFilter;
 import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.query.RelationReference;
-import dev.lockstep.sql.query.ResolvedQuery.Source;
+import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.tree.Node;
 import java.util.BitSet;
-import java.util.List;
-import java.util.OptionalLong;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** An UPDATE's assignment to the partition key. A row can move only within its shard. */
-record KeyAssignment(Table table, KeyExpression value) {
-  /** Returns the assignment that can change the key of {@code source}, or null. */
-  static @Nullable KeyAssignment findAssignment(Source source) {
+/**
+ * An UPDATE's assignments to partition key columns. A row can move only within its shard.
+ *
+ * @param values by column; not empty
+ */
+record KeyAssignment(Table table, Map<String, KeyExpression> values) {
+  /** Returns the assignments that can change a key of {@code source}, or null. */
+  static @Nullable KeyAssignment findAssignment(ResolvedQuery.Source source) {
     RelationReference reference = source.reference();
     Table table = source.relation().table();
     if (!reference.writeTarget()) {
       return null;
     }
-    Node value = reference.block().findAssignedValues().get(table.keyColumn());
-    return value == null
-            || Expressions.isColumn(value, reference.getExposedName(), table.keyColumn())
-        ? null
-        : new KeyAssignment(table, new KeyExpression(value));
+    Map<String, KeyExpression> values = new LinkedHashMap<>();
+    for (String column : table.listKeyColumns()) {
+      Node value = reference.block().findAssignedValues().get(column);
+      if (value != null && !Expressions.isColumn(value, reference.getExposedName(), column)) {
+        values.put(column, new KeyExpression(value));
+      }
+    }
+    return values.isEmpty() ? null : new KeyAssignment(table, values);
   }
 
   /**
@@ -37,27 +44,19 @@ record KeyAssignment(Table table, KeyExpression value) {
    * destination, unless a partition that the catalog lacks accepts the row.
    */
   boolean isCheckedByShards(BitSet shardIds) {
-    return value.isConstant() && shardIds.cardinality() > 1 && table.rejectedPartitions().isEmpty();
+    return values.values().stream().allMatch(KeyExpression::isConstant)
+        && shardIds.cardinality() > 1
+        && table.rejectedPartitions().isEmpty();
   }
 
   /** Refuses the UPDATE if a row on one of {@code shardIds} could move to another shard. */
-  void checkDestination(BitSet shardIds, KeyEvaluator evaluator) {
-    List<Partition> destinations = table.partitions();
-    if (value.isConstant()) {
-      OptionalLong key = evaluator.evaluateKey(value, table.keyType());
-      destinations =
-          key.isEmpty()
-              ? List.of()
-              : table.findPartition(KeyPrecision.roundKey(table, key.getAsLong())).stream()
-                  .toList();
-    }
-    for (Partition destination : destinations) {
-      if (shardIds.stream().anyMatch(shardId -> shardId != destination.shardId())) {
-        throw SqlException.createUnsupported(
-            "UPDATE of partition key \"%s\" could move a row of \"%s\" to another shard"
-                .formatted(table.keyColumn(), table.name()),
-            "Delete the row and insert it with the new key in one transaction.");
-      }
+  void checkDestination(BitSet shardIds, PartitionFilter filter, KeyEvaluator evaluator) {
+    if (filter.selectDestinations(values, evaluator).stream()
+        .anyMatch(destination -> shardIds.stream().anyMatch(shardId -> shardId != destination))) {
+      throw SqlException.createUnsupported(
+          "UPDATE of partition key %s could move a row of \"%s\" to another shard"
+              .formatted(Sql.joinIdentifiers(values.keySet()), table.name()),
+          "Delete the row and insert it with the new key in one transaction.");
     }
   }
 }

@@ -41,8 +41,12 @@ public sealed interface Route {
       if (filteredWrite != null && assignment != null) {
         BitSet shardIds = new BitSet();
         statements.forEach(statement -> shardIds.set(statement.shardId()));
+        ResolvedQuery query = filteredWrite.query();
         assignment.checkDestination(
-            shardIds, new KeyEvaluator(filteredWrite.parameters(), context));
+            shardIds,
+            SourceFilters.analyzeCondition(
+                query, query.sources().getFirst(), SourceFilters.findRepeatedParameters(query)),
+            new KeyEvaluator(filteredWrite.parameters(), context));
       }
     }
 

@@ -2,23 +2,25 @@ package dev.lockstep.sql.route;
 
 import dev.lockstep.sql.key.KeyEvaluator;
 import dev.lockstep.sql.key.KeyExpression;
+import dev.lockstep.sql.key.RowKey;
 import dev.lockstep.sql.query.InsertStatement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Function;
 
 /** The row at {@code index} of an INSERT, with its partition key and the shard that stores it. */
-record RoutedRow(int index, OptionalLong key, int shardId) {
-  /** Returns a mutable list with one row for each of {@code keys}. */
+record RoutedRow(int index, RowKey key, int shardId) {
+  /**
+   * Returns a mutable list. {@code keyColumns} has the expressions of all rows for each key column.
+   */
   static List<RoutedRow> routeKeys(
       InsertTarget target,
       KeyEvaluator evaluator,
-      List<KeyExpression> keys,
+      List<List<KeyExpression>> keyColumns,
       RoutingContext context) {
-    List<RoutedRow> rows = new ArrayList<>(keys.size());
-    for (OptionalLong key : evaluator.evaluateKeys(keys, target.getTable().keyType())) {
+    List<RoutedRow> rows = new ArrayList<>(keyColumns.getFirst().size());
+    for (RowKey key : RowKey.evaluateRows(target.getTable(), keyColumns, evaluator)) {
       rows.add(new RoutedRow(rows.size(), key, target.findShard(key, context)));
     }
     return rows;

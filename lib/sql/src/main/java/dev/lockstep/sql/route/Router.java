@@ -49,6 +49,11 @@ public final class Router {
     return names.findRelation(name);
   }
 
+  /** Returns the partitioned range called {@code name}, for which {@link #findRelation} throws. */
+  public NameResolver.@Nullable RangeRelation findRange(QualifiedName name) {
+    return names.findRange(name);
+  }
+
   /**
    * Checks a statement that is to run unchanged on shard 0, such as a utility statement or DDL on
    * an unpartitioned table.
@@ -228,7 +233,11 @@ public final class Router {
   }
 
   private static boolean comparesKeyWithClock(Source source) {
-    String keyColumn = source.relation().table().keyColumn();
+    return source.relation().table().listKeyColumns().stream()
+        .anyMatch(column -> comparesWithClock(source, column));
+  }
+
+  private static boolean comparesWithClock(Source source, String keyColumn) {
     Node assignedKey = source.reference().block().findAssignedValues().get(keyColumn);
     return (assignedKey != null && ClockFunctions.containsCall(assignedKey))
         || source.reference().getConjuncts().stream()

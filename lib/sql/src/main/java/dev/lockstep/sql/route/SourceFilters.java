@@ -60,21 +60,25 @@ final class SourceFilters {
       shardIds.set(partition.shardId());
       return _ -> new Selection(shardIds, false, null);
     }
-    PartitionFilter filter =
-        new PartitionFilter(
-            source.relation().table(),
-            source.reference().getExposedName(),
-            source.reference().getConjuncts(),
-            repeatedParameters,
-            query.mayWidenColumn(source, source.relation().table().keyColumn()));
+    PartitionFilter filter = analyzeCondition(query, source, repeatedParameters);
     KeyAssignment assignment = KeyAssignment.findAssignment(source);
     return evaluator -> {
       Selection selection = filter.selectShards(evaluator);
       if (assignment != null && !assignment.isCheckedByShards(selection.shardIds())) {
-        assignment.checkDestination(selection.shardIds(), evaluator);
+        assignment.checkDestination(selection.shardIds(), filter, evaluator);
       }
       return selection;
     };
+  }
+
+  static PartitionFilter analyzeCondition(
+      ResolvedQuery query, Source source, Set<Integer> repeatedParameters) {
+    return new PartitionFilter(
+        source.relation().table(),
+        source.reference().getExposedName(),
+        source.reference().getConjuncts(),
+        repeatedParameters,
+        column -> query.mayWidenColumn(source, column));
   }
 
   /** Returns the shard ids of each source. The caller must not modify them. */

@@ -1,30 +1,30 @@
 package dev.lockstep.gateway.copy;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.gateway.session.ClientErrors;
 import dev.lockstep.gateway.session.DirectPartitions;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
-import dev.lockstep.sql.key.KeyEvaluator;
-import dev.lockstep.sql.key.KeyPrecision;
+import dev.lockstep.sql.key.RowKey;
 import dev.lockstep.wire.PostgresException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the shard of each row of a COPY into a partitioned table. Not thread-safe. */
 final class RowRouter {
   private final Session session;
   private final CopyFormat format;
-  private final int keyIndex;
+  private final List<Integer> keyIndexes;
   private final int defaultShardId;
   private final boolean ignoresInvalidRows;
   private Table table;
-  private byte @Nullable [] lastKey;
+  private List<Parameter> lastFields = List.of();
   private int lastShardId;
   private boolean catalogRefreshed;
 
@@ -36,11 +36,11 @@ final class RowRouter {
     this.table = table;
     this.defaultShardId = defaultShardId;
     this.lastShardId = defaultShardId;
-    this.keyIndex = columnNames.indexOf(table.keyColumn());
-    if (keyIndex < 0) {
+    this.keyIndexes = table.listKeyColumns().stream().map(columnNames::indexOf).toList();
+    if (keyIndexes.contains(-1)) {
       throw SqlException.createUnsupported(
           "COPY into \"%s\" must include the partition key \"%s\""
-              .formatted(table.name(), table.keyColumn()),
+              .formatted(table.name(), table.listKeyColumns().get(keyIndexes.indexOf(-1))),
           "Add the column, or copy into one partition.");
     }
     if (copy.options().values().containsKey("reject_limit")) {
@@ -61,37 +61,43 @@ final class RowRouter {
   }
 
   int findShardId(byte[] data, int start, int end) {
-    Parameter field = format.decodeField(data, start, end, keyIndex);
-    if (!Arrays.equals(field.value(), lastKey)) {
-      OptionalLong key = evaluateKey(field);
+    List<Parameter> fields = new ArrayList<>(keyIndexes.size());
+    boolean repeatsKey = !lastFields.isEmpty();
+    for (int keyIndex : keyIndexes) {
+      Parameter field = format.decodeField(data, start, end, keyIndex);
+      repeatsKey =
+          repeatsKey && Arrays.equals(field.value(), lastFields.get(fields.size()).value());
+      fields.add(field);
+    }
+    if (!repeatsKey) {
       lastShardId =
-          key.isEmpty()
-              ? defaultShardId
-              : findPartition(KeyPrecision.roundKey(table, key.getAsLong()))
-                  .map(Partition::shardId)
-                  .orElse(defaultShardId);
-      lastKey = field.value();
+          evaluateKey(fields)
+              .flatMap(this::findPartition)
+              .map(Partition::shardId)
+              .orElse(defaultShardId);
+      lastFields = fields;
     }
     return lastShardId;
   }
 
-  private OptionalLong evaluateKey(Parameter field) {
+  private Optional<RowKey> evaluateKey(List<Parameter> fields) {
     try {
-      return KeyEvaluator.evaluateValue(field, table.keyType(), session);
-    } catch (PostgresException error) {
-      if (ignoresInvalidRows && error.getSqlState().startsWith("22")) {
-        return OptionalLong.empty();
+      return Optional.of(RowKey.evaluateFields(table, fields, session));
+    } catch (PostgresException | SqlException error) {
+      if (ignoresInvalidRows
+          && ClientErrors.translateFailure(error).getSqlState().startsWith("22")) {
+        return Optional.empty();
       }
       throw error;
     }
   }
 
-  private Optional<Partition> findPartition(long key) {
-    Optional<Partition> partition = table.findPartition(key);
-    if (partition.isEmpty() && !catalogRefreshed) {
+  private Optional<Partition> findPartition(RowKey key) {
+    Optional<Partition> partition = key.findPartition(table);
+    if (partition.isEmpty() && key.rangeKey().isPresent() && !catalogRefreshed) {
       DirectPartitions.followPartitions(session.getServices(), table);
       session.refreshCatalog();
-      table =
+      Table refreshed =
           session
               .getServices()
               .statements()
@@ -99,7 +105,14 @@ final class RowRouter {
               .getCatalog()
               .findTable(table.tableId())
               .orElse(table);
-      partition = table.findPartition(key);
+      if (!refreshed.listKeys().equals(table.listKeys())) {
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "the partition keys of \"" + table.name() + "\" changed during the COPY",
+            null);
+      }
+      table = refreshed;
+      partition = key.findPartition(table);
       catalogRefreshed = partition.isEmpty();
     }
     return partition;

@@ -14,6 +14,7 @@ import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.sql.Analyzer;
 import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.key.BoundCodec;
 import dev.lockstep.sql.route.QueryPlan;
 import dev.lockstep.sql.route.Route;
 import dev.lockstep.sql.route.Router;
@@ -175,7 +176,9 @@ final class QueryExecutor {
         writeDetected = true;
         throw new LinkException(LinkException.Kind.ABORTED, "the query requires a transaction");
       } else if (route instanceof Route.MultiShardWrite write
-          && "ExecFindPartition".equals(error.getField(PostgresException.ROUTINE_FIELD))) {
+          && ("ExecFindPartition".equals(error.getField(PostgresException.ROUTINE_FIELD))
+              || BoundCodec.LEAF_CONSTRAINT.equals(
+                  error.getField(PostgresException.CONSTRAINT_FIELD)))) {
         write.checkKeyAssignment(context);
       }
       throw isVerbatim(route, execution)

@@ -10,6 +10,7 @@ import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.RejectionCode;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.PartitionedRange;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.session.Backoff;
 import dev.lockstep.gateway.session.ClientErrors;
@@ -18,17 +19,15 @@ import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
-import dev.lockstep.sql.key.KeyEvaluator;
-import dev.lockstep.sql.key.KeyPrecision;
+import dev.lockstep.sql.key.BoundCodec;
 import dev.lockstep.sql.query.ManagedRelation;
+import dev.lockstep.sql.query.NameResolver;
 import dev.lockstep.sql.route.Router;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +35,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,6 +51,16 @@ record CatalogEditor(Session session, String lastRequestId) {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogEditor.class);
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration VOTE_POLL_INTERVAL = Duration.ofMillis(50);
+
+  private record DropTarget(
+      Kind kind, String name, long tableId, long partitionId, List<Integer> shardIds) {
+    /** In the order of execution, in which a partition precedes its parent. */
+    enum Kind {
+      LEAF,
+      RANGE,
+      TABLE
+    }
+  }
 
   CatalogEditor(Session session) {
     this(session, generateRequestId());
@@ -72,8 +80,7 @@ record CatalogEditor(Session session, String lastRequestId) {
    */
   private void createTable(Statement.CreatePartitionedTable create, long syncedCatalogVersion) {
     String name = create.table().name();
-    if (getRouter().findRelation(create.table()) != null
-        || !findUnshardedNames(List.of(name)).isEmpty()) {
+    if (isManagedName(create.table()) || !findUnshardedNames(List.of(name)).isEmpty()) {
       reportDuplicate(name, create.ifNotExists());
       return;
     }
@@ -82,6 +89,9 @@ record CatalogEditor(Session session, String lastRequestId) {
           throw new SqlException(refusal.sqlState(), refusal.message(), null);
       case ShardMethods.Validated table -> {
         checkDependencies(create, table.dependencies());
+        if (table.definition().getKey().isDiscrete()) {
+          DiscreteKeys.checkReleases(session);
+        }
         boolean created;
         try {
           created =
@@ -144,22 +154,30 @@ record CatalogEditor(Session session, String lastRequestId) {
   void createPartitions(List<Statement.CreatePartition> statements) {
     List<CatalogCommand.NewPartition> partitions;
     Table table;
+    CatalogCommand command;
     do {
       QualifiedName parentName = statements.getFirst().parent();
-      ManagedRelation parent = getRouter().findRelation(parentName);
-      if (parent == null && findUnshardedNames(List.of(parentName.name())).isEmpty()) {
-        throw createUndefinedRelation(parentName);
-      } else if (parent == null || parent.partition() != null) {
-        throw new SqlException(
-            SqlState.INVALID_OBJECT_DEFINITION,
-            "\"" + parentName.name() + "\" is not partitioned",
-            null);
+      NameResolver.RangeRelation parent = getRouter().findRange(parentName);
+      table = parent == null ? resolveParent(parentName) : parent.table();
+      partitions = evaluatePartitions(table, parent == null ? null : parent.range(), statements);
+      command = new CatalogCommand.CreatePartitions(lastRequestId, table.tableId(), partitions);
+      // A partitioned partition is alone in its group.
+      Statement.KeyClause key = statements.getFirst().key();
+      if (key != null && !partitions.isEmpty()) {
+        command =
+            new CatalogCommand.CreatePartitionedRange(
+                lastRequestId,
+                table.tableId(),
+                table.schemaVersion(),
+                DiscreteKeys.defineRange(session, table, partitions.getFirst(), key));
       }
-      table = parent.table();
-      partitions = evaluatePartitions(table, statements);
-    } while (!partitions.isEmpty()
-        && !executeCreation(
-            new CatalogCommand.CreatePartitions(lastRequestId, table.tableId(), partitions)));
+    } while (!partitions.isEmpty() && !executeCreation(command));
+    if (command instanceof CatalogCommand.CreatePartitionedRange) {
+      // A recovery of the metadata reads the ranges from the shards.
+      syncShards(
+          table.tableId(), List.of(Session.HOME_SHARD_ID), /* ignoresDrops= */ true, SYNC_TIMEOUT);
+      return;
+    }
     Set<String> names =
         partitions.stream().map(CatalogCommand.NewPartition::name).collect(Collectors.toSet());
     List<Integer> shardIds =
@@ -185,20 +203,31 @@ record CatalogEditor(Session session, String lastRequestId) {
     }
   }
 
+  private Table resolveParent(QualifiedName name) {
+    ManagedRelation parent = getRouter().findRelation(name);
+    if (parent == null && findUnshardedNames(List.of(name.name())).isEmpty()) {
+      throw createUndefinedRelation(name);
+    } else if (parent == null || parent.partition() != null) {
+      throw new SqlException(
+          SqlState.INVALID_OBJECT_DEFINITION, "\"" + name.name() + "\" is not partitioned", null);
+    }
+    return parent.table();
+  }
+
+  private boolean isManagedName(QualifiedName name) {
+    return getRouter().findRange(name) != null || getRouter().findRelation(name) != null;
+  }
+
   private List<CatalogCommand.NewPartition> evaluatePartitions(
-      Table table, List<Statement.CreatePartition> statements) {
+      Table table, @Nullable PartitionedRange parent, List<Statement.CreatePartition> statements) {
     Set<String> usedNames =
         findUnshardedNames(statements.stream().map(create -> create.partition().name()).toList());
-    Map<String, Long> bounds = new HashMap<>();
-    Function<String, Long> evaluator =
-        expression ->
-            KeyPrecision.roundKey(
-                table, KeyEvaluator.evaluateBound(expression, table.keyType(), session));
+    BoundCodec bounds = new BoundCodec(table, session);
     List<CatalogCommand.NewPartition> partitions = new ArrayList<>();
     for (Statement.CreatePartition create : statements) {
       session.getCancellation().checkNotRequested();
       String name = create.partition().name();
-      if (getRouter().findRelation(create.partition()) != null || !usedNames.add(name)) {
+      if (isManagedName(create.partition()) || !usedNames.add(name)) {
         reportDuplicate(name, create.ifNotExists());
       } else if (!table.listDefaultPartitions().isEmpty()) {
         throw SqlException.createUnsupported(
@@ -206,31 +235,46 @@ record CatalogEditor(Session session, String lastRequestId) {
                 .formatted(table.name()),
             "Create the partition directly on its server.");
       } else {
-        long lowerBound =
-            create.lowerBound() == null
-                ? Long.MIN_VALUE
-                : bounds.computeIfAbsent(create.lowerBound(), evaluator);
-        long upperBound =
-            create.upperBound() == null
-                ? Long.MAX_VALUE
-                : bounds.computeIfAbsent(create.upperBound(), evaluator);
-        partitions.add(new CatalogCommand.NewPartition(name, lowerBound, upperBound, null));
+        partitions.add(bounds.evaluatePartition(name, create.bound(), parent, null));
       }
     }
     return partitions;
   }
 
   void dropRelations(Statement.DropTable drop) {
-    List<ManagedRelation> relations = new ArrayList<>();
+    List<DropTarget> targets = new ArrayList<>();
     for (QualifiedName name : drop.tables()) {
-      ManagedRelation relation = getRouter().findRelation(name);
-      if (relation != null) {
+      NameResolver.RangeRelation range = getRouter().findRange(name);
+      ManagedRelation relation = range == null ? getRouter().findRelation(name) : null;
+      if (range != null) {
+        List<Integer> shardIds =
+            range.table().findPartitions(range.range().lowerBound()).stream()
+                .map(Partition::shardId)
+                .toList();
+        targets.add(
+            new DropTarget(
+                DropTarget.Kind.RANGE,
+                name.name(),
+                range.table().tableId(),
+                range.range().partitionId(),
+                shardIds));
+      } else if (relation != null) {
         if (relation.partition() == null && relation.table().isAdopted()) {
           throw SqlException.createUnsupported(
               "adopted table \"" + name + "\" cannot be dropped through a gateway",
               "Run lockstep release, then drop it on each server.");
         }
-        relations.add(relation);
+        Partition partition = relation.partition();
+        long tableId = relation.table().tableId();
+        targets.add(
+            partition == null
+                ? new DropTarget(DropTarget.Kind.TABLE, name.name(), tableId, 0, getAllShardIds())
+                : new DropTarget(
+                    DropTarget.Kind.LEAF,
+                    name.name(),
+                    tableId,
+                    partition.partitionId(),
+                    List.of(partition.shardId())));
       } else if (drop.ifExists()) {
         session.sendNotice(
             "NOTICE",
@@ -240,33 +284,22 @@ record CatalogEditor(Session session, String lastRequestId) {
         throw createUndefinedRelation(name);
       }
     }
-    List<ManagedRelation> sorted =
-        relations.stream()
-            .distinct()
-            .sorted(Comparator.comparing(relation -> relation.partition() == null))
-            .toList();
+    List<DropTarget> sorted =
+        targets.stream().distinct().sorted(Comparator.comparing(DropTarget::kind)).toList();
     sorted.forEach(
-        relation ->
+        target ->
             dropRelation(
-                relation, relation.equals(sorted.getLast()) ? lastRequestId : generateRequestId()));
+                target, target.equals(sorted.getLast()) ? lastRequestId : generateRequestId()));
   }
 
-  private void dropRelation(ManagedRelation relation, String requestId) {
-    long tableId = relation.table().tableId();
-    Partition partition = relation.partition();
+  private void dropRelation(DropTarget target, String requestId) {
     executeCommand(
-        partition == null
-            ? new CatalogCommand.DropTable(requestId, tableId)
-            : new CatalogCommand.DropPartition(requestId, tableId, partition.partitionId()));
+        target.kind() == DropTarget.Kind.TABLE
+            ? new CatalogCommand.DropTable(requestId, target.tableId())
+            : new CatalogCommand.DropPartition(requestId, target.tableId(), target.partitionId()));
     if (!syncShards(
-        tableId,
-        partition == null ? getAllShardIds() : List.of(partition.shardId()),
-        /* ignoresDrops= */ false,
-        Backoff.HOLD_TIMEOUT)) {
-      throw createUnappliedError(
-          "the drop of \""
-              + (partition == null ? relation.table().name() : partition.name())
-              + "\"");
+        target.tableId(), target.shardIds(), /* ignoresDrops= */ false, Backoff.HOLD_TIMEOUT)) {
+      throw createUnappliedError("the drop of \"" + target.name() + "\"");
     }
   }
 
@@ -302,13 +335,15 @@ record CatalogEditor(Session session, String lastRequestId) {
       executeCommand(command);
       return true;
     } catch (SqlException refusal) {
-      Router router = session.getServices().statements().refreshRouter();
+      session.getServices().statements().refreshRouter();
       Stream<String> names =
-          command instanceof CatalogCommand.CreatePartitions create
-              ? create.partitions().stream().map(CatalogCommand.NewPartition::name)
-              : Stream.of(((CatalogCommand.CreateTable) command).definition().name());
-      if (names.allMatch(
-          name -> router.findRelation(new QualifiedName(null, name, 0, 0)) == null)) {
+          switch (command) {
+            case CatalogCommand.CreatePartitions create ->
+                create.partitions().stream().map(CatalogCommand.NewPartition::name);
+            case CatalogCommand.CreatePartitionedRange create -> Stream.of(create.range().name());
+            default -> Stream.of(((CatalogCommand.CreateTable) command).definition().name());
+          };
+      if (names.noneMatch(name -> isManagedName(new QualifiedName(null, name, 0, 0)))) {
         throw refusal;
       }
       return false;

@@ -17,6 +17,7 @@ import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.catalog.CatalogRead;
 import dev.lockstep.sql.query.ManagedRelation;
+import dev.lockstep.sql.query.NameResolver;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.route.Router;
 import dev.lockstep.wire.PostgresException;
@@ -55,7 +56,10 @@ public record SchemaExecutor(Session session) {
           case Statement.DropIndex drop ->
               areAllManaged(drop.indexes(), this::isManagedIndex, drop.ifExists());
           case Statement.DropTable drop ->
-              areAllManaged(drop.tables(), this::isManagedRelation, drop.ifExists());
+              areAllManaged(
+                  drop.tables(),
+                  name -> getRouter().findRange(name) != null || isManagedRelation(name),
+                  drop.ifExists());
           default -> true;
         };
     if (!managed) {
@@ -135,7 +139,8 @@ public record SchemaExecutor(Session session) {
     return switch (statement) {
       case Statement.CreatePartitionedTable create -> Stream.of(create.table().name());
       case Statement.CreatePartition create ->
-          Stream.of(create.parent().name(), create.partition().name());
+          Stream.of(
+              create.parent().name(), findTableName(create.parent()), create.partition().name());
       case Statement.AlterTable alter -> Stream.of(alter.table().name());
       case Statement.Comment comment ->
           comment.onIndex()
@@ -145,15 +150,19 @@ public record SchemaExecutor(Session session) {
       case Statement.AlterIndex alter -> findIndexedTableName(alter.index());
       case Statement.DropIndex drop -> drop.indexes().stream().flatMap(this::findIndexedTableName);
       case Statement.DropTable drop ->
-          drop.tables().stream()
-              .flatMap(
-                  name ->
-                      Stream.concat(
-                          Stream.of(name.name()),
-                          Stream.ofNullable(getRouter().findRelation(name))
-                              .map(relation -> relation.table().name())));
+          drop.tables().stream().flatMap(name -> Stream.of(name.name(), findTableName(name)));
       default -> Stream.empty();
     };
+  }
+
+  /** Returns the name of the table that {@code name} is a partition of, or else that name. */
+  private String findTableName(QualifiedName name) {
+    NameResolver.RangeRelation range = getRouter().findRange(name);
+    if (range != null) {
+      return range.table().name();
+    }
+    ManagedRelation relation = getRouter().findRelation(name);
+    return relation == null ? name.name() : relation.table().name();
   }
 
   private Stream<String> findIndexedTableName(QualifiedName index) {
@@ -180,10 +189,8 @@ public record SchemaExecutor(Session session) {
     }
     Set<String> names = getQueuedRelationNames();
     for (Token token : Lexer.tokenize(statement.sql())) {
-      ManagedRelation relation =
-          getRouter().findRelation(new QualifiedName(null, token.value(), 0, 0));
       if (token.isIdentifier()
-          && names.contains(relation == null ? token.value() : relation.table().name())) {
+          && names.contains(findTableName(new QualifiedName(null, token.value(), 0, 0)))) {
         throw createMixedUseError(token.value());
       }
     }
@@ -201,8 +208,7 @@ public record SchemaExecutor(Session session) {
     CatalogRead read = new CatalogRead(ParsedQuery.parseQuery(sql), parameters);
     Set<String> names = new HashSet<>();
     for (String name : read.findNames()) {
-      ManagedRelation relation = getRouter().findRelation(new QualifiedName(null, name, 0, 0));
-      names.add(relation == null ? name : relation.table().name());
+      names.add(findTableName(new QualifiedName(null, name, 0, 0)));
     }
     for (Statement statement : queued) {
       for (String name : getRelationNames(statement).filter(names::contains).toList()) {
@@ -328,7 +334,9 @@ public record SchemaExecutor(Session session) {
   private static boolean canShareGroup(Statement first, Statement second) {
     if (first instanceof Statement.CreatePartition one
         && second instanceof Statement.CreatePartition other) {
-      return one.parent().toString().equals(other.parent().toString());
+      return one.parent().toString().equals(other.parent().toString())
+          && one.key() == null
+          && other.key() == null;
     }
     return isChange(first) && isChange(second);
   }

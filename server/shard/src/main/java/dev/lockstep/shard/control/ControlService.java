@@ -89,6 +89,9 @@ public final class ControlService implements PrimaryLifecycle {
         ShardMethods.VALIDATE_TABLE,
         request -> getPrimary(request.shardId()).getPreflight().validateTable(request));
     server.register(
+        ShardMethods.VALIDATE_KEY,
+        request -> getPrimary(request.shardId()).getPreflight().validateKey(request));
+    server.register(
         ShardMethods.SYNC_CATALOG, request -> getPrimary(request.shardId()).syncCatalog(request));
     server.register(
         ShardMethods.FOLLOW_PARTITIONS,

@@ -2,6 +2,7 @@ package dev.lockstep.shard.control;
 
 import dev.lockstep.client.DryRunMethods;
 import dev.lockstep.client.MoveMethods;
+import dev.lockstep.client.ShardMethods;
 import dev.lockstep.client.ShardMethods.EstimateRequest;
 import dev.lockstep.client.ShardMethods.EstimateResult;
 import dev.lockstep.client.ShardMethods.Estimated;
@@ -13,9 +14,12 @@ import dev.lockstep.client.ShardMethods.ValidateRequest;
 import dev.lockstep.client.ShardMethods.ValidateResult;
 import dev.lockstep.client.ShardMethods.Validated;
 import dev.lockstep.core.SqlState;
+import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.PartitionKey;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.check.SubpartitionCheck;
 import dev.lockstep.postgres.change.engine.ChangeEngine;
 import dev.lockstep.postgres.state.StoredState.StoredTable;
 import dev.lockstep.postgres.table.TableValidator;
@@ -42,9 +46,14 @@ record PreflightHandler(
               .formatted(table.name(), table.schemaVersion(), request.sourceVersion()));
     }
     try {
-      return new Planned(
+      ChangePlan plan =
           engine.planChange(
-              getLayout(table), request.statements(), request.settings(), request.strategy()));
+              getLayout(table), request.statements(), request.settings(), request.strategy());
+      PartitionKey key = request.subpartitionKey();
+      return new Planned(
+          key == null
+              ? plan
+              : SubpartitionCheck.checkPlan(environment, getLayout(table), plan, key));
     } catch (SqlException failure) {
       return new Refusal(failure.getSqlState(), String.valueOf(failure.getMessage()));
     } catch (SQLException failure) {
@@ -117,6 +126,17 @@ record PreflightHandler(
               request.settings(),
               environment.stride().shardCount());
       return new Validated(table.definition(), table.schema(), table.dependencies());
+    } catch (SQLException failure) {
+      return convertToRefusal(failure);
+    }
+  }
+
+  ShardMethods.KeyResult validateKey(ShardMethods.KeyRequest request)
+      throws SQLException, InterruptedException {
+    TableLayout layout = getLayout(resolveTable(request.tableId(), request.schemaVersion()));
+    try {
+      return new ShardMethods.ValidKey(
+          SubpartitionCheck.checkKey(environment, layout, request.method(), request.column()));
     } catch (SQLException failure) {
       return convertToRefusal(failure);
     }

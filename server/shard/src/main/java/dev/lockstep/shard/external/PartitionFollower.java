@@ -212,14 +212,7 @@ public final class PartitionFollower implements AutoCloseable {
             .flatMap(
                 drift -> Stream.concat(drift.added().stream(), drift.unrecordedRanges().stream()))
             .filter(partition -> !containsPartition(recorded, partition))
-            .map(
-                partition ->
-                    new Partition(
-                        0,
-                        partition.name(),
-                        partition.lowerBound(),
-                        partition.upperBound(),
-                        shardId))
+            .map(partition -> partition.toPartition(0, shardId))
             .toList();
     if (!rejected.equals(
         table.rejectedPartitions().stream()
@@ -233,12 +226,7 @@ public final class PartitionFollower implements AutoCloseable {
 
   private static boolean containsPartition(
       List<Partition> partitions, CatalogCommand.NewPartition expected) {
-    return partitions.stream()
-        .anyMatch(
-            partition ->
-                partition.name().equals(expected.name())
-                    && partition.lowerBound() == expected.lowerBound()
-                    && partition.upperBound() == expected.upperBound());
+    return partitions.stream().anyMatch(expected::matchesPartition);
   }
 
   private List<Partition> getCatalogPartitions(long tableId) {

@@ -29,9 +29,12 @@ public record DetachedPartition(
     String bound,
     String boundConstraint,
     String autovacuumClause) {
+  /** The condition of a hash partition contains the object id of its parent. */
   private static final String QUERY_PROPERTIES =
       """
-      SELECT pg_get_partition_constraintdef(oid), pg_get_expr(relpartbound, oid),
+      SELECT regexp_replace(pg_get_partition_constraintdef(oid), '^(satisfies_hash_partition[(].)[0-9]+',
+          '\\1' || ?::regclass::oid),
+        pg_get_expr(relpartbound, oid),
         (SELECT option FROM unnest(reloptions) option WHERE option LIKE 'autovacuum_enabled=%')
       FROM pg_class WHERE oid = ?::regclass
       """;
@@ -41,9 +44,13 @@ public record DetachedPartition(
 
   /**
    * Detaches the shadow partition {@code name} and drops its indexes, in the caller's transaction.
+   *
+   * @param laterParent the quoted, qualified name of a parent table that exists until the
+   *     attachment
    */
   public static DetachedPartition detachPartition(
-      Connection connection, TableLayout layout, String name) throws SQLException {
+      Connection connection, TableLayout layout, String name, String laterParent)
+      throws SQLException {
     String namespace = layout.shadowNamespace();
     String table = layout.qualifyShadow(name);
     String boundConstraint = quoteIdentifier(layout.getTemporaryName("bound"));
@@ -56,6 +63,7 @@ public record DetachedPartition(
                     Objects.requireNonNullElse(row.getString(1), "true"),
                     row.getString(2),
                     row.getString(3)),
+            laterParent,
             table);
     List<String> detach =
         new ArrayList<>(

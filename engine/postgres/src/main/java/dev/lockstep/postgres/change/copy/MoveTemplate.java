@@ -149,7 +149,8 @@ public record MoveTemplate(
     Map<String, DetachedPartition> partitions = new HashMap<>();
     for (Move move : moves) {
       String name = move.partition().name();
-      partitions.put(name, DetachedPartition.detachPartition(connection, layout, name));
+      partitions.put(
+          name, DetachedPartition.detachPartition(connection, layout, name, layout.getLiveTable()));
     }
     Jdbc.execute(connection, "DROP TABLE " + layout.getShadowTable());
     return new MoveTemplate(

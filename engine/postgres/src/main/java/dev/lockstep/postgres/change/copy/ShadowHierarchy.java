@@ -24,6 +24,7 @@ import dev.lockstep.postgres.change.plan.ReservedNames;
 import dev.lockstep.postgres.change.plan.RowMapping;
 import dev.lockstep.postgres.change.plan.ShadowDdl;
 import dev.lockstep.postgres.change.plan.SwapObstacles;
+import dev.lockstep.sql.key.BoundCodec;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -147,6 +148,12 @@ final class ShadowHierarchy {
       checkpoints.addPartitions(
           connection, List.of(relation), Map.of(name, rowDigest), PartitionPhase.PENDING);
       return;
+    }
+    for (CheckConstraint constraint :
+        CheckConstraint.readConstraints(connection, partition.getLiveTable())) {
+      if (constraint.name().equals(BoundCodec.LEAF_CONSTRAINT)) {
+        statements.addAll(constraint.buildAddStatements(layout.shadowNamespace()));
+      }
     }
     ShadowIndexes.buildLocatorIndex(partition, mapping).ifPresent(statements::add);
     statements.add("LOCK TABLE " + partition.getLiveTable() + " IN SHARE ROW EXCLUSIVE MODE");

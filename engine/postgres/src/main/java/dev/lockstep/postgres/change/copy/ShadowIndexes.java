@@ -64,7 +64,11 @@ final class ShadowIndexes {
                       + "; LOCK TABLE ONLY "
                       + context.layout().getShadowTable());
               DetachedPartition detached =
-                  DetachedPartition.detachPartition(connection, context.layout(), partition.name());
+                  DetachedPartition.detachPartition(
+                      connection,
+                      context.layout(),
+                      partition.name(),
+                      context.layout().getShadowTable());
               List<String> build = new ArrayList<>(detached.indexScripts());
               buildLocatorIndex(partition, context.mapping()).ifPresent(build::add);
               List<String> attach = new ArrayList<>(detached.finishStatements());

@@ -14,6 +14,7 @@ import dev.lockstep.postgres.change.plan.PlanConstants;
 import dev.lockstep.postgres.change.plan.RelationDefinition;
 import dev.lockstep.postgres.change.plan.ReservedNames;
 import dev.lockstep.postgres.change.plan.SwapObstacles;
+import dev.lockstep.postgres.definition.PartitionKeys;
 import dev.lockstep.postgres.definition.RelationDescription;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -115,11 +116,8 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
     hierarchy.createShadow(connection);
     if (hierarchy.getPartitions().isEmpty()) {
       // The early objects must be those that a later partition needs.
-      Jdbc.execute(
-          connection,
-          "CREATE TABLE %s PARTITION OF %s DEFAULT"
-              .formatted(
-                  layout.qualifyShadow("lockstep_probe_partition"), layout.getShadowTable()));
+      PartitionKeys.createUnboundedPartition(
+          connection, layout.getShadowTable(), layout.qualifyShadow("lockstep_probe_partition"));
     }
     ReservedNames reserved = ReservedNames.readFrom(plan.constants());
     VerbatimSql.executeAll(

@@ -13,6 +13,7 @@ import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.definition.PartitionKeys;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -67,9 +68,7 @@ public final class ChangePlanner {
       SwapObstacles.checkStatements(connection, scratch, scripts);
       hierarchy.withoutPartitions().createShadow(connection);
       String probe = scratch.qualifyShadow(PROBE_PARTITION);
-      Jdbc.execute(
-          connection,
-          "CREATE TABLE " + probe + " PARTITION OF " + scratch.getShadowTable() + " DEFAULT");
+      PartitionKeys.createUnboundedPartition(connection, scratch.getShadowTable(), probe);
 
       RelativeTimeCheck.checkScript(
           connection,

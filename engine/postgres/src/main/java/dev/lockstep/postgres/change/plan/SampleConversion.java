@@ -9,6 +9,7 @@ import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.plan.ChangeEstimator.PartitionSize;
+import dev.lockstep.postgres.definition.PartitionKeys;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -125,9 +126,7 @@ final class SampleConversion {
         .withoutPartitions()
         .createShadow(connection);
     String sample = scratch.qualifyShadow("lockstep_sample");
-    Jdbc.execute(
-        connection,
-        "CREATE TABLE " + sample + " PARTITION OF " + scratch.getShadowTable() + " DEFAULT");
+    PartitionKeys.createUnboundedPartition(connection, scratch.getShadowTable(), sample);
     boolean isCopy = plan.strategy() == Strategy.COPY;
     String keptIndexes =
         isCopy
