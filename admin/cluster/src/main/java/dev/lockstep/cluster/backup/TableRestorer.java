@@ -113,10 +113,7 @@ record TableRestorer(
         .formatted(
             Sql.quoteIdentifier(partition.name()),
             parent == null ? getQuotedName() : Sql.quoteIdentifier(parent.name()),
-            parent == null
-                ? TableDdl.formatBounds(partition, entry.table().keyType())
-                : BoundCodec.formatDiscreteBound(
-                    parent.key().type(), requireNonNull(partition.discreteBound())));
+            BoundCodec.formatDeclaredBound(entry.table().keyType(), partition));
   }
 
   private String getQuotedName() {

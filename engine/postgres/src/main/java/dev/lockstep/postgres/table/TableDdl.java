@@ -184,9 +184,9 @@ public record TableDdl(String namespace, String tableName) {
   }
 
   /** Returns the FOR VALUES clause with which {@code partition} is attached on its shard. */
-  public static String formatBounds(Partition partition, KeyType keyType) {
-    return partition.discreteBound() != null && partition.parent() == null
-        ? BoundCodec.formatDiscreteBound(keyType, partition.discreteBound())
+  private static String formatBounds(Partition partition, KeyType keyType) {
+    return partition.parent() == null
+        ? BoundCodec.formatDeclaredBound(keyType, partition)
         : BoundCodec.formatRange(keyType, partition.lowerBound(), partition.upperBound());
   }
 }

@@ -132,7 +132,7 @@ record RemoteRelations(Catalog catalog) {
 
   private static String renderClause(KeyType type, Partition partition) {
     return partition.discreteBound() != null && partition.parent() == null
-        ? Sql.quoteLiteral(BoundCodec.formatDiscreteBound(type, partition.discreteBound()))
+        ? Sql.quoteLiteral(BoundCodec.formatDeclaredBound(type, partition))
         : "'FOR VALUES FROM (' || %s || ') TO (' || %s || ')'"
             .formatted(
                 renderBound(type, partition.lowerBound()),

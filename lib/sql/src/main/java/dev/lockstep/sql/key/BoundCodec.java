@@ -6,6 +6,7 @@ import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.model.DiscreteBound;
 import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.KeyValue;
+import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionHash;
 import dev.lockstep.core.model.PartitionKey;
 import dev.lockstep.core.model.PartitionMethod;
@@ -91,6 +92,18 @@ public final class BoundCodec {
     return new DiscreteBound.Values(texts);
   }
 
+  /**
+   * Returns the clause that follows PARTITION OF in a client's statement. {@code type} is that of
+   * the table's key.
+   */
+  public static String formatDeclaredBound(KeyType type, Partition partition) {
+    DiscreteBound bound = partition.discreteBound();
+    return bound == null
+        ? formatRange(type, partition.lowerBound(), partition.upperBound())
+        : formatDiscreteBound(
+            partition.parent() == null ? type : partition.parent().key().type(), bound);
+  }
+
   /** Returns a FOR VALUES clause that does not depend on session settings. */
   public static String formatRange(KeyType type, long lowerBound, long upperBound) {
     return "FOR VALUES FROM (%s) TO (%s)"
@@ -100,7 +113,7 @@ public final class BoundCodec {
   }
 
   /** Returns the FOR VALUES clause as pg_get_expr prints it, with standard-conforming strings. */
-  public static String formatDiscreteBound(KeyType type, DiscreteBound bound) {
+  private static String formatDiscreteBound(KeyType type, DiscreteBound bound) {
     return switch (bound) {
       case DiscreteBound.Hash(int modulus, int remainder) ->
           "FOR VALUES WITH (modulus " + modulus + ", remainder " + remainder + ")";

@@ -71,8 +71,20 @@ public final class NameResolver {
     }
   }
 
+  /** Throws 0A000 for a partitioned range, which exists on no shard. */
   public @Nullable ManagedRelation findRelation(String name) {
+    checkNoRange(ranges.get(name));
     return relations.get(name);
+  }
+
+  private static void checkNoRange(@Nullable RangeRelation relation) {
+    if (relation != null) {
+      throw SqlException.createUnsupported(
+          "partitioned partition \"%s\" can be named only in CREATE TABLE ... PARTITION OF and DROP TABLE"
+              .formatted(relation.range().name()),
+          "Use table \"%s\" with a condition on its key, or a leaf that lockstep.partitions lists."
+              .formatted(relation.table().name()));
+    }
   }
 
   public @Nullable RangeRelation findRange(QualifiedName name) {
@@ -82,14 +94,7 @@ public final class NameResolver {
 
   /** Throws 0A000 for a partitioned range, which exists on no shard. */
   public @Nullable ManagedRelation findRelation(QualifiedName name) {
-    RangeRelation range = findRange(name);
-    if (range != null) {
-      throw SqlException.createUnsupported(
-          "partitioned partition \"%s\" can be named only in CREATE TABLE ... PARTITION OF and DROP TABLE"
-              .formatted(name.name()),
-          "Use table \"%s\" with a condition on its key, or one of the leaves."
-              .formatted(range.table().name()));
-    }
+    checkNoRange(findRange(name));
     ManagedRelation relation = relations.get(name.name());
     if (relation == null || !name.isInSchemaOf(relation.table())) {
       return null;

@@ -13,6 +13,7 @@ import dev.lockstep.core.move.PartitionLoad;
 import dev.lockstep.gateway.session.GatewayServices;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.key.BoundCodec;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +29,8 @@ import java.util.stream.Collectors;
 public final class PartitionsView {
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
   private static final String COLUMNS =
-      "table_name text, partition_name text, shard_id int4, bytes int8, writes_per_second float8";
+      "table_name text, partition_name text, shard_id int4, bytes int8, writes_per_second float8,"
+          + " parent_name text, bound text";
 
   private PartitionsView() {}
 
@@ -52,7 +54,11 @@ public final class PartitionsView {
               rows.addObject()
                   .put("table_name", table.name())
                   .put("partition_name", partition.name())
-                  .put("shard_id", partition.shardId());
+                  .put("shard_id", partition.shardId())
+                  .put(
+                      "parent_name",
+                      partition.parent() == null ? table.name() : partition.parent().name())
+                  .put("bound", BoundCodec.formatDeclaredBound(table.keyType(), partition));
           Optional.ofNullable(loads.get(partition.partitionId()))
               .ifPresent(
                   load ->

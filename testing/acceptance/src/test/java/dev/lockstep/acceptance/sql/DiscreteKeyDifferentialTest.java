@@ -42,7 +42,7 @@ class DiscreteKeyDifferentialTest {
   }
 
   private static String formatLeafQuery(String tableName) {
-    return "SELECT tableoid::regclass::text, * FROM " + tableName;
+    return "SELECT tableoid::regclass::text AS leaf, k::text, n FROM " + tableName;
   }
 
   private static void compareLeaves(DifferentialSession session) {

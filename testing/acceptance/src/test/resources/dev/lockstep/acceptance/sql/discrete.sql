@@ -27,10 +27,12 @@ CREATE TABLE IF NOT EXISTS days_2 PARTITION OF days FOR VALUES FROM ('2024-03-02
 CREATE TABLE days_2 (k int) -- unsupported
 CREATE UNIQUE INDEX ON days (day, n) -- error
 ALTER TABLE days ALTER k TYPE bigint USING k + 1 -- error
-ALTER TABLE days DROP k -- error
+ALTER TABLE days DROP k, ADD k bigint GENERATED ALWAYS AS IDENTITY, ADD PRIMARY KEY (day, k) -- error
 ALTER TABLE days RENAME k TO id -- unsupported
 ALTER TABLE days_2 ADD x int -- unsupported
 SELECT * FROM days_2 -- unsupported
+SELECT to_regclass('days_2') -- unsupported
+SELECT relkind FROM pg_class WHERE relname = 'days_2' -- unsupported
 SELECT relname, pg_get_expr(relpartbound, c.oid) FROM pg_class c JOIN pg_inherits ON inhrelid = c.oid WHERE inhparent IN ('tenants'::regclass, 'h_text'::regclass)
 
 -- Hash keys
@@ -85,13 +87,13 @@ INSERT INTO days VALUES (DEFAULT, DEFAULT, 0), ('2024-03-01', DEFAULT, 0), ('202
 INSERT INTO days (day, n) SELECT date '2024-03-01' + x % 3, 0 FROM generate_series(1, 30) x
 DELETE FROM days
 INSERT INTO days SELECT date '2024-03-01' + x % 3, x, x FROM generate_series(1, 6000) x
-INSERT INTO days VALUES ('2024-03-02', -1, 0), ('2024-03-02', -2, 0), ('2024-03-03', -1, 0), ('2024-03-01', -1, 0) RETURNING *
+INSERT INTO days VALUES ('2024-03-02', -1, 0), ('2024-03-02', -2, 0), ('2024-03-03', -1, 0), ('2024-03-01', -1, 0) RETURNING day, k + 0
 INSERT INTO days VALUES ('2024-03-02', -1, 0) -- error
 INSERT INTO days VALUES ('2024-03-02', NULL, 0) -- error
 INSERT INTO days_2_0 SELECT '2024-03-02', -x, 0 FROM generate_series(10, 30) x -- error
-SELECT * FROM days WHERE day = '2024-03-02' AND k = 4
-SELECT * FROM days WHERE (day, k) IN (('2024-03-02', 7), ('2024-03-03', 8))
-SELECT * FROM days WHERE k = -1 OR day = '2024-03-03' AND n < 20
+SELECT day, n FROM days WHERE day = '2024-03-02' AND k = 4
+SELECT day, n FROM days WHERE (day, k) IN (('2024-03-02', 7), ('2024-03-03', 8))
+SELECT day, n FROM days WHERE k = -1 OR day = '2024-03-03' AND n < 20
 SELECT day, count(*), sum(k) FROM days WHERE day >= '2024-03-02' GROUP BY day
 UPDATE days SET n = n + 1 WHERE day = '2024-03-02' AND n % 10 = 0
 UPDATE days SET day = '2024-03-02', k = 4, n = 0 WHERE k = 4
@@ -107,17 +109,17 @@ CREATE TABLE regions_1 PARTITION OF regions FOR VALUES FROM (0) TO (100) PARTITI
 INSERT INTO regions VALUES (1) -- error
 CREATE TABLE regions_eu PARTITION OF regions_1 FOR VALUES IN ('eu', 'uk'); CREATE TABLE regions_us PARTITION OF regions_1 FOR VALUES IN ('us'); CREATE TABLE regions_ap PARTITION OF regions_1 FOR VALUES IN ('ap')
 CREATE TABLE regions_af PARTITION OF regions_1 FOR VALUES IN ('af') -- unsupported
-INSERT INTO regions VALUES (1, DEFAULT), (1, 'us'), (2, 'uk') RETURNING *
+INSERT INTO regions VALUES (1, DEFAULT), (1, 'us'), (2, 'uk') RETURNING region
 INSERT INTO regions_us VALUES (5, 'eu') -- error
-SELECT * FROM regions WHERE region = 'uk'
+SELECT id + 0, region FROM regions WHERE region = 'uk'
 DROP TABLE regions_us
-SELECT * FROM regions
+SELECT id + 0, region FROM regions
 INSERT INTO regions VALUES (1, 'us') -- error
 DROP TABLE regions_1, regions_eu
-SELECT * FROM regions
+SELECT id + 0, region FROM regions
 CREATE TABLE regions_1 PARTITION OF regions FOR VALUES FROM (0) TO (100) PARTITION BY HASH (id); CREATE TABLE regions_eu PARTITION OF regions_1 FOR VALUES WITH (MODULUS 2, REMAINDER 0); CREATE TABLE regions_us PARTITION OF regions_1 FOR VALUES WITH (MODULUS 2, REMAINDER 1)
 INSERT INTO regions (region) VALUES ('a'), ('b'), ('c'), ('d'), ('e'), ('f') RETURNING region
 INSERT INTO regions SELECT x, 'z' FROM generate_series(50, 99) x
-SELECT * FROM regions_us WHERE region = 'z'
-SELECT * FROM regions WHERE id IN (50, 51, 52)
+SELECT id + 0, region FROM regions_us WHERE region = 'z'
+SELECT id + 0, region FROM regions WHERE id IN (50, 51, 52)
 DROP TABLE regions
