@@ -1,5 +1,8 @@
 package dev.lockstep.core.move;
 
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.PartitionedRange;
+import dev.lockstep.core.model.Table;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -58,6 +61,7 @@ public final class RebalancePlanner {
   private final List<Owner> owners = new ArrayList<>();
   private final Map<Long, Integer> initialShardIds = new HashMap<>();
   private final Map<Long, Integer> targetShardIds = new LinkedHashMap<>();
+  private final Map<Long, List<Partition>> siblings = new HashMap<>();
   private final double totalBytes;
   private final double totalWrites;
 
@@ -113,6 +117,26 @@ public final class RebalancePlanner {
         .orElseThrow();
   }
 
+  /** Keeps the leaves of each partitioned range of {@code table} on different shards. */
+  public void separateSiblings(Table table) {
+    for (PartitionedRange range : table.partitionedRanges()) {
+      List<Partition> leaves = table.findPartitions(range.lowerBound());
+      leaves.forEach(leaf -> siblings.put(leaf.partitionId(), leaves));
+    }
+  }
+
+  /** A sibling also excludes the shard that it leaves, so that the moves are valid in any order. */
+  private boolean permitsTarget(PartitionLoad partition, Owner target) {
+    for (Partition sibling : siblings.getOrDefault(partition.partitionId(), List.of())) {
+      if (sibling.partitionId() != partition.partitionId()
+          && (sibling.shardId() == target.shardId()
+              || targetShardIds.getOrDefault(sibling.partitionId(), -1) == target.shardId())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns the target shard by partition id, in the order of execution. */
   public Map<Long, Integer> planMoves() {
     boolean hasMoved = true;
@@ -133,7 +157,9 @@ public final class RebalancePlanner {
       double saving = -computeCost(source, partition, -1);
       for (Owner target : owners) {
         double gain = saving - MIN_COST_RATIO * computeTargetCost(source, target, partition);
-        if (target.shardId() != source.shardId() && gain > (best == null ? 0 : best.gain())) {
+        if (target.shardId() != source.shardId()
+            && gain > (best == null ? 0 : best.gain())
+            && permitsTarget(partition, target)) {
           best = new Candidate(partition, target, gain);
         }
       }

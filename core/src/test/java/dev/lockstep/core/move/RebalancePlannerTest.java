@@ -2,6 +2,15 @@ package dev.lockstep.core.move;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.core.model.DiscreteBound;
+import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.PartitionKey;
+import dev.lockstep.core.model.PartitionMethod;
+import dev.lockstep.core.model.PartitionedRange;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.TableDefinition;
+import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.core.move.RebalancePlanner.Shard;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +36,32 @@ class RebalancePlannerTest {
     Map<Long, Integer> moves = planMoves(shards);
     assertThat(moves.keySet()).filteredOn(id -> id < 4).hasSize(2);
     assertThat(moves.keySet()).filteredOn(id -> id >= 4).hasSize(2);
+  }
+
+  @Test
+  void leafDoesNotJoinItsSibling() {
+    var range =
+        new PartitionedRange(
+            9, "day", 0, 1, new PartitionKey(PartitionMethod.HASH, "id", KeyType.BIGINT));
+    List<Partition> leaves =
+        List.of(
+            new Partition(0, "first", 0, 1, 0, new DiscreteBound.Hash(2, 0), range),
+            new Partition(4, "second", 0, 1, 1, new DiscreteBound.Hash(2, 1), range));
+    Table table =
+        new Table(
+            8,
+            new TableDefinition("events", "", Map.of(), "day", KeyType.DATE),
+            1,
+            TableSchema.EMPTY,
+            List.of(),
+            leaves);
+    List<Shard> shards =
+        List.of(createShard(0, 4, createLoads(0, 4, 0)), createShard(1, 4, createLoads(4, 5, 0)));
+    RebalancePlanner planner = new RebalancePlanner(shards, Set.of());
+    planner.separateSiblings(table.withPartitionedRanges(List.of(range)));
+
+    assertThat(planMoves(shards)).isEqualTo(Map.of(0L, 1));
+    assertThat(planner.planMoves()).isEqualTo(Map.of(1L, 1));
   }
 
   @Test

@@ -168,7 +168,9 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
     checkSources(table, plan);
     return new Result(
         plan,
-        local.estimates().stream().map(estimate -> adjustEstimate(estimate, plan, loads)).toList());
+        local.estimates().stream()
+            .map(estimate -> adjustEstimate(table, estimate, plan, loads))
+            .toList());
   }
 
   private void checkSources(Table table, ChangePlan plan) throws IOException, InterruptedException {
@@ -227,13 +229,17 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
 
   /** An incoming partition needs its present size, and grows like the target's own partitions. */
   private static ShardEstimate adjustEstimate(
-      ShardEstimate estimate, ChangePlan plan, List<PartitionLoad> loads) {
+      Table table, ShardEstimate estimate, ChangePlan plan, List<PartitionLoad> loads) {
     long movedBytes = sumMovedBytes(plan, estimate.shardId(), loads);
+    // A leaf stays if every target has a sibling of it.
+    boolean movesAll =
+        plan.listMoves(estimate.shardId()).size()
+            == table.getPartitionsOnShard(estimate.shardId()).size();
     double extraRatio = (double) estimate.extraBytes() / Math.max(1, estimate.tableBytes());
     double sizeRatio = plan.strategy() == Strategy.COPY ? Math.max(1, extraRatio) : 1 + extraRatio;
     return estimate.withExtraBytes(
         plan.isSource(estimate.shardId())
-            ? 0
+            ? (movesAll ? 0 : estimate.extraBytes())
             : estimate.extraBytes() + Math.round(movedBytes * sizeRatio));
   }
 }

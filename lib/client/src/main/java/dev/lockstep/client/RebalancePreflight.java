@@ -34,6 +34,7 @@ final class RebalancePreflight {
   private final RpcClient rpc;
   private final MovePreflight preflight;
   private final long catalogVersion;
+  private final List<Table> tables;
   private final Map<Long, Location> locations = new HashMap<>();
   private final Set<Long> checkedIds = new HashSet<>();
   private final Map<Long, String> obstacles = new TreeMap<>();
@@ -42,6 +43,7 @@ final class RebalancePreflight {
     this.rpc = preflight.rpc();
     this.preflight = preflight;
     this.catalogVersion = catalog.version();
+    this.tables = catalog.tables();
     for (Table table : catalog.tables()) {
       for (Partition partition : table.partitions()) {
         locations.put(partition.partitionId(), new Location(table, partition));
@@ -67,7 +69,9 @@ final class RebalancePreflight {
     while (true) {
       int obstacleCount = obstacles.size();
       List<RebalancePlan.PlannedMove> moves = new ArrayList<>();
-      for (var move : new RebalancePlanner(shards, obstacles.keySet()).planMoves().entrySet()) {
+      RebalancePlanner planner = new RebalancePlanner(shards, obstacles.keySet());
+      tables.forEach(planner::separateSiblings);
+      for (var move : planner.planMoves().entrySet()) {
         moves.add(checkMove(requireNonNull(loads.get(move.getKey())), move.getValue()));
       }
       if (obstacles.size() == obstacleCount) {

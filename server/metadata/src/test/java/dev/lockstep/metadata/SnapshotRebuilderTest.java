@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.client.ShardMethods.ExportedState;
+import dev.lockstep.common.Json;
 import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.metadata.CoordinatorCommand;
@@ -21,11 +22,15 @@ import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.CoordinatorLease;
 import dev.lockstep.core.model.Decision;
+import dev.lockstep.core.model.DiscreteBound;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.PartitionKey;
+import dev.lockstep.core.model.PartitionMethod;
+import dev.lockstep.core.model.PartitionedRange;
 import dev.lockstep.core.model.SchemaRevision;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableDefinition;
@@ -228,5 +233,29 @@ class SnapshotRebuilderTest {
             new CoordinatorCommand.DecideCommit(1, "a", List.of(0), 0, 0))
         .forEach(command -> machine.apply(1, command));
     return machine.takeSnapshot();
+  }
+
+  @Test
+  void keepsAllLeavesOfARangeUnlessTheNewestCatalogLacksIt() {
+    PartitionKey key = new PartitionKey(PartitionMethod.HASH, "id", KeyType.BIGINT);
+    PartitionedRange kept = new PartitionedRange(2, "kept", 0, 10, key);
+    PartitionedRange dropped = new PartitionedRange(3, "dropped", 10, 20, key);
+    Partition first = new Partition(4, "first", 0, 10, 0, new DiscreteBound.Hash(2, 0), kept);
+    Partition second = new Partition(5, "second", 0, 10, 1, new DiscreteBound.Hash(2, 1), kept);
+    Partition orphan = new Partition(6, "orphan", 10, 20, 0, new DiscreteBound.Hash(2, 0), dropped);
+    Table newest =
+        createShard(9, List.of(second))
+            .catalog()
+            .tables()
+            .getFirst()
+            .withPartitionedRanges(List.of(kept));
+
+    MetadataSnapshot snapshot =
+        rebuildSnapshot(
+            createShard(8, List.of(first, orphan)),
+            new ExportedState(3, new Catalog(9, List.of(newest)), List.of()));
+
+    assertThat(Json.fromBytes(Json.toBytes(snapshot), MetadataSnapshot.class).catalog().tables())
+        .containsExactly(newest.withPartitions(List.of(first, second)));
   }
 }

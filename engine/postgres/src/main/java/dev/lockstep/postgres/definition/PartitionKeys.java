@@ -24,7 +24,9 @@ public final class PartitionKeys {
 
   private static final String QUERY_KEY =
       """
-      SELECT partstrat, attname, typname, partclass[0] IN (SELECT oid FROM pg_opclass WHERE opcdefault)
+      SELECT partstrat, attname, CASE typnamespace WHEN 'pg_catalog'::regnamespace THEN typname::text
+          ELSE typnamespace::regnamespace || '.' || typname END,
+        partclass[0] IN (SELECT oid FROM pg_opclass WHERE opcdefault)
           AND NOT EXISTS (SELECT FROM pg_collation WHERE oid IN (partcollation[0], attcollation) AND NOT collisdeterministic)
       FROM pg_partitioned_table
         JOIN pg_attribute ON attrelid = partrelid AND attnum = partattrs[0]

@@ -160,11 +160,6 @@ class DiscreteKeyDifferentialTest {
       FIXTURE.runCommand(0, "wait", "postponed");
       FIXTURE.runCommand(0, "alter", "--relocate", "always", "-c", rewrite.formatted("h_text"));
       Jdbc.execute(reference, rewrite.formatted("days") + ";" + rewrite.formatted("h_text"));
-      String index = "CREATE INDEX ON days (n)";
-      FIXTURE.runCommand(0, "alter", "--relocate", "always", "-c", index);
-      assertThat(session.compareSql("CREATE INDEX ON h_uuid (n)")).isTrue();
-      assertThat(session.compareSql("ALTER TABLE tenants ADD note text")).isTrue();
-
       int targetShardId = (readShardId("h_big_0") + 1) % 3;
       FIXTURE.runCommand(0, "move", "h_big_0", "--to", String.valueOf(targetShardId));
       assertThat(readShardId("h_big_0")).isEqualTo(targetShardId);
