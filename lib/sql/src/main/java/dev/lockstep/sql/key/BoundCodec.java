@@ -7,7 +7,6 @@ import dev.lockstep.core.model.DiscreteBound;
 import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.KeyValue;
 import dev.lockstep.core.model.Partition;
-import dev.lockstep.core.model.PartitionHash;
 import dev.lockstep.core.model.PartitionKey;
 import dev.lockstep.core.model.PartitionMethod;
 import dev.lockstep.core.model.PartitionedRange;

@@ -3,7 +3,6 @@ package dev.lockstep.sql.key;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.core.model.KeyType;
-import dev.lockstep.core.model.KeyValue;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.key.Constant.Typed;
 import java.util.HexFormat;
@@ -63,17 +62,17 @@ record ConstantFolder(List<Parameter> parameters, String timeZone) {
       return decodeText(type, new String(value, UTF_8));
     }
     return type == KeyType.UUID && value.length == UUID_BYTES
-        ? new Constant.TypedString(type, KeyValue.ofUuid(value))
+        ? new Constant.TypedString(type, PartitionHash.hashUuid(value))
         : wrapValue(type, KeyCodec.decodeBinary(type, value));
   }
 
   Constant decodeText(KeyType type, String text) {
     return switch (type) {
-      case TEXT -> new Constant.TypedString(type, KeyValue.ofText(text));
+      case TEXT -> new Constant.TypedString(type, PartitionHash.hashText(text));
       case UUID ->
           UUID_TEXT.matcher(text).matches()
               ? new Constant.TypedString(
-                  type, KeyValue.ofUuid(HexFormat.of().parseHex(text.replace("-", ""))))
+                  type, PartitionHash.hashUuid(HexFormat.of().parseHex(text.replace("-", ""))))
               : OPAQUE;
       default -> wrapValue(type, KeyCodec.decodeText(type, text, timeZone));
     };

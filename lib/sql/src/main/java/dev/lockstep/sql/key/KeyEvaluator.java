@@ -80,7 +80,7 @@ public final class KeyEvaluator {
 
   private static @Nullable KeyValue toKeyValue(Constant value) {
     return switch (value) {
-      case Constant.Typed integer -> KeyValue.ofInteger(integer.value());
+      case Constant.Typed integer -> PartitionHash.hashInteger(integer.value());
       case Constant.TypedString string -> string.value();
       default -> null;
     };
@@ -133,7 +133,7 @@ public final class KeyEvaluator {
         return Set.of();
       }
       return range.minimum() == range.maximum()
-          ? Set.of(KeyValue.ofInteger(range.minimum()))
+          ? Set.of(PartitionHash.hashInteger(range.minimum()))
           : null;
     } else if (type == KeyType.TEXT && mayCompareInexactly(expression, repeatedParameters)) {
       return null;

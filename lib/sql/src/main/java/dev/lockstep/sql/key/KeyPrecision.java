@@ -51,7 +51,7 @@ public final class KeyPrecision {
             throw new SqlException(
                 SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + type, null);
           }
-          return KeyValue.ofText(text.substring(0, end));
+          return PartitionHash.hashText(text.substring(0, end));
         }
       }
     }

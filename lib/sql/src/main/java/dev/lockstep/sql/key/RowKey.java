@@ -49,7 +49,7 @@ public record RowKey(OptionalLong rangeKey, @Nullable KeyValue discreteValue) {
           values == null ? null : KeyPrecision.truncateValue(table, lastKey, values.get(index));
       if (rangeKey.isPresent()) {
         rangeKey = OptionalLong.of(KeyPrecision.roundKey(table, rangeKey.getAsLong()));
-        value = sharesColumn ? KeyValue.ofInteger(rangeKey.getAsLong()) : value;
+        value = sharesColumn ? PartitionHash.hashInteger(rangeKey.getAsLong()) : value;
       }
       rows.add(new RowKey(rangeKey, value));
     }

@@ -41,8 +41,7 @@ class AdoptedDiscreteKeyTest {
       try (TestCluster cluster =
               new TestCluster(
                   ClusterLayout.ofLocalNodes(2, 1, 1, 1, 1), Fleet.parseFile(shardFile));
-          Connection gateway = cluster.connectToGateway()) {
-        assertSuccess(cluster.runCli("adopt", shardFile.toString(), "accounts"));
+          Connection gateway = adoptAndConnect(cluster, shardFile)) {
         Jdbc.execute(
             gateway, "INSERT INTO accounts SELECT id, 1 FROM generate_series(101, 200) id");
         assertSuccess(
@@ -68,6 +67,12 @@ class AdoptedDiscreteKeyTest {
         assertSuccess(cluster.runCli("verify"));
       }
     }
+  }
+
+  /** The agents serve only after the first adoption. */
+  private static Connection adoptAndConnect(TestCluster cluster, Path shardFile) throws Exception {
+    assertSuccess(cluster.runCli("adopt", shardFile.toString(), "accounts"));
+    return cluster.connectToGateway();
   }
 
   private static void assertSuccess(CommandOutput output) {

@@ -1,15 +1,21 @@
-package dev.lockstep.core.model;
+package dev.lockstep.sql.key;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.lockstep.core.model.KeyValue;
+import java.nio.ByteBuffer;
+import java.util.UUID;
 
 /**
  * The row hash of a one-column hash key on a little-endian PostgreSQL server: a seeded variant of
  * Bob Jenkins's lookup3 with a 64-bit result. It is part of PostgreSQL's on-disk format.
  */
-public final class PartitionHash {
+final class PartitionHash {
   /** The second argument of the type's extended hash function. */
-  public static final long SEED = 0x7a5b22367996dcfdL;
+  static final long SEED = 0x7a5b22367996dcfdL;
 
   /** The row hash is the column's hash plus this number, modulo 2^64. */
-  public static final long ROW_OFFSET = 0x49a0f4dd15e5a8e3L;
+  static final long ROW_OFFSET = 0x49a0f4dd15e5a8e3L;
 
   private static final int INITIAL_WORD = 0x9e3779b9 + 3_923_095;
   private static final int BLOCK_BYTES = 12;
@@ -18,15 +24,31 @@ public final class PartitionHash {
 
   private PartitionHash() {}
 
+  /** All integer types hash equal values equally. */
+  static KeyValue hashInteger(long value) {
+    return new KeyValue(Long.toString(value), computeHash(value));
+  }
+
+  static KeyValue hashText(String value) {
+    return new KeyValue(value, computeHash(value.getBytes(UTF_8)));
+  }
+
+  /** {@code bytes} is the binary format, of 16 bytes. */
+  static KeyValue hashUuid(byte[] bytes) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    return new KeyValue(
+        new UUID(buffer.getLong(), buffer.getLong()).toString(), computeHash(bytes));
+  }
+
   /** Folds {@code value} to 32 bits, such that a value in the range of integer is unchanged. */
-  static long hashInteger(long value) {
+  private static long computeHash(long value) {
     int highHalf = (int) (value >>> Integer.SIZE);
     int[] state = createState(Integer.BYTES);
     state[0] += (int) value ^ (value < 0 ? ~highHalf : highHalf);
     return finishHash(state);
   }
 
-  static long hashBytes(byte[] bytes) {
+  private static long computeHash(byte[] bytes) {
     int[] state = createState(bytes.length);
     int tailStart = bytes.length - bytes.length % BLOCK_BYTES;
     for (int index = 0; index < bytes.length; index++) {
