@@ -1,7 +1,5 @@
 package dev.lockstep.core.model;
 
-
-
 /**
  * A non-null value of a discrete key.
  *
