@@ -37,6 +37,16 @@ a keyword, or one that autocommits unchanged on one shard, sends no probe.
 PostgreSQL 15 and 16 have no MAINTAIN privilege, so the agent runs them. It parses the text again, and a polled
 request makes a long statement cancellable and ends it when its gateway dies.
 
+## One run of the tools that the tests do not install
+
+Each ran against three shards of PostgreSQL 15. Their statement sequences are in `migration_tools.sql`, which `LibpqClientTest` runs.
+
+| Tool | Result |
+|---|---|
+| Knex | 11 migrations, 9 of them in one transaction, with a native enum; `columnInfo` and row access. All passed. |
+| ActiveRecord 6.1.7 | 15 migrations, row access and the schema dump. Renaming an indexed column needs `disable_ddl_transaction!`: the tool reads the new name back to rename the index, so the committed schema would make it skip that silently. |
+| Liquibase 4.33 | 6 change sets. `defaultNullValue` updates rows before its DDL and needs `runInTransaction: false`. `generate-changelog` failed on `pg_sequence_last_value`, which takes no partition and is now allowed. |
+
 ## A wrong assumption
 
 Running a query about one partition on that partition's shard looked exact. SQLAlchemy 1.4 passes the resulting OID to a second

@@ -3,6 +3,7 @@ package dev.lockstep.core;
 /** The PostgreSQL SQLSTATE codes that Lockstep raises or inspects, in code order. */
 public final class SqlState {
   public static final String SUCCESSFUL_COMPLETION = "00000";
+  public static final String WARNING = "01000";
   public static final String UNABLE_TO_ESTABLISH_CONNECTION = "08001";
   public static final String CONNECTION_DOES_NOT_EXIST = "08003";
   public static final String CONNECTION_FAILURE = "08006";

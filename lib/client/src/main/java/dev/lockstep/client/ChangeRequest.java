@@ -12,6 +12,7 @@ import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SequenceDdl;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.TokenRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -94,7 +95,10 @@ public record ChangeRequest(
       switch (Analyzer.analyzeStatement(sql)) {
         case Statement.Comment comment when comment.onIndex() -> indexes.add(comment.relation());
         case Statement.Comment comment -> tables.add(getTable(catalog, comment.relation()));
-        case Statement.AlterTable alter -> tables.add(getTable(catalog, alter.table()));
+        case Statement.AlterTable alter -> {
+          alter.actions().forEach(ChangeRequest::checkSupportedAction);
+          tables.add(getTable(catalog, alter.table()));
+        }
         case Statement.CreateIndex create -> tables.add(getTable(catalog, create.table()));
         case Statement.AlterIndex alter -> indexes.add(alter.index());
         case Statement.DropIndex drop -> indexes.addAll(drop.indexes());
@@ -137,6 +141,23 @@ public record ChangeRequest(
           "Submit one change per table.");
     }
     return tables.getFirst();
+  }
+
+  /** Refuses these actions before a running change could be reported as their obstacle. */
+  private static void checkSupportedAction(TokenRange action) {
+    if (action.matchesWords(0, "detach") || action.matchesWords(0, "attach")) {
+      throw SqlException.createUnsupported(
+          "ALTER TABLE ... %s is not supported: only shard 0 stores unpartitioned tables"
+              .formatted(action.slice(0, 2).getText()),
+          "Transfer the rows with COPY, and use DROP TABLE or CREATE TABLE ... PARTITION OF, which"
+              + " also work during a change.");
+    } else if ((action.matchesWords(0, "set") || action.matchesWords(0, "reset"))
+        && action.get(1).isSymbol("(")) {
+      throw SqlException.createUnsupported(
+          "storage parameters of a sharded table or partition are not supported",
+          "Configure autovacuum in postgresql.conf in the cluster directory, or alter an adopted"
+              + " partition on its server.");
+    }
   }
 
   private static Table getTable(Catalog catalog, QualifiedName name) {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 /** The configuration and shared services of one running node. */
 public record NodeContext(
     NodeConfig node,
+    Path clusterFile,
     Path dataDirectory,
     Credentials credentials,
     RpcServer rpcServer,
@@ -26,6 +27,7 @@ public record NodeContext(
     credentials.getPasswords().checkRole(node.role());
     return new NodeContext(
         node,
+        ClusterConfig.resolveFile(clusterPath),
         Files.createDirectories(dataDirectory.toAbsolutePath()),
         credentials,
         new RpcServer(

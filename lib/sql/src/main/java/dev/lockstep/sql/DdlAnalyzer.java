@@ -37,7 +37,12 @@ final class DdlAnalyzer {
     } else if (cursor.acceptWords("alter", "role") || cursor.acceptWords("alter", "user")) {
       throw SqlException.createUnsupported(
           "ALTER ROLE is not supported",
-          "All clients share one role on the shards; use SET or startup options.");
+          "Use SET or startup options for settings, and GRANT for privileges.");
+    } else if (cursor.acceptWords("alter", "system")) {
+      throw SqlException.createUnsupported(
+          "ALTER SYSTEM is not supported: it would configure one replica of one shard",
+          "Add the setting to postgresql.conf in the cluster directory, or configure adopted"
+              + " servers directly.");
     }
     return new Statement.Utility(sql, tokens);
   }

@@ -1,16 +1,23 @@
 package dev.lockstep.sql;
 
 import dev.lockstep.core.Sql;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
- * VACUUM, ANALYZE, REINDEX TABLE or REINDEX INDEX of exactly one relation.
+ * VACUUM, ANALYZE, REINDEX TABLE or REINDEX INDEX.
  *
- * @param command the tokens before {@code target}
+ * @param command the text before {@code targets}
+ * @param targets empty if the statement processes the whole database
  */
-public record MaintenanceStatement(TokenRange command, QualifiedName target) {
+public record MaintenanceStatement(TokenRange command, List<Target> targets) {
+  /** {@code columnList} includes its parentheses, or is empty. */
+  public record Target(QualifiedName name, String columnList) {}
+
   private static final Set<String> COMMANDS = Words.parseSet("vacuum analyze analyse reindex");
   private static final Set<String> KEYWORDS =
       Words.parseSet("full freeze verbose analyze analyse concurrently");
@@ -30,12 +37,21 @@ public record MaintenanceStatement(TokenRange command, QualifiedName target) {
     while (cursor.peekToken().isAnyWord(KEYWORDS)) {
       cursor.readToken();
     }
-    if (!cursor.peekToken().isIdentifier()) {
-      return Optional.empty();
+    TokenRange command = tokens.slice(0, cursor.getIndex());
+    List<Target> targets = new ArrayList<>();
+    while (!cursor.isAtEnd()) {
+      if (!(targets.isEmpty() || cursor.acceptSymbol(",")) || !cursor.peekToken().isIdentifier()) {
+        return Optional.empty();
+      }
+      QualifiedName name = cursor.readName();
+      targets.add(
+          new Target(
+              name,
+              cursor.peekToken().isSymbol("(") ? "(" + cursor.readGroup().getText() + ")" : ""));
     }
-    var statement = new MaintenanceStatement(tokens.slice(0, cursor.getIndex()), cursor.readName());
-    skipGroup(cursor);
-    return cursor.isAtEnd() ? Optional.of(statement) : Optional.empty();
+    return isReindex && targets.size() != 1
+        ? Optional.empty()
+        : Optional.of(new MaintenanceStatement(command, List.copyOf(targets)));
   }
 
   private static void skipGroup(TokenCursor cursor) {
@@ -50,22 +66,49 @@ public record MaintenanceStatement(TokenRange command, QualifiedName target) {
         : command.get(0).value().toUpperCase(Locale.ROOT);
   }
 
+  /** Returns whether it is VACUUM FULL or REINDEX CONCURRENTLY. */
+  public boolean replacesRelations() {
+    return command.asList().stream().anyMatch(token -> token.value().matches("full|concurrently"));
+  }
+
+  public MaintenanceStatement withTargets(List<Target> newTargets) {
+    return new MaintenanceStatement(command, newTargets);
+  }
+
+  public String renderSql() {
+    return targets.stream()
+        .map(
+            target ->
+                (target.name().schema() == null
+                        ? Sql.quoteIdentifier(target.name().name())
+                        : Sql.qualifyName(target.name().schema(), target.name().name()))
+                    + target.columnList())
+        .collect(Collectors.joining(", ", command.getText() + " ", ""));
+  }
+
   /**
-   * Returns the statement for the relation of the same name in {@code namespace}.
+   * Returns the statement for the relations of the same names in {@code namespace}.
    *
    * @throws SqlException 0A000 for VACUUM FULL, which blocks all clients, and for REINDEX
    *     CONCURRENTLY, whose failure leaves an index that only one shard has
    */
   public String redirectTo(String namespace) {
-    if (command.asList().stream().anyMatch(token -> token.value().matches("full|concurrently"))) {
+    if (replacesRelations()) {
       throw SqlException.createUnsupported(
           "VACUUM FULL and REINDEX CONCURRENTLY are not supported for sharded relation \""
-              + target
+              + targets.getFirst().name()
               + "\"",
           "Any change with lockstep alter --strategy copy rebuilds the table and its indexes"
               + " online.");
     }
-    return target.replaceIn(
-        command.getSource(), " " + Sql.qualifyName(namespace, target.name()) + " ");
+    return withTargets(
+            targets.stream()
+                .map(
+                    target ->
+                        new Target(
+                            new QualifiedName(namespace, target.name().name(), 0, 0),
+                            target.columnList()))
+                .toList())
+        .renderSql();
   }
 }

@@ -24,7 +24,7 @@ final class FunctionAllowlist {
           pg_get_functiondef pg_get_partkeydef pg_get_ruledef pg_get_serial_sequence
           pg_get_statisticsobjdef pg_get_statisticsobjdef_columns pg_get_triggerdef pg_get_userbyid
           pg_get_viewdef pg_has_role pg_indexam_has_property pg_is_other_temp_schema
-          pg_tablespace_location pg_type_is_visible shobj_description to_regnamespace to_regrole to_regtype
+          pg_sequence_last_value pg_tablespace_location pg_type_is_visible shobj_description to_regnamespace to_regrole to_regtype
           _pg_char_max_length _pg_datetime_precision _pg_expandarray _pg_numeric_precision _pg_numeric_scale
           """);
 

@@ -8,6 +8,8 @@ import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.catalog.BackendSignal;
+import dev.lockstep.sql.catalog.BackendViews;
 import dev.lockstep.sql.catalog.CatalogRewriter;
 import dev.lockstep.sql.key.KeyEvaluator;
 import dev.lockstep.sql.query.Calls;
@@ -72,7 +74,9 @@ public final class Router {
    */
   public QueryPlan planQuery(ParsedQuery syntax) {
     ResolvedQuery query = names.resolveQuery(syntax);
-    if (query.syntax().relations().stream().anyMatch(Router::isStatusView)) {
+    if (query.syntax().relations().stream().anyMatch(Router::isGeneratedView)) {
+      // Refuses a call that the gateway does not send to its row's shard.
+      BackendSignal.findSignal(syntax);
       return new QueryPlan(
           query,
           query.getTables(),
@@ -155,9 +159,13 @@ public final class Router {
   /** A query on status views alone must not depend on the availability of shard 0. */
   private static ShardStatement selectStatusShard(
       ResolvedQuery query, ShardStatement statement, RoutingContext context) {
-    return query.syntax().relations().stream().allMatch(Router::isStatusView)
+    return query.syntax().relations().stream().allMatch(Router::isGeneratedView)
         ? new ShardStatement(context.getAnyShardId(), statement.sql(), statement.parameters())
         : statement;
+  }
+
+  private static boolean isGeneratedView(RelationReference reference) {
+    return isStatusView(reference) || BackendViews.isBackendView(reference);
   }
 
   private static boolean isStatusView(RelationReference reference) {
@@ -170,11 +178,16 @@ public final class Router {
 
     SqlEditor editor = new SqlEditor(query.syntax().tokens());
     query.syntax().relations().stream()
-        .filter(Router::isStatusView)
+        .filter(Router::isGeneratedView)
         .forEach(
             reference ->
                 reference.replaceSource(
-                    editor, "(" + context.getStatusQuery(reference.name().name()) + ")"));
+                    editor,
+                    "("
+                        + (isStatusView(reference)
+                            ? context.getStatusQuery(reference.name().name())
+                            : BackendViews.buildQuery(reference, context))
+                        + ")"));
     return planQuery(ParsedQuery.parseQuery(editor.renderTokens()));
   }
 

@@ -80,9 +80,12 @@ record UtilityChecker(NameResolver names) {
       throw SqlException.createUnsupported(
           "this %s statement cannot reference sharded relation \"%s\""
               .formatted(statement.get(0).value().toUpperCase(Locale.ROOT), name),
-          "Sharded tables support SELECT, INSERT, UPDATE, DELETE, COPY, TRUNCATE, COMMENT, table"
-              + " and index DDL, and VACUUM, ANALYZE or REINDEX of one relation, sent as separate"
-              + " statements.");
+          statement.get(0).isAnyWord(Set.of("grant", "revoke"))
+              ? "The login determines the privileges on a sharded table: reader can read it, and"
+                    + " application can also write it."
+              : "Sharded tables support SELECT, INSERT, UPDATE, DELETE, COPY, TRUNCATE, COMMENT,"
+                    + " table and index DDL, and VACUUM, ANALYZE or REINDEX, sent as separate"
+                    + " statements.");
     }
   }
 }

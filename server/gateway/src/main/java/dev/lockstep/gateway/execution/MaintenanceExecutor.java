@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.client.MaintenanceMethods;
 import dev.lockstep.client.MaintenanceMethods.MaintenanceRequest;
 import dev.lockstep.client.MaintenanceMethods.MaintenanceStatus;
@@ -13,18 +15,24 @@ import dev.lockstep.gateway.session.Backoff;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.MaintenanceStatement;
+import dev.lockstep.sql.MaintenanceStatement.Target;
 import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.TokenCursor;
+import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.query.ManagedRelation;
 import dev.lockstep.sql.query.NameResolver;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,16 +41,40 @@ import org.jspecify.annotations.Nullable;
 record MaintenanceExecutor(Session session) {
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(1);
 
-  /** Returns empty if the statement's target is not a sharded table, partition or index. */
-  Optional<Result> executeIfManaged(MaintenanceStatement statement) {
+  /** Without a list, PostgreSQL would warn about every relation that the login does not own. */
+  private static final String QUERY_OWNED_TABLES =
+      """
+      SELECT pg_catalog.string_agg(pg_catalog.format('%I.%I', nspname, relname), ', ')
+      FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+      WHERE relkind IN ('r', 'm', 'p') AND NOT relispartition AND pg_catalog.pg_has_role(relowner, 'USAGE')
+        AND nspname !~ '^(pg_|information_schema$|lockstep($|_))'
+      """;
+
+  /** Returns empty if the statement processes no sharded table, partition or index. */
+  Optional<Result> executeIfManaged(MaintenanceStatement statement, Execution execution) {
     session.refreshCatalog();
-    ManagedRelation relation = findRelation(statement.target());
-    if (relation == null) {
-      return Optional.empty();
-    }
     String tag = statement.getCommandTag();
-    String sql = statement.redirectTo(relation.table().getNamespace());
-    if (!session.getTransaction().isSingleStatement()) {
+    boolean isSingleStatement = session.getTransaction().isSingleStatement();
+    List<Target> targets = statement.targets();
+    if (targets.isEmpty() && !getCatalog().tables().isEmpty()) {
+      if (isSingleStatement && !statement.replacesRelations()) {
+        targets = listAllTables();
+      } else {
+        session.sendNotice(
+            "WARNING",
+            SqlState.WARNING,
+            "skipping sharded tables: %s processes them only outside a transaction block and without FULL"
+                .formatted(tag));
+      }
+    }
+    Map<Boolean, List<Target>> targetsBySharded =
+        targets.stream()
+            .collect(Collectors.partitioningBy(target -> findRelation(target.name()) != null));
+    List<Target> shardedTargets = requireNonNull(targetsBySharded.get(true));
+    List<Target> otherTargets = requireNonNull(targetsBySharded.get(false));
+    if (shardedTargets.isEmpty()) {
+      return Optional.empty();
+    } else if (!isSingleStatement) {
       throw tag.equals("VACUUM")
           ? new SqlException(
               SqlState.ACTIVE_SQL_TRANSACTION, "VACUUM cannot run inside a transaction block", null)
@@ -50,6 +82,46 @@ record MaintenanceExecutor(Session session) {
               tag + " of a sharded relation cannot run inside a transaction block",
               "Send it as a separate query.");
     }
+    shardedTargets.forEach(target -> executeOnShards(statement.withTargets(List.of(target))));
+    return Optional.of(
+        otherTargets.isEmpty()
+            ? BufferedResult.ofTag(tag)
+            : new UtilityExecutor(session)
+                .executeUtility(
+                    execution.withStatement(
+                        session
+                            .getServices()
+                            .statements()
+                            .analyzeStatement(statement.withTargets(otherTargets).renderSql()))));
+  }
+
+  private List<Target> listAllTables() {
+    List<QualifiedName> names = new ArrayList<>();
+    getCatalog().tables().forEach(table -> names.add(new QualifiedName(null, table.name(), 0, 0)));
+    String ownedNames =
+        session
+            .runWithRetry(_ -> session.evaluateQuery(QUERY_OWNED_TABLES, List.of(), true))
+            .getFirst();
+    if (ownedNames != null) {
+      new TokenCursor(TokenRange.tokenize(ownedNames))
+          .readNames().stream().filter(name -> findRelation(name) == null).forEach(names::add);
+    }
+    return names.stream().map(name -> new Target(name, "")).toList();
+  }
+
+  private Catalog getCatalog() {
+    return session.getServices().statements().getRouter().getCatalog();
+  }
+
+  /** Runs a {@code statement} with one sharded target. */
+  private void executeOnShards(MaintenanceStatement statement) {
+    QualifiedName name = statement.targets().getFirst().name();
+    ManagedRelation relation = findRelation(name);
+    if (relation == null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist", null);
+    }
+    String sql = statement.redirectTo(relation.table().getNamespace());
     String requestId = UUID.randomUUID().toString();
     List<MaintenanceRequest> requests =
         new UtilityExecutor(session)
@@ -69,12 +141,11 @@ record MaintenanceExecutor(Session session) {
     } catch (CompletionException failure) {
       throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
     }
-    return Optional.of(BufferedResult.ofTag(tag));
   }
 
   /** Returns the table or partition that is called {@code name} or has such an index. */
   private @Nullable ManagedRelation findRelation(QualifiedName name) {
-    Catalog catalog = session.getServices().statements().getRouter().getCatalog();
+    Catalog catalog = getCatalog();
     NameResolver names = new NameResolver(catalog);
     Partition partition = names.findOwningPartition(name.name());
     String ownerName =

@@ -1,31 +1,22 @@
 package dev.lockstep.gateway.execution;
 
-import static java.util.Objects.requireNonNull;
 
-import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.schema.SchemaExecutor;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SequenceDdl;
-import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.wire.DataRows;
-import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.Message;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.StringJoiner;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs {@code SELECT setval(...)} and {@code ALTER SEQUENCE} on a {@link ShardedSequence}. */
 record SequenceExecutor(Session session, QueryExecutor queries) {
-  private static final int MAX_CALL_COUNT = 10_000;
-  private static final int MAX_ARGUMENT_BYTES = 512;
-
   /**
    * Returns the index of the argument list if {@code tokens} select only a call of setval, else -1.
    */
@@ -60,7 +51,6 @@ record SequenceExecutor(Session session, QueryExecutor queries) {
         && ShardedSequence.findSequence(session, name.get(0).value()).isEmpty()) {
       return queries.executeQuery(execution);
     }
-    session.getTransaction().markMultiStatement();
     String argumentQuery =
         "SELECT (%s)::text AS name, (%s)::int8 AS value, (%s)::bool AS is_called %s"
             .formatted(
@@ -68,13 +58,11 @@ record SequenceExecutor(Session session, QueryExecutor queries) {
                 arguments.get(1),
                 arguments.size() == 3 ? arguments.get(2) : "true",
                 tokens.sliceFrom(tokens.skipGroup(listIndex)));
-    StringJoiner results = new StringJoiner(",", "{", "}");
-    queryRows(argumentQuery, execution.parameters()).forEach(row -> results.add(callSetval(row)));
-    return startQuery(
-        "SELECT pg_catalog.unnest($1::int8[]) AS setval",
-        List.of(Parameter.ofText(results.toString())),
-        execution.resultFormats(),
-        execution.rowLimit());
+    return getCalls().evaluateCalls(argumentQuery, execution, "int8", this::callSetval);
+  }
+
+  private GatewayCalls getCalls() {
+    return new GatewayCalls(session, queries, "setval");
   }
 
   /** Returns the result as an array element. */
@@ -89,42 +77,11 @@ record SequenceExecutor(Session session, QueryExecutor queries) {
         .ifPresentOrElse(
             sequence -> sequence.advanceSequence(Long.parseLong(value), isCalled.equals("t")),
             () ->
-                queryRows(
-                    "SELECT pg_catalog.setval($1::text, $2::int8, $3::bool)",
-                    Stream.of(name, value, isCalled).map(Parameter::ofText).toList()));
+                getCalls()
+                    .queryRows(
+                        "SELECT pg_catalog.setval($1::text, $2::int8, $3::bool)",
+                        Stream.of(name, value, isCalled).map(Parameter::ofText).toList()));
     return value;
-  }
-
-  private List<Message> queryRows(String sql, List<Parameter> parameters) {
-    List<Message> rows = new ArrayList<>();
-    try (Result result = startQuery(sql, parameters, Formats.TEXT, 0)) {
-      result.readRows(
-          0,
-          row -> {
-            if (rows.size() == MAX_CALL_COUNT || row.body().length > MAX_ARGUMENT_BYTES) {
-              throw new SqlException(
-                  SqlState.PROGRAM_LIMIT_EXCEEDED,
-                  "a query is limited to %d calls of setval, with %d bytes of arguments each"
-                      .formatted(MAX_CALL_COUNT, MAX_ARGUMENT_BYTES),
-                  null);
-            }
-            rows.add(row);
-          });
-    }
-    return rows;
-  }
-
-  private Result startQuery(String sql, List<Parameter> parameters, Formats formats, int rowLimit) {
-    return requireNonNull(
-        queries.executeQuery(
-            new Execution(
-                session.getServices().statements().analyzeStatement(sql),
-                parameters,
-                formats,
-                rowLimit,
-                false,
-                Execution.NOT_DESCRIBED,
-                false)));
   }
 
   /** Returns empty unless {@code statement} is DDL on a sharded sequence. */

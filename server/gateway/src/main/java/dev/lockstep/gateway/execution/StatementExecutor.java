@@ -4,10 +4,12 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.copy.CopyIn;
 import dev.lockstep.gateway.routing.AnalyzedStatement;
 import dev.lockstep.gateway.schema.SchemaExecutor;
+import dev.lockstep.gateway.schema.SharedObjectExecutor;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.catalog.BackendSignal;
 import dev.lockstep.wire.Field;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PostgresException;
@@ -16,6 +18,7 @@ import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Dispatches the statements of one session by kind. Not thread-safe. */
@@ -59,10 +62,14 @@ public final class StatementExecutor {
   private @Nullable Result dispatchStatement(Execution execution) {
     Statement statement = execution.statement().getStatement();
     if (!isTableDdl(statement) && !(statement instanceof Statement.Utility)) {
-      session.getTransaction().removeDeferrableDdl();
+      new SharedObjectExecutor(session).prepareForStatement(statement);
     }
     if (statement instanceof Statement.Query query) {
       new SchemaExecutor(session).prepareForDataAccess(statement);
+      Optional<BackendSignal> signal = BackendSignal.findSignal(query.tokens());
+      if (signal.isPresent()) {
+        return new SignalExecutor(session, queries).executeSignal(signal.get(), execution);
+      }
       return SequenceExecutor.findSetvalArguments(query.tokens()) < 0
           ? queries.executeQuery(execution)
           : new SequenceExecutor(session, queries).executeSetval(execution, query.tokens());

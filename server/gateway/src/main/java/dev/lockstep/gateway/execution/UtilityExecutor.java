@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.execution;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.routing.PlannedQuery;
@@ -45,7 +46,8 @@ record UtilityExecutor(Session session) {
     if (statement instanceof Statement.Utility utility) {
       Optional<Result> result =
           MaintenanceStatement.parseStatement(utility.tokens())
-              .flatMap(new MaintenanceExecutor(session)::executeIfManaged)
+              .flatMap(
+                  parsed -> new MaintenanceExecutor(session).executeIfManaged(parsed, execution))
               .or(
                   () ->
                       new SharedObjectExecutor(session)
@@ -54,8 +56,9 @@ record UtilityExecutor(Session session) {
       if (result.isPresent()) {
         return result.get();
       }
+      warnOfSchemaWideGrant(utility.tokens());
     }
-    session.getTransaction().removeDeferrableDdl();
+    new SharedObjectExecutor(session).prepareForStatement(statement);
     return session.runWithRetry(
         router -> {
           if (statement instanceof Statement.Truncate truncate
@@ -76,6 +79,18 @@ record UtilityExecutor(Session session) {
                   BoundStatement.encodeBindings(execution.parameters(), execution.resultFormats())),
               execution.rowLimit());
         });
+  }
+
+  private void warnOfSchemaWideGrant(TokenRange tokens) {
+    if (tokens.get(0).isAnyWord(Set.of("grant", "revoke"))
+        && tokens.containsKeywords("all", "tables", "in", "schema")
+        && !session.getServices().shards().hasExternalShards()
+        && !session.getServices().statements().getRouter().getCatalog().tables().isEmpty()) {
+      session.sendNotice(
+          "WARNING",
+          SqlState.WARNING,
+          "skipping sharded tables: their privileges are those of the logins");
+    }
   }
 
   private Result executeOnHomeShard(BoundStatement statement, int rowLimit) {

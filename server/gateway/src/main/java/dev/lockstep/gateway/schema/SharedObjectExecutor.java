@@ -7,10 +7,16 @@ import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.gateway.session.Transaction.DeferrableDdl;
 import dev.lockstep.sql.SharedObjectStatement;
+import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.TokenCursor;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.function.BuiltInFunctions;
+import dev.lockstep.sql.function.Volatility;
+import dev.lockstep.sql.query.ParsedQuery;
+import dev.lockstep.sql.query.RelationReference;
 import dev.lockstep.sql.route.Router;
+import dev.lockstep.sql.tree.NodeKind;
 import dev.lockstep.wire.link.ShardSession;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +64,29 @@ public record SharedObjectExecutor(Session session) {
     return commandTag;
   }
 
+  /** Must precede every statement that is neither queued nor DDL on a shared object. */
+  public void prepareForStatement(Statement statement) {
+    Transaction transaction = session.getTransaction();
+    if (transaction.hasDeferrableDdl() && !isCatalogRead(statement)) {
+      transaction.retainDeferrableDdl();
+    }
+  }
+
+  /** Migration tools check whether a type exists. Such a query has no effect to roll back. */
+  private static boolean isCatalogRead(Statement statement) {
+    if (!(statement instanceof Statement.Query query) || !query.tokens().get(0).isWord("select")) {
+      return false;
+    }
+    ParsedQuery parsed = ParsedQuery.parseQuery(query.tokens());
+    return parsed.relations().stream()
+            .map(RelationReference::name)
+            .allMatch(
+                name -> name.name().startsWith("pg_") || "information_schema".equals(name.schema()))
+        && parsed.tree().findNodes(NodeKind.CALL).stream()
+            .noneMatch(
+                call -> BuiltInFunctions.getVolatility(call.getName()) == Volatility.VOLATILE);
+  }
+
   private static String getCommandTag(TokenRange tokens) {
     String command = tokens.get(0).value();
     String kind = tokens.get(tokens.matchesWords(1, "or", "replace") ? 3 : 1).value();
@@ -76,6 +105,14 @@ public record SharedObjectExecutor(Session session) {
     if (deferrable.statements().stream().noneMatch(ddl -> mayDefineName(ddl.tokens(), tokens))) {
       transaction.setDeferrableDdl(deferrable);
       return;
+    }
+    if (transaction.retainsSharedDdl()) {
+      // The queued statements would wait for the lock that the earlier ones hold until they end.
+      throw SqlException.createUnsupported(
+          "DDL on a sharded table cannot use a new object after earlier DDL on types, routines,"
+              + " extensions or roles in its transaction",
+          "Create these objects in an earlier transaction, or all directly before the table's"
+              + " DDL.");
     }
     transaction.getParticipants().broadcastSql("ROLLBACK TO lockstep_deferrable_ddl");
     transaction.getParticipants().rollBackShards(deferrable.joinedShardIds());

@@ -29,7 +29,10 @@ public final class Transaction {
   private record Savepoint(
       String name, int controlIndex, int schemaStatementCount, SessionSettings settings) {}
 
-  /** DDL on shared objects that only queued DDL has followed, and the shards that joined for it. */
+  /**
+   * DDL on shared objects that only queued DDL and catalog reads have followed, and the shards that
+   * joined for it.
+   */
   public record DeferrableDdl(List<Statement.Utility> statements, List<Integer> joinedShardIds) {}
 
   private final Session session;
@@ -44,6 +47,7 @@ public final class Transaction {
   private @Nullable String isolationLevel;
   private @Nullable Boolean readOnly;
   private @Nullable DeferrableDdl deferrableDdl;
+  private boolean retainsSharedDdl;
   private boolean explicit;
   private boolean multiStatement;
   private boolean failed;
@@ -207,6 +211,19 @@ public final class Transaction {
 
   public void setDeferrableDdl(DeferrableDdl ddl) {
     deferrableDdl = ddl;
+  }
+
+  public boolean hasDeferrableDdl() {
+    return deferrableDdl != null;
+  }
+
+  /** Records that DDL on shared objects has run which can no longer be undone and queued. */
+  public void retainDeferrableDdl() {
+    retainsSharedDdl |= removeDeferrableDdl() != null;
+  }
+
+  public boolean retainsSharedDdl() {
+    return retainsSharedDdl;
   }
 
   public @Nullable DeferrableDdl removeDeferrableDdl() {

@@ -68,6 +68,7 @@ final class MaintenanceRunner implements AutoCloseable {
                 () -> new RequestDeclinedException("the shard lacks table " + request.tableId()));
     String sql =
         MaintenanceStatement.parseStatement(TokenRange.tokenize(request.sql()))
+            .filter(statement -> statement.targets().size() == 1)
             .orElseThrow(
                 () ->
                     new IllegalArgumentException(

@@ -44,7 +44,10 @@ public final class HostedReplicas implements AutoCloseable {
     NodeConfig node = context.node();
     PostgresTuning tuning =
         PostgresTuning.computeTuning(
-            measureMachine(context), context.cluster().shardCount(), node.listenAddress());
+                measureMachine(context), context.cluster().shardCount(), node.listenAddress())
+            .withOverrides(
+                OperatorSettings.readSettings(
+                    context.clusterFile().resolveSibling(OperatorSettings.FILE_NAME)));
     ClusterAccess cluster = new RpcClusterAccess(context.rpcClient(), metadata);
     Map<Integer, ShardReplica> replicas = new TreeMap<>();
     Map<Integer, PostgresServer> servers = new TreeMap<>();

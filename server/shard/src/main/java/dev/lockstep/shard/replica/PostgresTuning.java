@@ -108,6 +108,12 @@ public record PostgresTuning(
         Map.copyOf(settings), segmentMegabytes, redistributesWal ? walMegabytes * MEBIBYTE : 0);
   }
 
+  PostgresTuning withOverrides(Map<String, String> overrides) {
+    Map<String, String> merged = new HashMap<>(settings);
+    merged.putAll(overrides);
+    return new PostgresTuning(Map.copyOf(merged), walSegmentMegabytes, walShareBytes);
+  }
+
   private static String formatSize(long megabytes, long minimum, long maximum) {
     return Math.clamp(megabytes, minimum, maximum) + "MB";
   }

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.PostgresInstallation;
+import dev.lockstep.postgres.server.PostgresLogin;
+import dev.lockstep.postgres.server.TemporaryPostgres;
 import dev.lockstep.testkit.CommandOutput;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -91,6 +93,51 @@ class LibpqClientTest {
           .contains("400/400");
       assertThat(queryText(connection, "SELECT sum(amount) FROM " + table)).isEqualTo("400");
     }
+  }
+
+  @Test
+  void loadsTheDataDumpOfAPlainServer(@TempDir Path directory) throws Exception {
+    String ddl =
+        GatewayFixture.getTableDdl("dumped").replace("amount int DEFAULT 0", "amount serial");
+    String dump = directory.resolve("data.sql").toString();
+    try (TemporaryPostgres postgres = new TemporaryPostgres().start();
+        Connection source = postgres.getAdminLogin().openConnection();
+        Connection target = GATEWAY.openConnection(0)) {
+      Jdbc.execute(source, ddl + "INSERT INTO dumped VALUES (1), (1001), (2001)");
+      PostgresLogin login = postgres.getAdminLogin();
+      runClient(
+          findProgram("pg_dump"),
+          "--data-only",
+          "--file=" + dump,
+          "host=%s port=%d dbname=%s user=%s password='%s' sslmode=disable"
+              .formatted(
+                  login.host(), login.port(), login.database(), login.user(), login.password()));
+      Jdbc.execute(target, ddl);
+
+      runClient(findProgram("psql"), "-X1", "-v", "ON_ERROR_STOP=1", "-f", dump);
+
+      Jdbc.execute(target, "INSERT INTO dumped VALUES (2), (1002), (2002)");
+      assertThat(queryText(target, "SELECT count(DISTINCT amount) FROM dumped")).isEqualTo("6");
+    }
+  }
+
+  @Test
+  void runsTheStatementsOfKnexActiveRecordAndLiquibase() throws Exception {
+    GATEWAY.createTable("tooled").close();
+    Path script = Path.of(getClass().getResource("migration_tools.sql").toURI());
+    assertThat(
+            runClient(
+                    findProgram("psql"), "-XAtq", "-v", "ON_ERROR_STOP=1", "-f", script.toString())
+                .lines())
+        .containsExactly(
+            "tool_version",
+            "tooled_mass_index|3",
+            "23",
+            "label|text||",
+            "mass|bigint||",
+            "kind|tooled_kind||by Knex",
+            "priority|integer|0|",
+            "tool_version_id_seq|3");
   }
 
   @Test

@@ -17,8 +17,10 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import org.flywaydb.core.Flyway;
 import org.junit.jupiter.api.Test;
@@ -538,19 +540,68 @@ class SchemaStatementTest {
         directory.resolve("V3__alter.sql"),
         "ALTER TABLE migrated ADD carrier_id int DEFAULT 1;\n"
             + "CREATE INDEX migrated_carrier ON migrated (carrier_id);");
+    Files.writeString(
+        directory.resolve("V4__convert.sql"),
+        """
+        SET lock_timeout = '1min';
+        CREATE TYPE priority AS ENUM ('low', 'high');
+        ALTER TABLE migrated ADD priority priority NOT NULL DEFAULT 'low';
+        ALTER TABLE migrated RENAME amount TO mass;
+        ALTER TABLE migrated ALTER mass TYPE bigint USING id * 2;
+        COMMENT ON COLUMN migrated.mass IS 'in kg; rounded';
+        """);
+    Files.writeString(
+        directory.resolve("V5__index.sql"),
+        "CREATE INDEX CONCURRENTLY migrated_mass ON migrated (mass);");
     SqlEndpoint endpoint = GATEWAY.getEndpoint(0);
     Flyway flyway =
         Flyway.configure()
             .dataSource(endpoint.getJdbcUrl(), endpoint.user(), endpoint.password())
             .locations("filesystem:" + directory)
+            // As on one PostgreSQL, a concurrent build would wait for the transaction of this lock.
+            .configuration(Map.of("flyway.postgresql.transactional.lock", "false"))
             .baselineOnMigrate(true)
             .baselineVersion("0")
             .load();
-    assertThat(flyway.migrate().migrationsExecuted).isEqualTo(3);
+    assertThat(flyway.migrate().migrationsExecuted).isEqualTo(5);
     assertThat(flyway.migrate().migrationsExecuted).isZero();
     try (Connection connection = GATEWAY.openConnection(1)) {
       assertThat(queryText(connection, "SELECT sum(carrier_id) FROM migrated")).isEqualTo("3");
+      assertThat(queryText(connection, "SELECT sum(mass) FROM migrated")).isEqualTo("6006");
+      assertThat(
+              readValues(
+                  connection.getMetaData().getColumns(null, "public", "migrated", "%"),
+                  "COLUMN_NAME",
+                  "TYPE_NAME",
+                  "REMARKS"))
+          .containsExactly(
+              "id int4 null",
+              "note text null",
+              "mass int8 in kg; rounded",
+              "carrier_id int4 null",
+              "priority priority null");
+      assertThat(
+              readValues(
+                  connection.getMetaData().getIndexInfo(null, "public", "migrated", false, true),
+                  "INDEX_NAME",
+                  "COLUMN_NAME"))
+          .containsExactlyInAnyOrder(
+              "migrated_pkey id", "migrated_carrier carrier_id", "migrated_mass mass");
     }
+  }
+
+  private static List<String> readValues(ResultSet rows, String... columns) throws SQLException {
+    List<String> values = new ArrayList<>();
+    try (rows) {
+      while (rows.next()) {
+        StringJoiner row = new StringJoiner(" ");
+        for (String column : columns) {
+          row.add(rows.getString(column));
+        }
+        values.add(row.toString());
+      }
+    }
+    return values;
   }
 
   @Test
@@ -635,7 +686,8 @@ class SchemaStatementTest {
       String migration =
           """
           BEGIN; INSERT INTO graded_version VALUES (1);
-          CREATE TYPE grade AS ENUM ('a'); ALTER TABLE graded ADD grade grade DEFAULT 'a';
+          CREATE TYPE grade AS ENUM ('a'); SELECT FROM pg_type WHERE typname = 'score';
+          CREATE TYPE rank AS ENUM ('b'); ALTER TABLE graded ADD grade grade DEFAULT 'a';
           CREATE DOMAIN score AS int; ALTER TABLE graded ADD score score DEFAULT 3;
           INSERT INTO graded_version VALUES (2);
           """;
@@ -647,6 +699,15 @@ class SchemaStatementTest {
                   connection, "INSERT INTO graded VALUES (2001) RETURNING concat(grade, score)"))
           .isEqualTo("a3");
       assertThat(queryText(connection, "SELECT sum(number) FROM graded_version")).isEqualTo("3");
+      assertSqlState(
+          "0A000",
+          () ->
+              Jdbc.execute(
+                  connection,
+                  """
+                  BEGIN; CREATE TYPE unused AS ENUM (); INSERT INTO graded_version VALUES (4);
+                  CREATE TYPE level AS ENUM (); ALTER TABLE graded ADD level level; COMMIT
+                  """));
     }
   }
 

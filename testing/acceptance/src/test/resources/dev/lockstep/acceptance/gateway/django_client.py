@@ -47,6 +47,7 @@ OPERATIONS = [
     migrations.RenameField("parcel", "amount", "mass"),
     migrations.AddIndex("parcel", models.Index(fields=["mass"], name="django_by_mass")),
     migrations.AlterField("parcel", "priority", models.IntegerField(default=2)),
+    migrations.RunSQL("COMMENT ON COLUMN django.mass IS 'in kg'"),
 ]
 for index, operation in enumerate(OPERATIONS):
     migration = migrations.Migration(f"{index:04}", "freight")
@@ -57,6 +58,10 @@ assert len(executor.recorder.applied_migrations()) == len(OPERATIONS)
 with connection.cursor() as cursor:
     constraints = connection.introspection.get_constraints(cursor, "django")
     assert [name for name, value in constraints.items() if value["index"]] == ["django_by_mass"]
+    columns = connection.introspection.get_table_description(cursor, "django")
+    assert [column.name for column in columns] == ["id", "note", "mass", "priority"]
+    cursor.execute("SELECT col_description('django'::regclass, 3)")
+    assert cursor.fetchone() == ("in kg",)
     cursor.execute("SELECT sum(mass), sum(priority), pg_typeof(max(mass))::text FROM django")
     assert cursor.fetchone() == (138, 60, "bigint")
 
