@@ -157,18 +157,30 @@ public final class AlterCommand extends SubmitCommand {
         omitTimeoutSettings(
             StatementSplitter.splitStatements(
                 script.file == null ? script.sql : readScript(script.file)));
-    if (statements.size() >= 2
-        && Analyzer.analyzeStatement(statements.getFirst()) instanceof Statement.Begin
-        && Analyzer.analyzeStatement(statements.getLast()) instanceof Statement.Commit) {
-      statements = statements.subList(1, statements.size() - 1);
-    }
     return new ChangeRequest(
         changeId,
-        statements,
+        omitTransactionBlocks(statements),
         Map.of(),
         createOptions(strategy),
         relocation,
         invalidRowPolicy == InvalidRowPolicy.WAIT);
+  }
+
+  /** Removes each BEGIN and its COMMIT, because all statements form one atomic change. */
+  private static List<String> omitTransactionBlocks(List<String> statements) {
+    List<String> remaining = new ArrayList<>();
+    int beginIndex = -1;
+    for (String sql : statements) {
+      Statement statement = Analyzer.analyzeStatement(sql);
+      if (statement instanceof Statement.Commit && beginIndex >= 0) {
+        remaining.remove(beginIndex);
+        beginIndex = -1;
+      } else {
+        beginIndex = statement instanceof Statement.Begin ? remaining.size() : beginIndex;
+        remaining.add(sql);
+      }
+    }
+    return remaining;
   }
 
   /** A change bounds its own lock waits, and does not belong to a session. */

@@ -8,16 +8,25 @@ import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** How a query that sees the partitions of other shards uses their row types and dependencies. */
 record ObjectReferences(CatalogScope scope) {
+  /** With this condition, psql's type list excludes the row type of every table. */
+  private static final Pattern EXCLUDES_ROW_TYPES =
+      Pattern.compile(
+          "WHERE \\(t\\.typrelid = 0 OR \\(SELECT c\\.relkind = 'c' FROM pg_catalog\\.pg_class c"
+              + " WHERE c\\.oid = t\\.typrelid\\)\\)\\s+AND");
+
   private static final Set<String> DEPENDENCY_TABLES = Words.parseSet("pg_depend pg_shdepend");
 
   /** Returns whether pg_type must contain the row types of those partitions. */
   boolean joinsRowTypes() {
     return scope.referencesTable("pg_type")
-        && (scope.containsIdentifier("reltype") || scope.containsIdentifier("typrelid"));
+        && (scope.containsIdentifier("reltype") || scope.containsIdentifier("typrelid"))
+        && (scope.containsIdentifier("reltype")
+            || !EXCLUDES_ROW_TYPES.matcher(scope.query().tokens().getText()).find());
   }
 
   /** Throws 0A000 if the query can look up an object that only another shard has. */

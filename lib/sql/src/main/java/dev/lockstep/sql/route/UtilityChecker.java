@@ -82,10 +82,10 @@ record UtilityChecker(NameResolver names) {
               .formatted(statement.get(0).value().toUpperCase(Locale.ROOT), name),
           statement.get(0).isAnyWord(Set.of("grant", "revoke"))
               ? "The login determines the privileges on a sharded table: reader can read it, and"
-                    + " application can also write it."
+                  + " application can also write it."
               : "Sharded tables support SELECT, INSERT, UPDATE, DELETE, COPY, TRUNCATE, COMMENT,"
-                    + " table and index DDL, and VACUUM, ANALYZE or REINDEX, sent as separate"
-                    + " statements.");
+                  + " table and index DDL, and VACUUM, ANALYZE or REINDEX, sent as separate"
+                  + " statements.");
     }
   }
 }

@@ -1,6 +1,5 @@
 package dev.lockstep.gateway.execution;
 
-
 import dev.lockstep.gateway.schema.SchemaExecutor;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.Parameter;

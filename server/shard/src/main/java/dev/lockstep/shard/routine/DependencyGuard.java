@@ -41,7 +41,7 @@ public record DependencyGuard(
       if (expectedDefinitions.contains(definition) && !actual.contains(definition)) {
         connection.failTransaction();
         throw SqlException.createUnsupported(
-            "the statement would modify, on one shard only, an object that a sharded table depends"
+            "the statement would modify an object that a sharded table depends"
                 + " on: "
                 + definition,
             HINT);

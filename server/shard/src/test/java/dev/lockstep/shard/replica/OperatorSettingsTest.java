@@ -24,10 +24,13 @@ class OperatorSettingsTest {
   void readsTheSyntaxOfPostgres() throws IOException {
     assertThat(
             readSettings(
-                "# jit = on\n\n"
-                    + "Work_Mem='1 MB' # comment\n"
-                    + "  random_page_cost 1.5\n"
-                    + "autovacuum_naptime = 9s\n"))
+                """
+                # jit = on
+
+                Work_Mem='1 MB' # comment
+                  random_page_cost 1.5
+                autovacuum_naptime = 9s
+                """))
         .isEqualTo(
             Map.of("work_mem", "1 MB", "random_page_cost", "1.5", "autovacuum_naptime", "9s"));
   }

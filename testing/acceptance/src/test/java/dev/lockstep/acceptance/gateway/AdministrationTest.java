@@ -153,7 +153,7 @@ class AdministrationTest {
               .getShard(0)
               .replicas()
               .getFirst();
-      assertThat(cluster.runCli("cluster", "stop", node).exitCode()).isZero();
+      assertThat(cluster.runCli("cluster", "kill", node).exitCode()).isZero();
       cluster.startNodes(node);
       await().atMost(Duration.ofMinutes(2)).until(() -> cluster.getConnection().isShardServing(0));
       try (Connection connection = cluster.connectToGateway()) {

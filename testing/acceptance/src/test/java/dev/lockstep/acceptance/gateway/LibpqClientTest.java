@@ -108,6 +108,7 @@ class LibpqClientTest {
       runClient(
           findProgram("pg_dump"),
           "--data-only",
+          "--schema=public",
           "--file=" + dump,
           "host=%s port=%d dbname=%s user=%s password='%s' sslmode=disable"
               .formatted(

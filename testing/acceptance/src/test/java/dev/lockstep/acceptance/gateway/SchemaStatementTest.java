@@ -657,6 +657,20 @@ class SchemaStatementTest {
   }
 
   @Test
+  void movesAPartitionWithEnumColumns() throws Exception {
+    try (Connection connection = GATEWAY.openConnection(0)) {
+      Jdbc.execute(connection, "CREATE TYPE mode AS ENUM ('rail', 'sea')");
+      Jdbc.execute(
+          connection,
+          GatewayFixture.getTableDdl("routed").replace("note text", "mode mode, legs mode[]"));
+      Jdbc.execute(connection, "INSERT INTO routed VALUES (1001, 'sea', '{rail,sea}')");
+      GATEWAY.movePartition("routed_1");
+      assertThat(queryText(connection, "SELECT routed::text FROM routed"))
+          .isEqualTo("(1001,sea,\"{rail,sea}\",0)");
+    }
+  }
+
+  @Test
   void refusesToModifyASharedObjectOnOneShard() throws Exception {
     try (Connection connection = GATEWAY.createTable("rated")) {
       Jdbc.execute(

@@ -58,6 +58,7 @@ class AlterCommandTest {
             ALTER TABLE events ADD documented int;
             COMMENT ON COLUMN events.documented IS 'in grams';
             COMMIT;
+            CREATE INDEX CONCURRENTLY events_documented ON events (documented);
             RESET lock_timeout;
             """);
 

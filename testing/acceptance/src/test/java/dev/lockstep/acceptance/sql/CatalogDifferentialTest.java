@@ -74,6 +74,7 @@ class CatalogDifferentialTest {
         "\\dt+",
         "\\di",
         "\\dn",
+        "\\dT",
         "\\d events",
         "\\d+ public.events",
         "\\d+ counters",

@@ -44,13 +44,6 @@ public record MoveTemplate(
     List<String> sourceKey,
     List<String> targetKey,
     Map<String, DetachedPartition> partitions) {
-  /** The hash of an enum depends on object ids, which differ between servers. */
-  private static final String QUERY_HAS_BUILT_IN_TYPES =
-      """
-      SELECT bool_and(typnamespace = 'pg_catalog'::regnamespace)
-      FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid WHERE attrelid = ?::regclass
-      """;
-
   /**
    * Throws 0A000 unless another shard can build these local partitions exactly. It has no effect.
    */
@@ -130,13 +123,8 @@ public record MoveTemplate(
             connection, layout, ColumnLineage.readLineage(connection, layout, mapping)),
         "the change modifies the values or the column order of the primary key");
     checkCondition(
-        FrozenCopier.hasBinaryTypes(connection, layout, mapping)
-            && Jdbc.queryOne(
-                connection,
-                QUERY_HAS_BUILT_IN_TYPES,
-                row -> row.getBoolean(1),
-                layout.getShadowTable()),
-        "a column has a user-defined or uncommon type");
+        FrozenCopier.hasBinaryTypes(connection, layout, mapping),
+        "a column has an uncommon type, or a user-defined one other than an enum");
     List<String> targetKey = TableIndexes.readKeyColumns(connection, layout.getShadowTable());
     // Existing rows may violate a NOT VALID constraint, so a partition receives it only at the
     // swap.
