@@ -94,7 +94,7 @@ final class WriteQueue {
         blockedWrites.computeIfAbsent(request.rowHash(), _ -> new ArrayList<>());
       }
     }
-    blockConflictingWrites();
+    blockLeadingWrites();
     overdueWriteCount = Math.clamp(overdueWriteCount - batch.size(), 0, readyWrites.size());
     runningBatchCount++;
     return batch;
@@ -112,7 +112,9 @@ final class WriteQueue {
     int byteCount = 0;
     while (!readyWrites.isEmpty() && batch.size() < writeLimit && byteCount < MAX_BATCH_BYTES) {
       WriteRequest request = readyWrites.remove();
-      if (request.settings().equals(first.settings())) {
+      if (blockOnRunningBatch(request)) {
+        readyBytes -= request.getByteCount();
+      } else if (request.settings().equals(first.settings())) {
         batch.add(request);
         byteCount += request.getByteCount();
       } else {
@@ -125,14 +127,13 @@ final class WriteQueue {
     return batch;
   }
 
-  private void blockConflictingWrites() {
-    for (int remainingCount = readyWrites.size(); remainingCount > 0; remainingCount--) {
-      WriteRequest request = readyWrites.remove();
-      if (blockOnRunningBatch(request)) {
-        readyBytes -= request.getByteCount();
-      } else {
-        readyWrites.add(request);
-      }
+  /**
+   * Ensures that the first ready write can run. Later ones are checked when a batch reaches them,
+   * so that the cost of a batch does not grow with the backlog.
+   */
+  private void blockLeadingWrites() {
+    while (!readyWrites.isEmpty() && blockOnRunningBatch(readyWrites.element())) {
+      readyBytes -= readyWrites.remove().getByteCount();
     }
   }
 
