@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,8 @@ public final class WriteBatcher {
   private final WriteQueue insertQueue = new WriteQueue();
   private final Map<Versions, List<WriteRequest>> deferredWrites = new HashMap<>();
   private final AtomicBoolean startScheduled = new AtomicBoolean();
+  private final LongAdder acceptedCount = new LongAdder();
+  private final LongAdder endedCount = new LongAdder();
   private volatile long separationEndNanos = System.nanoTime();
 
   public WriteBatcher(
@@ -51,6 +54,16 @@ public final class WriteBatcher {
     this.resources = resources;
     this.pool = pool;
     this.latencyMonitor = latencyMonitor;
+  }
+
+  /** Returns the number of writes that have entered a queue. Does not block. */
+  public long getAcceptedCount() {
+    return acceptedCount.sum();
+  }
+
+  /** Returns the number of writes whose batch has ended. Does not block. */
+  public long getEndedCount() {
+    return endedCount.sum();
   }
 
   boolean isIdle() {
@@ -72,7 +85,9 @@ public final class WriteBatcher {
   void enqueueWrite(WriteRequest request) {
     boolean separated =
         !request.locksExistingRows() && request.arrivalNanos() - separationEndNanos < 0;
+    acceptedCount.increment();
     if (!(separated ? insertQueue : sharedQueue).offerWrite(request)) {
+      acceptedCount.decrement();
       rejectWrites(
           List.of(request),
           new LinkException(
@@ -123,6 +138,7 @@ public final class WriteBatcher {
       }
     } finally {
       queue.endBatch(requests);
+      endedCount.add(requests.size());
       startBatches();
     }
     flushReplies(requests);

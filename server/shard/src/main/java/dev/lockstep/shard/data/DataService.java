@@ -48,6 +48,7 @@ public final class DataService implements AutoCloseable {
   private final WriteBatcher batcher;
   private final WarmUp warmUp;
   private final PeriodicTask maintenance;
+  private final PeriodicTask stallDetection;
   private final SessionRegistry sessions = new SessionRegistry();
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
 
@@ -76,6 +77,12 @@ public final class DataService implements AutoCloseable {
             MAINTENANCE_INTERVAL,
             this::runMaintenance);
     maintenance.start();
+    stallDetection =
+        new PeriodicTask(
+            "shard=" + primary.shardId() + " stall detection",
+            StallDetector.INTERVAL,
+            new StallDetector(primary, batcher)::checkProgress);
+    stallDetection.start();
   }
 
   /**
@@ -184,6 +191,7 @@ public final class DataService implements AutoCloseable {
   @Override
   public void close() {
     maintenance.close();
+    stallDetection.close();
     resources.close();
     sockets.forEach(Sockets::closeQuietly);
   }

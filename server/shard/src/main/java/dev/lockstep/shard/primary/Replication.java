@@ -18,6 +18,9 @@ public interface Replication {
    */
   long getStandbyLagBytes();
 
+  /** Makes this primary resign. It has no effect on an external server. */
+  default void requestFailover(String reason) {}
+
   /** Returns the free disk space of each standby whose node answers, by node name. */
   default Map<String, Long> readStandbyFreeBytes() {
     return Map.of();

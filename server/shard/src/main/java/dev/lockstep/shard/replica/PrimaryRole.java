@@ -193,6 +193,7 @@ final class PrimaryRole extends ReplicaRole {
       throws IOException, InterruptedException {
     CommitQuorum quorum = new CommitQuorum(environment, placement, replication);
     for (long checkCount = 0; !switchover.isDue(); checkCount++) {
+      replication.checkNoFailoverRequested();
       boolean hasNewCommits = checkServer() > replication.getLastHeartbeat().oldestRunningXid() + 1;
       if ((hasNewCommits || replication.getCommitDelayMillis() > 0)
           && checkCount % HEALTH_CHECKS_PER_HEARTBEAT == 0) {

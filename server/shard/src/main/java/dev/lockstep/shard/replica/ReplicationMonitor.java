@@ -6,6 +6,7 @@ import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.PostgresServer;
 import dev.lockstep.shard.primary.Replication;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Confirms replication by updating a row, because a transaction that writes no row does not wait
@@ -46,6 +48,7 @@ final class ReplicationMonitor implements Replication, AutoCloseable {
   private final AdminSession writeSession;
   private final Thread writer;
   private volatile Heartbeat lastHeartbeat = new Heartbeat(0, 0);
+  private volatile @Nullable String failoverReason;
   private volatile boolean closed;
 
   ReplicationMonitor(ReplicaEnvironment environment, ShardPlacement placement) {
@@ -88,6 +91,19 @@ final class ReplicationMonitor implements Replication, AutoCloseable {
   @Override
   public Map<String, Long> readStandbyFreeBytes() {
     return diskMonitor.readFreeBytes();
+  }
+
+  @Override
+  public void requestFailover(String reason) {
+    failoverReason = reason;
+  }
+
+  /** Throws if {@link #requestFailover} has been called. */
+  void checkNoFailoverRequested() throws IOException {
+    String reason = failoverReason;
+    if (reason != null) {
+      throw new IOException(reason);
+    }
   }
 
   void requestHeartbeat() {
