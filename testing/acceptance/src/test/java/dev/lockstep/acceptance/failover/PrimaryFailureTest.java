@@ -57,6 +57,22 @@ class PrimaryFailureTest extends LoadedClusterTestBase {
     loaded.assertRecoveredWithoutLoss();
   }
 
+  @Test
+  void replacesAPrimaryWhoseClientBackendsHang() throws Exception {
+    try (Connection connection = cluster.connectToShard(shardId)) {
+      String pids =
+          Jdbc.queryOne(
+              connection,
+              "SELECT string_agg(pid::text, ' ') FROM pg_stat_activity WHERE usename ="
+                  + " 'application'",
+              row -> row.getString(1));
+      LoadedCluster.runCommand("sh", "-c", "kill -s STOP " + pids);
+    }
+
+    loaded.awaitFailover(shardId, term);
+    loaded.assertRecoveredWithoutLoss();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"KILL", "STOP"})
   void replacesAFailedPostgresUnderALiveAgent(String signalName) throws Exception {
