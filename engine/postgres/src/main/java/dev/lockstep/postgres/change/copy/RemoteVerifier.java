@@ -14,6 +14,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Runs a {@link PartitionVerifier} on an incoming partition beside the replay, which exports the
@@ -22,6 +23,9 @@ import java.util.concurrent.CountDownLatch;
 final class RemoteVerifier {
   private static final long MAX_RANGE_ROW_COUNT = 100_000;
   private static final Duration MAX_SNAPSHOT_TIME = Duration.ofMillis(600);
+
+  /** Below the source's timeout for idle transactions, which would restart the whole pass. */
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
   private record SnapshotRequest(BlockingQueue<String> name, CountDownLatch imported) {}
 
@@ -74,7 +78,10 @@ final class RemoteVerifier {
     }
   }
 
-  /** Verifies as many ranges as one pair of snapshots permits. Throws XX001 if one differs. */
+  /**
+   * Verifies as many ranges as one pair of snapshots permits, or none if the replay has fallen
+   * behind. Throws XX001 if one differs.
+   */
   void verifyRanges() throws SQLException, InterruptedException {
     finished =
         context
@@ -87,24 +94,37 @@ final class RemoteVerifier {
                         .connections()
                         .callInSnapshot(
                             Durability.ASYNCHRONOUS,
-                            target -> {
-                              SnapshotRequest request =
-                                  new SnapshotRequest(
-                                      new ArrayBlockingQueue<>(1), new CountDownLatch(1));
-                              requests.add(request);
-                              Jdbc.execute(
-                                  source,
-                                  "SET TRANSACTION SNAPSHOT "
-                                      + quoteLiteral(request.name().take()));
-                              Jdbc.execute(target, "SELECT");
-                              request.imported().countDown();
-                              long deadlineNanos = System.nanoTime() + MAX_SNAPSHOT_TIME.toNanos();
-                              boolean last = false;
-                              while (!last && System.nanoTime() - deadlineNanos < 0) {
-                                last = verifier.verifyNextRange(source, target);
-                              }
-                              return last;
-                            }));
+                            target ->
+                                importSnapshots(source, target) && verifyRanges(source, target)));
+  }
+
+  /** Returns false if no round was complete within {@link #REQUEST_TIMEOUT}. */
+  private boolean importSnapshots(Connection source, Connection target)
+      throws SQLException, InterruptedException {
+    SnapshotRequest request =
+        new SnapshotRequest(new ArrayBlockingQueue<>(1), new CountDownLatch(1));
+    requests.add(request);
+    String name = request.name().poll(REQUEST_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    if (name == null && requests.remove(request)) {
+      return false;
+    }
+    Jdbc.execute(
+        source,
+        "SET TRANSACTION SNAPSHOT " + quoteLiteral(name == null ? request.name().take() : name));
+    Jdbc.execute(target, "SELECT");
+    request.imported().countDown();
+    return true;
+  }
+
+  /** Returns whether it has verified the last range. */
+  private boolean verifyRanges(Connection source, Connection target)
+      throws SQLException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + MAX_SNAPSHOT_TIME.toNanos();
+    boolean last = false;
+    while (!last && System.nanoTime() - deadlineNanos < 0) {
+      last = verifier.verifyNextRange(source, target);
+    }
+    return last;
   }
 
   /** Waits for {@code timeout}, or until the verifier needs a round. */
