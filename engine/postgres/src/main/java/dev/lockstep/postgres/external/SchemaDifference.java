@@ -44,6 +44,8 @@ public final class SchemaDifference {
   private static final Pattern STRING_TYPE =
       Pattern.compile("text|character varying(?:\\((\\d+)\\))?");
 
+  private static final Pattern NUMERIC_TYPE = Pattern.compile("numeric\\((\\d+),(-?\\d+)\\)");
+
   private final TableDdl table;
   private final RelationDescription source;
   private final RelationDescription target;
@@ -152,7 +154,21 @@ public final class SchemaDifference {
     int maxLength = getMaxLength(sourceType);
     return sourceType.equals(targetType)
         || (integerRank >= 0 && INTEGER_TYPES.indexOf(targetType) >= integerRank)
-        || (maxLength >= 0 && getMaxLength(targetType) >= maxLength);
+        || (maxLength >= 0 && getMaxLength(targetType) >= maxLength)
+        || (sourceType.equals("real") && targetType.equals("double precision"))
+        || (targetType.equals("numeric")
+            && (integerRank >= 0 || NUMERIC_TYPE.matcher(sourceType).matches()))
+        || isWiderNumeric(NUMERIC_TYPE.matcher(sourceType), NUMERIC_TYPE.matcher(targetType));
+  }
+
+  /** Returns whether {@code target} has at least as many digits on both sides of the point. */
+  private static boolean isWiderNumeric(Matcher source, Matcher target) {
+    if (!source.matches() || !target.matches()) {
+      return false;
+    }
+    int precisionIncrease = Integer.parseInt(target.group(1)) - Integer.parseInt(source.group(1));
+    int scaleIncrease = Integer.parseInt(target.group(2)) - Integer.parseInt(source.group(2));
+    return scaleIncrease >= 0 && precisionIncrease >= scaleIncrease;
   }
 
   /** Returns -1 unless {@code type} is text or varchar. */

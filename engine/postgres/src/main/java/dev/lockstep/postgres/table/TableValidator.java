@@ -8,6 +8,7 @@ import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.ChangePlanner;
+import dev.lockstep.postgres.change.plan.ForeignKey;
 import dev.lockstep.postgres.change.plan.RelativeTimeCheck;
 import dev.lockstep.postgres.change.plan.ReservedNames;
 import dev.lockstep.postgres.change.plan.SwapObstacles;
@@ -49,7 +50,7 @@ public final class TableValidator {
       ConnectionSource source, String sql, Map<String, String> clientSettings, int shardCount)
       throws SQLException {
     Statement.CreatePartitionedTable statement = TableDdl.parseStatement(sql);
-    checkNoTemplate(sql);
+    checkElements(sql);
     String name = statement.table().name();
     String scratch = "lockstep_plan_" + UUID.randomUUID().toString().replace("-", "");
     TableDdl ddl = new TableDdl(scratch, name);
@@ -90,11 +91,14 @@ public final class TableValidator {
     }
   }
 
-  private static void checkNoTemplate(String sql) throws SQLException {
+  private static void checkElements(String sql) throws SQLException {
     TokenRange tokens = TokenRange.tokenize(sql);
     int listIndex = (int) tokens.asList().stream().takeWhile(token -> !token.isSymbol("(")).count();
-    if (tokens.getGroupContent(listIndex).splitAtCommas().stream()
-        .anyMatch(element -> element.matchesWords(0, "like"))) {
+    TokenRange elements = tokens.getGroupContent(listIndex);
+    if (elements.containsKeywords("references")) {
+      throw SqlFailures.createRefusal(ForeignKey.REFUSAL_MESSAGE);
+    }
+    if (elements.splitAtCommas().stream().anyMatch(element -> element.matchesWords(0, "like"))) {
       throw SqlFailures.createRefusal(
           "a partitioned table cannot be defined with LIKE: list its columns");
     }

@@ -254,6 +254,26 @@ class ProductionTableTest {
     assertThat(String.join("; ", compareWithMigrated(migration).problems())).contains(expectedText);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          numeric(8,2)     | numeric(12,4)    | 0
+          numeric(8,2)     | numeric          | 0
+          real             | double precision | 0
+          numeric(8,2)     | numeric(9,4)     | 1
+          numeric(8,2)     | numeric(12,1)    | 1
+          numeric          | numeric(30,10)   | 1
+          """)
+  void onlyAWiderNumberTypeConvergesWithoutDataLoss(
+      String sourceType, String targetType, int expectedProblemCount) throws Exception {
+    table.executeOnBoth("ALTER TABLE t ADD price " + sourceType);
+
+    assertThat(compareWithMigrated("ALTER TABLE t ALTER price TYPE " + targetType).problems())
+        .hasSize(expectedProblemCount);
+  }
+
   private SchemaDifference.Result compareWithMigrated(String migration) throws SQLException {
     TableDdl location = new TableDdl(table.getLiveNamespace(), "t");
     Connection connection = table.openSession(POSTGRES.getAgentLogin());

@@ -4,9 +4,11 @@ import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.Words;
+import dev.lockstep.sql.query.ManagedRelation;
 import dev.lockstep.sql.query.NameResolver;
 import dev.lockstep.sql.query.SessionStateCheck;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -76,7 +78,12 @@ record UtilityChecker(NameResolver names) {
   }
 
   private void checkName(String name, TokenRange statement) {
-    if (names.findRelation(name) != null || NameResolver.isInternalNamespace(name)) {
+    ManagedRelation relation = names.findRelation(name);
+    if (relation != null || NameResolver.isInternalNamespace(name)) {
+      Optional<DependentKind> kind = DependentKind.findKind(statement);
+      if (relation != null && kind.isPresent()) {
+        throw kind.get().createRefusal(name, relation.table().isAdopted());
+      }
       throw SqlException.createUnsupported(
           "this %s statement cannot reference sharded relation \"%s\""
               .formatted(statement.get(0).value().toUpperCase(Locale.ROOT), name),

@@ -62,6 +62,36 @@ class SchemaStatementTest {
   }
 
   @Test
+  void refusesDependentObjectsOfAShardedTableAndNamesTheAlternative() throws Exception {
+    Map<String, String> expectedTexts =
+        Map.of(
+            "CREATE OR REPLACE VIEW base_ids AS SELECT id FROM base", "WITH clause",
+            "CREATE MATERIALIZED VIEW base_ids AS SELECT id FROM base", "WITH clause",
+            "CREATE TRIGGER skip BEFORE UPDATE ON base FOR EACH ROW EXECUTE FUNCTION"
+                + " suppress_redundant_updates_trigger()",
+                "generated column",
+            "CREATE POLICY positive ON base USING (id > 0)", "login reader",
+            "ALTER TABLE base ENABLE ROW LEVEL SECURITY", "is not supported",
+            "CREATE STATISTICS correlation ON id, amount FROM base", "index on the expression",
+            "ALTER TABLE base ADD FOREIGN KEY (amount) REFERENCES base_code", "Use an enum",
+            "CREATE TABLE coded (id int PRIMARY KEY, code int REFERENCES base_code) PARTITION BY"
+                + " RANGE (id)",
+                "Use an enum");
+    try (Connection connection = GATEWAY.createTable("base")) {
+      Jdbc.execute(connection, "CREATE TABLE base_code (code int PRIMARY KEY)");
+      expectedTexts.forEach(
+          (sql, expectedText) ->
+              assertThatThrownBy(() -> Jdbc.execute(connection, sql), "%s", sql)
+                  .hasFieldOrPropertyWithValue("SQLState", "0A000")
+                  .hasMessageContaining(expectedText));
+      assertThat(
+              queryText(
+                  connection, "SELECT count(*) FROM lockstep.changes WHERE \"table\" = 'base'"))
+          .isEqualTo("0");
+    }
+  }
+
+  @Test
   void refusesASecondChangeAndCreatesAPartitionDuringTheFirst() throws Exception {
     try (Connection connection = GATEWAY.createTable("busy")) {
       TestCluster cluster = GATEWAY.getCluster();

@@ -66,8 +66,7 @@ public sealed interface AlterAction {
 
   private static void checkTableAction(TokenRange tokens) throws SQLException {
     if (tokens.matchesWords(0, "add") && tokens.containsKeywords("references")) {
-      throw SqlFailures.createRefusal(
-          "foreign keys are not supported: they cannot be enforced across shards");
+      throw SqlFailures.createRefusal(ForeignKey.REFUSAL_MESSAGE);
     }
     if (tokens.matchesWords(0, "rename", "to")
         || tokens

@@ -34,6 +34,11 @@ public record ForeignKey(
     List<String> addStatements,
     List<String> validateStatements,
     List<String> attachStatements) {
+  /** Why a client's DDL cannot add a foreign key. */
+  public static final String REFUSAL_MESSAGE =
+      "foreign keys are not supported: they cannot be enforced across shards. Use an enum, a domain"
+          + " or a CHECK constraint; for an adopted table, add the key directly on every server";
+
   /** PostgreSQL itself derives the constraints that refer to partitions of the referenced table. */
   private static final String QUERY =
       """

@@ -191,7 +191,10 @@ public final class SwapObstacles {
               .formatted(
                   layout.tableName(),
                   String.join(", ", obstacles),
-                  layout.sharesNamespace() ? WORKAROUND : ""));
+                  layout.sharesNamespace()
+                      ? WORKAROUND
+                      : ". Only an adopted table can have such objects; drop them on the shard's"
+                            + " server"));
     }
   }
 }
