@@ -14,6 +14,7 @@ import dev.lockstep.core.model.PartitionedRange;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.session.Backoff;
 import dev.lockstep.gateway.session.ClientErrors;
+import dev.lockstep.gateway.session.CommandTags;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.QualifiedName;
@@ -23,6 +24,7 @@ import dev.lockstep.sql.key.BoundCodec;
 import dev.lockstep.sql.query.ManagedRelation;
 import dev.lockstep.sql.query.NameResolver;
 import dev.lockstep.sql.route.Router;
+import dev.lockstep.wire.link.ShardSession;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -264,6 +266,7 @@ record CatalogEditor(Session session, String lastRequestId) {
               "adopted table \"" + name + "\" cannot be dropped through a gateway",
               "Run lockstep release, then drop it on each server.");
         }
+        checkPartitionNamespace(relation);
         Partition partition = relation.partition();
         long tableId = relation.table().tableId();
         targets.add(
@@ -290,6 +293,30 @@ record CatalogEditor(Session session, String lastRequestId) {
         target ->
             dropRelation(
                 target, target.equals(sorted.getLast()) ? lastRequestId : generateRequestId()));
+  }
+
+  /** The catalog lacks the schema of a partition, and an agent drops only those in its table's. */
+  private void checkPartitionNamespace(ManagedRelation relation) {
+    Partition partition = relation.partition();
+    if (partition == null || !relation.table().isAdopted()) {
+      return;
+    }
+    String sql =
+        """
+        SELECT FROM pg_catalog.pg_inherits JOIN pg_catalog.pg_class c ON c.oid = inhrelid
+        WHERE inhparent = pg_catalog.to_regclass(%s) AND relname = %s AND pg_catalog.to_regclass(%s) IS NULL
+        """
+            .formatted(
+                Sql.quoteLiteral(relation.getParentName()),
+                Sql.quoteLiteral(partition.name()),
+                Sql.quoteLiteral(relation.getQualifiedName()));
+    try (ShardSession shard = session.openShardSession(partition.shardId())) {
+      if (CommandTags.parseRowCount(shard.executeSql(sql).awaitCompletion()) > 0) {
+        throw SqlException.createUnsupported(
+            "partition \"%s\" is not in the schema of its table".formatted(partition.name()),
+            "Drop it directly on the server of shard " + partition.shardId() + ".");
+      }
+    }
   }
 
   private void dropRelation(DropTarget target, String requestId) {

@@ -169,6 +169,26 @@ class AdoptedCatalogTest {
   }
 
   @Test
+  void followsAPartitionInAnotherSchemaAndRefusesToDropIt() throws Exception {
+    SERVERS
+        .get(2)
+        .executeAsAdmin(
+            """
+            CREATE SCHEMA archive AUTHORIZATION events_owner; SET ROLE events_owner;
+            CREATE TABLE archive.archived PARTITION OF events FOR VALUES FROM (-7) TO (-6)
+            """);
+    try (Connection gateway = cluster.connectToGateway()) {
+      Jdbc.execute(gateway, "INSERT INTO events (bucket) VALUES (-7)");
+      assertThatThrownBy(() -> Jdbc.execute(gateway, "DROP TABLE archived"))
+          .hasMessageContaining("is not in the schema of its table");
+      assertThat(countRows(gateway, "SELECT FROM events WHERE bucket = -7")).isOne();
+
+      SERVERS.get(2).executeAsAdmin("DROP SCHEMA archive CASCADE");
+      assertThat(countRows(gateway, "SELECT FROM events WHERE bucket = -7")).isZero();
+    }
+  }
+
+  @Test
   void keepsTheRowsOfAPartitionThatIsAttachedWithOtherBounds() throws Exception {
     try (Connection gateway = cluster.connectToGateway()) {
       createPartition(2, 30);

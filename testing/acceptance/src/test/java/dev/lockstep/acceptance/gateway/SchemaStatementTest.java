@@ -65,18 +65,24 @@ class SchemaStatementTest {
   void refusesDependentObjectsOfAShardedTableAndNamesTheAlternative() throws Exception {
     Map<String, String> expectedTexts =
         Map.of(
-            "CREATE OR REPLACE VIEW base_ids AS SELECT id FROM base", "WITH clause",
-            "CREATE MATERIALIZED VIEW base_ids AS SELECT id FROM base", "WITH clause",
+            "CREATE OR REPLACE VIEW base_ids AS SELECT id FROM base",
+            "WITH clause",
+            "CREATE MATERIALIZED VIEW base_ids AS SELECT id FROM base",
+            "WITH clause",
             "CREATE TRIGGER skip BEFORE UPDATE ON base FOR EACH ROW EXECUTE FUNCTION"
                 + " suppress_redundant_updates_trigger()",
-                "generated column",
-            "CREATE POLICY positive ON base USING (id > 0)", "login reader",
-            "ALTER TABLE base ENABLE ROW LEVEL SECURITY", "is not supported",
-            "CREATE STATISTICS correlation ON id, amount FROM base", "index on the expression",
-            "ALTER TABLE base ADD FOREIGN KEY (amount) REFERENCES base_code", "Use an enum",
+            "generated column",
+            "CREATE POLICY positive ON base USING (id > 0)",
+            "login reader",
+            "ALTER TABLE base ENABLE ROW LEVEL SECURITY",
+            "is not supported",
+            "CREATE STATISTICS correlation ON id, amount FROM base",
+            "index on the expression",
+            "ALTER TABLE base ADD FOREIGN KEY (amount) REFERENCES base_code",
+            "Use an enum",
             "CREATE TABLE coded (id int PRIMARY KEY, code int REFERENCES base_code) PARTITION BY"
                 + " RANGE (id)",
-                "Use an enum");
+            "Use an enum");
     try (Connection connection = GATEWAY.createTable("base")) {
       Jdbc.execute(connection, "CREATE TABLE base_code (code int PRIMARY KEY)");
       expectedTexts.forEach(

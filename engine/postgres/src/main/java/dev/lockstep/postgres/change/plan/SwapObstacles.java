@@ -194,7 +194,7 @@ public final class SwapObstacles {
                   layout.sharesNamespace()
                       ? WORKAROUND
                       : ". Only an adopted table can have such objects; drop them on the shard's"
-                            + " server"));
+                          + " server"));
     }
   }
 }
