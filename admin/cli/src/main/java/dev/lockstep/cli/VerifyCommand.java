@@ -33,6 +33,7 @@ final class VerifyCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     List<Verification> results = new ArrayList<>();
     try (ClusterConnection connection = cluster.openConnection()) {
+      var _ = connection.metadata().refreshMembership();
       for (Table table : connection.metadata().query(new Query.GetCatalog()).tables()) {
         if (tableName == null || tableName.equals(table.name())) {
           results.add(new TableVerifier(connection, table).verifyTable());

@@ -158,9 +158,11 @@ public record ClusterConnection(
     T readFrom(Connection primary) throws SQLException, InterruptedException;
   }
 
-  /** Rereads the addresses in the cluster file, which change when a host is replaced. */
+  /** Rereads the nodes of the cluster file, which change with its hosts and shards. */
   public void reloadAddresses() throws IOException {
-    rpcClient.relocateNodes(new NodeRelocation(ClusterConfig.readFile(directory).nodes()));
+    ClusterConfig stored = ClusterConfig.readFile(directory);
+    rpcClient.applyMembership(stored.membership());
+    rpcClient.relocateNodes(new NodeRelocation(stored.nodes()));
   }
 
   /** Returns the agent's login at the PostgreSQL that the metadata names as the primary. */

@@ -78,7 +78,8 @@ public final class ClusterInitializer {
     return HexFormat.of().formatHex(entropy);
   }
 
-  private static void syncDirectory(Path directory) throws IOException {
+  /** Makes everything in {@code directory} durable. */
+  public static void syncDirectory(Path directory) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path : paths.toList()) {
         DurableFiles.syncPath(path);

@@ -3,6 +3,7 @@ package dev.lockstep.cluster;
 import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.NodeRole;
+import dev.lockstep.core.model.Membership;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -69,6 +70,13 @@ public record ClusterLayout(
             + gatewayHosts.size());
   }
 
+  /** Returns the shards of each of the nodes that hold the shards from {@code firstShardId} on. */
+  public List<List<Integer>> listHostedShardIds(int firstShardId) {
+    return IntStream.range(0, getShardNodeCount())
+        .mapToObj(index -> getHostedShardIds(index).stream().map(id -> firstShardId + id).toList())
+        .toList();
+  }
+
   /** Assigns names, ports and replicas, under a new cluster id. */
   public ClusterConfig createConfig() {
     return createConfig(false);
@@ -88,7 +96,8 @@ public record ClusterLayout(
         UUID.randomUUID().toString(),
         shardCount,
         nodes,
-        externalShards);
+        externalShards,
+        Membership.INITIAL);
   }
 
   private int getShardNodeCount() {
@@ -117,7 +126,7 @@ public record ClusterLayout(
     nodes.add(createNode(name, role, host, port, shardIds));
   }
 
-  static NodeConfig createNode(
+  public static NodeConfig createNode(
       String name, NodeRole role, String host, int port, List<Integer> shardIds) {
     checkRange("the first port on " + host, port, MAX_PORT);
     checkRange("the last port on " + host, port + NodeConfig.PORT_COUNT - 1, MAX_PORT);

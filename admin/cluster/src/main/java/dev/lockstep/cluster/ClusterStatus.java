@@ -9,7 +9,9 @@ import dev.lockstep.core.failover.Election;
 import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.core.metadata.PlacementCommand.ElectionResult;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Membership;
 import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.ShardState;
 import dev.lockstep.core.participant.BlockedOperation;
 import dev.lockstep.rpc.NodeHealth;
 import java.io.IOException;
@@ -21,7 +23,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,7 @@ public record ClusterStatus(
    */
   public record Shard(
       int id,
+      ShardState state,
       @Nullable String primary,
       @Nullable String postgresUrl,
       List<Replica> replicas,
@@ -74,6 +76,8 @@ public record ClusterStatus(
   public static ClusterStatus readStatus(
       ClusterConnection connection, boolean includePasswords, Duration quorumTimeout)
       throws IOException, InterruptedException {
+    // The topology also updates the list of nodes.
+    List<ShardPlacement> placements = readPlacements(connection, quorumTimeout);
     List<Node> nodes =
         Parallel.map(connection.config().nodes(), node -> readNode(connection, node));
     return new ClusterStatus(
@@ -82,7 +86,7 @@ public record ClusterStatus(
         formatUrls(connection.getGatewayEndpoints(ClientLogin.READER), includePasswords),
         connection.getDashboardUrls(),
         nodes,
-        readShards(connection, nodes, readPlacements(connection, quorumTimeout), includePasswords));
+        readShards(connection, nodes, placements, includePasswords));
   }
 
   private static List<String> formatUrls(List<SqlEndpoint> endpoints, boolean includePasswords) {
@@ -114,15 +118,17 @@ public record ClusterStatus(
       List<ShardPlacement> placements,
       boolean includePasswords)
       throws IOException, InterruptedException {
+    Membership membership = connection.config().membership();
     Set<String> upNames =
         nodes.stream().filter(Node::up).map(Node::name).collect(Collectors.toSet());
     return Parallel.map(
-        IntStream.range(0, connection.config().shardCount()).boxed().toList(),
+        membership.listShardIds(state -> state != ShardState.REMOVED),
         shardId -> {
           String primary = placements.isEmpty() ? null : placements.get(shardId).primary();
           List<Replica> replicas = readReplicas(connection, shardId, upNames);
           return new Shard(
               shardId,
+              membership.getState(shardId),
               primary,
               primary == null
                   ? null

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Starts and stops the nodes of a cluster that runs on this machine. */
 public record LocalCluster(ClusterConnection connection) {
@@ -59,7 +58,7 @@ public record LocalCluster(ClusterConnection connection) {
       return;
     }
     Parallel.forEach(
-        IntStream.range(0, connection.config().shardCount()).boxed().toList(),
+        connection.config().listMemberIds(),
         shardId -> {
           if (!Polling.waitUntil(
               STARTUP_TIMEOUT, Duration.ofMillis(200), () -> connection.isShardServing(shardId))) {

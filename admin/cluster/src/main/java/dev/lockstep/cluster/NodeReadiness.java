@@ -37,7 +37,7 @@ public record NodeReadiness(ClusterConnection connection) {
       case COORDINATOR, GATEWAY -> connection.probeNode(node.name()).isPresent();
       case METADATA -> answersQueries(node);
       case SHARD ->
-          node.shardIds().stream()
+          node.listRunningShardIds(connection.config().membership()).stream()
               .allMatch(
                   shardId ->
                       connection

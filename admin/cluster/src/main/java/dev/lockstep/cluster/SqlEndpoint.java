@@ -1,10 +1,16 @@
 package dev.lockstep.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.lockstep.postgres.ConnectionSource;
+import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.server.PostgresLogin;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
@@ -74,5 +80,28 @@ public record SqlEndpoint(
   @Override
   public String toString() {
     return formatUrl(false);
+  }
+
+  /** Runs a PostgreSQL client program with this login, and returns its output. */
+  public String runProgram(PostgresInstallation installation, String program, String... arguments)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>();
+    command.add(installation.binDirectory().resolve(program).toString());
+    command.add("--no-password");
+    command.addAll(List.of(arguments));
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().keySet().removeIf(name -> name.startsWith("PG"));
+    builder.environment().putAll(getLibpqEnvironment());
+    Process process = builder.start();
+    try {
+      String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+      if (process.waitFor() != 0) {
+        throw new IOException(
+            "%s exited with code %d: %s".formatted(program, process.exitValue(), output.strip()));
+      }
+      return output;
+    } finally {
+      process.destroy();
+    }
   }
 }

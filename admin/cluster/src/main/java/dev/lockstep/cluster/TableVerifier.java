@@ -81,10 +81,7 @@ public final class TableVerifier {
 
   public Verification verifyTable() throws IOException, InterruptedException {
     List<ShardResult> shards =
-        Parallel.map(
-                IntStream.range(0, cluster.config().shardCount()).boxed().toList(),
-                this::verifyShard)
-            .stream()
+        Parallel.map(cluster.config().listMemberIds(), this::verifyShard).stream()
             .flatMap(Optional::stream)
             .toList();
     compareDefinitions(shards);

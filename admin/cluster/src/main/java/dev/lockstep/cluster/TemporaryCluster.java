@@ -45,6 +45,7 @@ public final class TemporaryCluster implements AutoCloseable {
     closed = true;
     try (ports;
         ClusterConnection connection = cluster.connection()) {
+      reloadNodes(connection);
       // During JVM shutdown, another thread can still start a node. It exits without this file.
       Files.deleteIfExists(ClusterConfig.resolveFile(connection.directory()));
       cluster.kill();
@@ -62,6 +63,13 @@ public final class TemporaryCluster implements AutoCloseable {
     } catch (InterruptedException _) {
       closed = false;
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Another process may have added nodes. */
+  private static void reloadNodes(ClusterConnection connection) throws IOException {
+    if (Files.exists(ClusterConfig.resolveFile(connection.directory()))) {
+      connection.reloadAddresses();
     }
   }
 }

@@ -50,7 +50,7 @@ final class ChangeDriver {
   private final IntentWriter intentWriter;
   private final ProgressTracker progressTracker = new ProgressTracker();
   private final List<ShardReport> reports = new ArrayList<>();
-  private final List<ShardCall> shardCalls = new ArrayList<>();
+  private final Map<Integer, ShardCall> shardCalls = new HashMap<>();
   private final Map<Class<?>, CallSchedule> commandSchedules = new HashMap<>();
   private final long startedAtMillis;
 
@@ -70,7 +70,7 @@ final class ChangeDriver {
   ChangeDriver(
       long epoch,
       String changeId,
-      int shardCount,
+      List<Integer> shardIds,
       CoordinatorEnvironment environment,
       Set<Integer> unreachableShardIds,
       Runnable refreshView) {
@@ -79,11 +79,11 @@ final class ChangeDriver {
     this.environment = environment;
     this.unreachableShardIds = unreachableShardIds;
     this.refreshView = refreshView;
-    this.intentWriter = new IntentWriter(epoch, changeId, shardCount, environment, refreshView);
+    this.intentWriter = new IntentWriter(epoch, changeId, shardIds, environment, refreshView);
     this.startedAtMillis = environment.getMonotonicMillis();
-    for (int shardId = 0; shardId < shardCount; shardId++) {
+    for (int shardId : shardIds) {
       reports.add(ShardReport.of(shardId, changeId, ShardPhase.IDLE));
-      shardCalls.add(new ShardCall(null, new CallSchedule()));
+      shardCalls.put(shardId, new ShardCall(null, new CallSchedule()));
     }
   }
 
@@ -142,7 +142,7 @@ final class ChangeDriver {
     }
     if (unconfirmedShardIds == null) {
       unconfirmedShardIds = new TreeSet<>(active.intentShardIds());
-      shardCalls.replaceAll(_ -> new ShardCall(null, new CallSchedule()));
+      shardCalls.replaceAll((_, _) -> new ShardCall(null, new CallSchedule()));
     }
     return unconfirmedShardIds.isEmpty()
         ? transition
@@ -187,11 +187,11 @@ final class ChangeDriver {
   }
 
   private void callShard(int shardId, @Nullable Step step, long nowMillis) {
-    if (!Objects.equals(step, shardCalls.get(shardId).step())) {
+    if (!Objects.equals(step, Objects.requireNonNull(shardCalls.get(shardId)).step())) {
       // A new step does not wait for the previous call, which may be blocked until its timeout.
-      shardCalls.set(shardId, new ShardCall(step, new CallSchedule()));
+      shardCalls.put(shardId, new ShardCall(step, new CallSchedule()));
     }
-    ShardCall call = shardCalls.get(shardId);
+    ShardCall call = Objects.requireNonNull(shardCalls.get(shardId));
     // An unreachable shard ends the drain, so a slow Drain must not count as one.
     if (!(step instanceof Step.Drain)
         && call.schedule().getPendingMillis(nowMillis) >= OVERDUE_REPORT_MILLIS) {
@@ -228,7 +228,7 @@ final class ChangeDriver {
       return;
     }
     unreachableShardIds.remove(shardId);
-    reports.set(shardId, report);
+    reports.set(ChangeObservations.findIndex(reports, shardId), report);
     if (unconfirmedShardIds != null) {
       unconfirmedShardIds.remove(shardId);
     }

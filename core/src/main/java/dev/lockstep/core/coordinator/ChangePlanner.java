@@ -110,7 +110,7 @@ final class ChangePlanner {
   private static Transition planDecision(ActiveChange active, ChangeObservations observations) {
     List<Integer> missing =
         active.intentShardIds().stream()
-            .filter(shardId -> !isYesVote(active, observations.reports().get(shardId)))
+            .filter(shardId -> !isYesVote(active, observations.getReport(shardId)))
             .toList();
     return missing.isEmpty() ? new Transition.Commit() : new Transition.Wait("the vote", missing);
   }
@@ -152,7 +152,7 @@ final class ChangePlanner {
   private static List<Integer> findShardsNotIn(
       ShardPhase phase, ActiveChange active, ChangeObservations observations) {
     return active.intentShardIds().stream()
-        .filter(shardId -> observations.reports().get(shardId).phase() != phase)
+        .filter(shardId -> observations.getReport(shardId).phase() != phase)
         .toList();
   }
 }

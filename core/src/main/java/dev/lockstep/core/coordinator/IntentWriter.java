@@ -7,7 +7,6 @@ import dev.lockstep.core.model.AbortReasons;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,18 +28,17 @@ final class IntentWriter {
   IntentWriter(
       long epoch,
       String changeId,
-      int shardCount,
+      List<Integer> shardIds,
       CoordinatorEnvironment environment,
       Runnable refreshView) {
     this.epoch = epoch;
     this.changeId = changeId;
     this.environment = environment;
     this.refreshView = refreshView;
+    int shardCount = shardIds.size();
     int batchSize = Math.ceilDiv(shardCount, BATCH_COUNT);
     for (int first = 0; first < shardCount; first += batchSize) {
-      batches.add(
-          new Batch(
-              IntStream.range(first, Math.min(first + batchSize, shardCount)).boxed().toList()));
+      batches.add(new Batch(shardIds.subList(first, Math.min(first + batchSize, shardCount))));
     }
   }
 

@@ -68,7 +68,7 @@ final class LeaseHolder {
                   new ChangeDriver(
                       epoch,
                       changeId,
-                      view.shardCount(),
+                      view.listMemberIds(),
                       environment,
                       unreachableShardIds,
                       refreshView))
@@ -103,7 +103,9 @@ final class LeaseHolder {
       unreachableShardIds.add(fenceSchedules.size());
       fenceSchedules.add(new CallSchedule());
     }
-    for (int shardId = 0; shardId < view.shardCount(); shardId++) {
+    // A shard that joins later is fenced then.
+    view.nonMemberIds().forEach(unreachableShardIds::remove);
+    for (int shardId : view.listMemberIds()) {
       boolean required =
           !fencedShardIds.contains(shardId)
               || (view.changes().isEmpty() && unreachableShardIds.contains(shardId));

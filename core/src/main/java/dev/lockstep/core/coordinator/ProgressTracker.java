@@ -81,6 +81,7 @@ final class ProgressTracker {
     List<Integer> unknownShardIds = new ArrayList<>();
     for (ShardReport report : reports) {
       int shardId = report.shardId();
+      int index = ChangeObservations.findIndex(reports, shardId);
       Work work = measureShard(report);
       sum = sum.add(work);
       shardCounts.merge(report.phase(), 1, Integer::sum);
@@ -96,9 +97,9 @@ final class ProgressTracker {
       if (isIdle || unreachableShardIds.contains(shardId)) {
         unknownShardIds.add(shardId);
       } else if (report.phase() == ShardPhase.COPYING && work.completed() < work.total()) {
-        rowsPerSecond += computeRate(shardId, Work::copiedRows, RATE_SAMPLE_COUNT);
+        rowsPerSecond += computeRate(index, Work::copiedRows, RATE_SAMPLE_COUNT);
         // Shards work in parallel, so the slowest one determines the time. Rate 0 gives infinity.
-        double workPerSecond = computeRate(shardId, Work::completed, ETA_SAMPLE_COUNT);
+        double workPerSecond = computeRate(index, Work::completed, ETA_SAMPLE_COUNT);
         etaSeconds = Math.max(etaSeconds, (work.total() - work.completed()) / workPerSecond);
       }
     }
@@ -132,14 +133,14 @@ final class ProgressTracker {
   }
 
   /** Returns a rate per second, ignoring samples from before the shard's first report. */
-  private double computeRate(int shardId, ToDoubleFunction<Work> measure, int sampleCount) {
+  private double computeRate(int index, ToDoubleFunction<Work> measure, int sampleCount) {
     for (Sample first :
         samples.subList(Math.max(0, samples.size() - sampleCount), samples.size())) {
       Sample last = samples.getLast();
-      if (first.shards().get(shardId).total() > 0 && first.timeMillis() < last.timeMillis()) {
+      if (first.shards().get(index).total() > 0 && first.timeMillis() < last.timeMillis()) {
         double increase =
-            measure.applyAsDouble(last.shards().get(shardId))
-                - measure.applyAsDouble(first.shards().get(shardId));
+            measure.applyAsDouble(last.shards().get(index))
+                - measure.applyAsDouble(first.shards().get(index));
         return Math.max(0, increase) * 1_000 / (last.timeMillis() - first.timeMillis());
       }
     }

@@ -71,11 +71,12 @@ public final class FailoverPlanner {
   }
 
   public void updateTopology(Topology topology) {
-    placements = topology.shards();
+    placements = topology.listRunningShards();
     nodes.values().forEach(node -> node.placements.clear());
     for (ShardPlacement placement : placements) {
       placement.replicas().forEach(nodeName -> getNode(nodeName).placements.add(placement));
     }
+    nodes.values().removeIf(node -> node.placements.isEmpty() && !node.probePending);
   }
 
   /** Sets whether a healthy primary may be asked to resign in favor of the preferred replica. */
@@ -89,7 +90,9 @@ public final class FailoverPlanner {
     List<ProbeTask> tasks = new ArrayList<>();
     nodes.forEach(
         (nodeName, node) -> {
-          if (!node.probePending && node.probedAtMillis <= nowMillis - getProbeInterval(node)) {
+          if (!node.probePending
+              && !node.placements.isEmpty()
+              && node.probedAtMillis <= nowMillis - getProbeInterval(node)) {
             node.probePending = true;
             node.probedAtMillis = nowMillis;
             detector.recordProbe(nodeName, nowMillis);

@@ -58,7 +58,7 @@ final class CatalogHandler {
       if (state.catalog.tables().stream()
           .anyMatch(table -> table.listKeys().getLast().isDiscrete())) {
         // An earlier release would ignore the discrete bounds.
-        state.formatVersion = MetadataSnapshot.FORMAT_VERSION;
+        state.raiseFormatVersion(MetadataSnapshot.MOVE_FORMAT_VERSION);
       }
       state.recentRequests.add(command.requestId());
       if (state.recentRequests.size() > MAX_RECENT_REQUESTS) {
@@ -104,6 +104,10 @@ final class CatalogHandler {
   }
 
   private CommandResult createTable(CatalogCommand.CreateTable command) {
+    Rejected frozen = new MembershipHandler(state).checkSchemaUnfrozen();
+    if (frozen != null) {
+      return frozen;
+    }
     Set<String> names = collectRelationNames();
     if (names.contains(command.definition().name())) {
       return rejectDuplicateName(command.definition().name());
@@ -177,8 +181,9 @@ final class CatalogHandler {
             .filter(change -> change.decision() == null)
             .map(change -> change.plan().moves())
             .orElse(List.of());
-    return new PartitionLayout(
-        table.partitions(), table.partitionedRanges(), moves, state.placements);
+    PartitionLayout layout = new PartitionLayout(table.partitions(), table.partitionedRanges(), moves, state.placements);
+    layout.excludeShards(state.membership.states().keySet());
+    return layout;
   }
 
   private CommandResult createPartitionedRange(

@@ -126,7 +126,8 @@ final class ChangeHandler {
       return rejectRate(options.controls());
     }
     MoveHandler moves = new MoveHandler(state);
-    Rejected rejection = moves.validateMoves(table, command.plan());
+    Rejected frozen = new MembershipHandler(state).checkSchemaUnfrozen();
+    Rejected rejection = frozen != null ? frozen : moves.validateMoves(table, command.plan());
     if (rejection != null) {
       return rejection;
     }

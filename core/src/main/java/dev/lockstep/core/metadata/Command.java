@@ -10,5 +10,6 @@ public sealed interface Command
         CoordinatorCommand,
         HandoffCommand,
         LeaseCommand,
+        MembershipCommand,
         PlacementCommand,
         TimerCommand {}

@@ -5,6 +5,7 @@ import dev.lockstep.core.metadata.CommandResult.Rejected;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.Outcome;
+import dev.lockstep.core.model.ShardState;
 import dev.lockstep.core.model.TimelineEvent;
 import java.util.HashSet;
 import java.util.List;
@@ -45,11 +46,12 @@ final class CommitProtocolHandler {
     if (change.phase() != ChangePhase.SUBMITTED) {
       return new ChangeResult(change);
     }
-    int shardCount = state.placements.size();
-    if (command.shardIds().stream().anyMatch(shardId -> shardId < 0 || shardId >= shardCount)) {
+    List<Integer> memberIds = state.getMembership().listShardIds(ShardState::isMember);
+    int shardCount = memberIds.size();
+    if (!new HashSet<>(memberIds).containsAll(command.shardIds())) {
       return new Rejected(
           RejectionCode.INVALID_ARGUMENT,
-          "shardIds %s are not all in [0, %d)".formatted(command.shardIds(), shardCount));
+          "shardIds %s are not all members of the cluster".formatted(command.shardIds()));
     }
     List<Integer> shardIds =
         Stream.concat(active.intentShardIds().stream(), command.shardIds().stream())
@@ -109,7 +111,7 @@ final class CommitProtocolHandler {
                   change.changeId(),
                   change.phase(),
                   command.yesVotes().size(),
-                  state.placements.size(),
+                  active.intentShardIds().size(),
                   command.voteAttempt()));
     }
     if (change.decision() == null && !change.plan().moves().isEmpty()) {

@@ -4,6 +4,7 @@ import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.CoordinatorLease;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * The metadata input of the coordinator's planner.
@@ -19,7 +20,13 @@ public record CoordinatorView(
     long quorumClockMillis,
     Map<Integer, Long> unreachableSinceMillis,
     List<ActiveChange> changes,
-    @OptionalField int formatVersion) {
+    @OptionalField int formatVersion,
+    @OptionalField List<Integer> nonMemberIds) {
+  /** Returns the participants of every change. */
+  public List<Integer> listMemberIds() {
+    return IntStream.range(0, shardCount).boxed().filter(id -> !nonMemberIds.contains(id)).toList();
+  }
+
   public List<ActiveChange> listUndecidedChanges() {
     return changes.stream().filter(active -> active.change().decision() == null).toList();
   }

@@ -1,13 +1,16 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.CoordinatorLease;
+import dev.lockstep.core.model.Membership;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TimelineEvent;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * An immutable copy of the whole metadata state.
@@ -30,14 +33,20 @@ public record MetadataSnapshot(
     List<Change> changes,
     List<ActiveChange> activeChanges,
     List<String> recentRequests,
-    List<TimelineEvent> timeline) {
+    List<TimelineEvent> timeline,
+    @OptionalField Membership membership) {
   public static final int INITIAL_FORMAT_VERSION = 1;
 
   /** The version from the first tick on, which release 0.1.0 refuses. */
   public static final int TICK_FORMAT_VERSION = 2;
 
   /** The version from the first move or discrete key on, which a release without them refuses. */
-  public static final int FORMAT_VERSION = 3;
+  public static final int MOVE_FORMAT_VERSION = 3;
+
+  /** The version from the first added or removed shard on. */
+  public static final int MEMBERSHIP_FORMAT_VERSION = 4;
+
+  public static final int FORMAT_VERSION = MEMBERSHIP_FORMAT_VERSION;
 
   public static final MetadataSnapshot EMPTY =
       new MetadataSnapshot(
@@ -53,5 +62,10 @@ public record MetadataSnapshot(
           List.of(),
           List.of(),
           List.of(),
-          List.of());
+          List.of(),
+          Membership.INITIAL);
+
+  public MetadataSnapshot {
+    membership = Objects.requireNonNullElse(membership, Membership.INITIAL);
+  }
 }

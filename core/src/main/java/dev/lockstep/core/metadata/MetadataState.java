@@ -5,6 +5,7 @@ import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.CoordinatorLease;
+import dev.lockstep.core.model.Membership;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TimelineEvent;
@@ -34,6 +35,7 @@ final class MetadataState {
   long quorumClockMillis;
   final Map<Integer, Long> unreachableSinceMillis = new TreeMap<>();
   List<ShardPlacement> placements = new ArrayList<>();
+  Membership membership = Membership.INITIAL;
   Catalog catalog = Catalog.EMPTY;
   long lastId;
   long lastSchemaVersion = Table.INITIAL_VERSION;
@@ -41,6 +43,14 @@ final class MetadataState {
   final Map<String, ActiveChange> activeChanges = new LinkedHashMap<>();
   SequencedSet<String> recentRequests = new LinkedHashSet<>();
   List<TimelineEvent> timeline = new ArrayList<>();
+
+  Membership getMembership() {
+    return membership.withInitialCount(placements.size());
+  }
+
+  void raiseFormatVersion(int version) {
+    formatVersion = Math.max(formatVersion, version);
+  }
 
   CommandResult acceptCommand() {
     return new CommandResult.Accepted(catalog.version());
@@ -122,7 +132,8 @@ final class MetadataState {
         List.copyOf(changes.values()),
         List.copyOf(activeChanges.values()),
         List.copyOf(recentRequests),
-        List.copyOf(timeline));
+        List.copyOf(timeline),
+        membership);
   }
 
   void restoreSnapshot(MetadataSnapshot snapshot) {
@@ -136,6 +147,7 @@ final class MetadataState {
     lease = snapshot.lease();
     formatVersion = snapshot.formatVersion();
     placements = new ArrayList<>(snapshot.placements());
+    membership = snapshot.membership();
     catalog = snapshot.catalog();
     lastId = snapshot.lastId();
     lastSchemaVersion = snapshot.lastSchemaVersion();

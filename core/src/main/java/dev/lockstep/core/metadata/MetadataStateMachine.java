@@ -28,6 +28,7 @@ public final class MetadataStateMachine {
       case CoordinatorCommand coordinator -> commitProtocolHandler.apply(coordinator);
       case HandoffCommand handoff -> new MoveHandler(state).apply(handoff);
       case LeaseCommand lease -> leaseHandler.apply(lease);
+      case MembershipCommand membership -> new MembershipHandler(state).apply(membership);
       case TimerCommand timer -> timerHandler.apply(timer);
       case PlacementCommand placement -> placementHandler.apply(placement);
     };

@@ -9,6 +9,7 @@ import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.ShardState;
 import dev.lockstep.core.model.Table;
 import java.util.HashSet;
 import java.util.List;
@@ -39,6 +40,7 @@ final class MoveHandler {
       if (table.isAdopted()
           || target < 0
           || target >= state.placements.size()
+          || state.membership.getState(target) != ShardState.ACTIVE
           || plan.isSource(target)) {
         return new Rejected(
             RejectionCode.INVALID_ARGUMENT,
@@ -62,7 +64,7 @@ final class MoveHandler {
    */
   ChangePlan allocatePartitionIds(ChangePlan plan) {
     if (!plan.moves().isEmpty()) {
-      state.formatVersion = MetadataSnapshot.FORMAT_VERSION;
+      state.raiseFormatVersion(MetadataSnapshot.MOVE_FORMAT_VERSION);
     }
     return plan.withMoves(
         plan.moves().stream().map(move -> move.withNewPartitionId(++state.lastId)).toList());

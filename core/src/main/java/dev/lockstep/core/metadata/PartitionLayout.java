@@ -30,6 +30,7 @@ final class PartitionLayout {
   private final List<Move> moves;
   private final int[] partitionCounts;
   private final List<ShardPlacement> placements;
+  private Set<Integer> excludedShardIds = Set.of();
 
   /** {@code moves} are those of the table's running change. */
   PartitionLayout(
@@ -42,6 +43,11 @@ final class PartitionLayout {
     this.placements = placements;
     partitionCounts = new int[placements.size()];
     partitions.forEach(this::putPartition);
+  }
+
+  /** Assigns no new partition to {@code shardIds}. */
+  void excludeShards(Set<Integer> shardIds) {
+    excludedShardIds = shardIds;
   }
 
   /** Returns the reason why {@code request} cannot be added, or null if it can. */
@@ -131,7 +137,7 @@ final class PartitionLayout {
             .collect(Collectors.toSet());
     return IntStream.range(0, partitionCounts.length)
         .boxed()
-        .filter(shardId -> !occupiedShardIds.contains(shardId));
+        .filter(shardId -> !occupiedShardIds.contains(shardId) && !excludedShardIds.contains(shardId));
   }
 
   /**

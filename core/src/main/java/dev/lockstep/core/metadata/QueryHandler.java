@@ -23,10 +23,14 @@ final class QueryHandler {
   Object answerQuery(Query<?> query) {
     return switch (query) {
       case Query.GetCatalog _ -> state.catalog;
-      case Query.GetTopology _ -> new Topology(List.copyOf(state.placements));
+      case Query.GetTopology _ -> new Topology(List.copyOf(state.placements), state.membership);
       case Query.GetSummary _ ->
           new MetadataSummary(
-              state.position, state.lease, state.catalog.version(), state.placements.size());
+              state.position,
+              state.lease,
+              state.catalog.version(),
+              state.placements.size(),
+              state.membership.version());
       case Query.GetShardView shardQuery -> buildShardView(shardQuery);
       case Query.GetCoordinatorView _ ->
           new CoordinatorView(
@@ -36,7 +40,8 @@ final class QueryHandler {
               state.quorumClockMillis,
               state.copyShardTimers(),
               List.copyOf(state.activeChanges.values()),
-              state.formatVersion);
+              state.formatVersion,
+              state.getMembership().listShardIds(shardState -> !shardState.isMember()));
       case Query.GetChange(String changeId) ->
           new ChangeList(Stream.ofNullable(state.changes.get(changeId)).toList());
       case Query.ListChanges(int limit) ->
@@ -61,6 +66,9 @@ final class QueryHandler {
             .toList();
     ShardPlacement placement =
         shardId >= 0 && shardId < state.placements.size() ? state.placements.get(shardId) : null;
+    if (!state.membership.getState(shardId).followsCatalog()) {
+      return new ShardView(state.position, state.lease.epoch(), placement, 0, null, List.of());
+    }
     Catalog catalog =
         query.knownCatalogVersion() < state.catalog.version() ? buildShardCatalog(shardId) : null;
     return new ShardView(

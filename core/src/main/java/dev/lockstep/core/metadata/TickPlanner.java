@@ -5,7 +5,6 @@ import dev.lockstep.core.model.ProtocolTimeouts;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +69,7 @@ public final class TickPlanner {
     }
     return renewal != null && nowMillis - renewedAtMillis < RENEWAL_TIMEOUT_MILLIS
         ? renewal.unreachableShardIds()
-        : IntStream.range(0, view.shardCount()).boxed().toList();
+        : view.listMemberIds();
   }
 
   public synchronized void recordRound(ProbeRound latest) {
@@ -121,7 +120,7 @@ public final class TickPlanner {
   private boolean isIsolated(CoordinatorView view) {
     return round != null
         && !round.clientReachable()
-        && round.reachability().size() == view.shardCount()
+        && round.reachability().size() == view.listMemberIds().size()
         && !round.reachability().containsValue(true);
   }
 }

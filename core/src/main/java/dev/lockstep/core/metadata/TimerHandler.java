@@ -58,7 +58,7 @@ final class TimerHandler {
       state.unreachableSinceMillis.putIfAbsent(shardId, state.quorumClockMillis);
     }
     if (interruptedChangeIds != null) {
-      state.formatVersion = MetadataSnapshot.FORMAT_VERSION;
+      state.raiseFormatVersion(MetadataSnapshot.MOVE_FORMAT_VERSION);
       interruptedChangeIds.forEach(this::startDecisionDeadline);
     }
     for (ActiveChange active : List.copyOf(state.activeChanges.values())) {
@@ -91,7 +91,7 @@ final class TimerHandler {
    * Advances by at least 1 ms, which rejects every tick that was planned from the earlier state.
    */
   private void advanceClock(long elapsedMillis) {
-    state.formatVersion = Math.max(state.formatVersion, MetadataSnapshot.TICK_FORMAT_VERSION);
+    state.raiseFormatVersion(MetadataSnapshot.TICK_FORMAT_VERSION);
     state.quorumClockMillis += Math.clamp(elapsedMillis, 1, ProtocolTimeouts.MAX_TICK_MILLIS);
   }
 

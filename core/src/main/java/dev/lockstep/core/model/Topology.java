@@ -1,13 +1,35 @@
 package dev.lockstep.core.model;
 
+import dev.lockstep.core.OptionalField;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The placement of every shard.
  *
  * @param shards indexed by shard id; empty before the cluster is initialized
  */
-public record Topology(List<ShardPlacement> shards) {
+public record Topology(List<ShardPlacement> shards, @OptionalField Membership membership) {
+  public Topology {
+    membership =
+        Objects.requireNonNullElse(membership, Membership.INITIAL).withInitialCount(shards.size());
+  }
+
+  public Topology(List<ShardPlacement> shards) {
+    this(shards, Membership.INITIAL);
+  }
+
+  public List<Integer> listMemberIds() {
+    return membership.listShardIds(ShardState::isMember);
+  }
+
+  /** Returns the placements of all shards but the removed ones. */
+  public List<ShardPlacement> listRunningShards() {
+    return shards.stream()
+        .filter(shard -> membership.getState(shard.shardId()) != ShardState.REMOVED)
+        .toList();
+  }
+
   public ShardPlacement getShard(int shardId) {
     return shards.get(shardId);
   }

@@ -4,12 +4,14 @@ import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionedRange;
 import dev.lockstep.core.model.Table;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Selects moves that equalize bytes and writes per processor. Each move lowers the sum of the
@@ -62,13 +64,23 @@ public final class RebalancePlanner {
   private final Map<Long, Integer> initialShardIds = new HashMap<>();
   private final Map<Long, Integer> targetShardIds = new LinkedHashMap<>();
   private final Map<Long, List<Partition>> siblings = new HashMap<>();
+  private final List<PartitionLoad> evacuated;
   private final double totalBytes;
   private final double totalWrites;
 
-  /** The partitions with {@code pinnedIds} count as load, but do not move. */
-  public RebalancePlanner(List<Shard> shards, Set<Long> pinnedIds) {
+  /**
+   * Creates a planner.
+   *
+   * @param shards those that remain in the cluster
+   * @param evacuated the partitions of the other shards
+   * @param pinnedIds the partitions of {@code shards} that count as load, but do not move
+   */
+  public RebalancePlanner(List<Shard> shards, List<PartitionLoad> evacuated, Set<Long> pinnedIds) {
+    this.evacuated = evacuated;
     List<PartitionLoad> all =
-        shards.stream().flatMap(shard -> shard.partitions().stream()).toList();
+        Stream.concat(
+                evacuated.stream(), shards.stream().flatMap(shard -> shard.partitions().stream()))
+            .toList();
     totalBytes = Math.max(1, all.stream().mapToDouble(load -> (double) load.bytes()).sum());
     totalWrites =
         Math.max(
@@ -135,6 +147,24 @@ public final class RebalancePlanner {
       }
     }
     return true;
+  }
+
+  /** Like {@link #planMoves}, but moves only the evacuated partitions, the largest load first. It omits a leaf whose siblings occupy all other shards. */
+  public Map<Long, Integer> planEvacuation() {
+    Comparator<PartitionLoad> byShare =
+        Comparator.comparingDouble(
+            load -> load.bytes() / totalBytes + load.writesPerSecond() / totalWrites);
+    for (PartitionLoad partition : evacuated.stream().sorted(byShare.reversed()).toList()) {
+      owners.stream()
+          .filter(owner -> permitsTarget(partition, owner))
+          .min(Comparator.comparingDouble(owner -> computeCost(owner, partition, 1)))
+          .ifPresent(
+              target -> {
+                addLoad(target, partition, 1);
+                targetShardIds.put(partition.partitionId(), target.shardId());
+              });
+    }
+    return targetShardIds;
   }
 
   /** Returns the target shard by partition id, in the order of execution. */

@@ -42,10 +42,11 @@ class ChangeDriverTest implements CoordinatorEnvironment {
           0,
           Map.of(),
           List.of(ACTIVE),
-          MetadataSnapshot.FORMAT_VERSION);
+          MetadataSnapshot.FORMAT_VERSION,
+          List.of());
 
   private final ChangeDriver driver =
-      new ChangeDriver(1, "change", 2, this, new TreeSet<>(), () -> {});
+      new ChangeDriver(1, "change", List.of(0, 1), this, new TreeSet<>(), () -> {});
   private final ShardPhase[] phases = {ShardPhase.READY, ShardPhase.READY};
   private final List<Command> commands = new ArrayList<>();
   private final List<Runnable> replies = new ArrayList<>();

@@ -68,8 +68,18 @@ class RebalancePlannerTest {
   void pinnedPartitionsStay() {
     List<Shard> shards =
         List.of(createShard(0, 4, createLoads(0, 4, 0)), createShard(1, 4, List.of()));
-    assertThat(new RebalancePlanner(shards, Set.of(0L, 1L, 2L)).planMoves())
+    assertThat(new RebalancePlanner(shards, List.of(), Set.of(0L, 1L, 2L)).planMoves())
         .isEqualTo(Map.of(3L, 1));
+  }
+
+  @Test
+  void evacuationFillsTheEmptierShard() {
+    List<Shard> shards =
+        List.of(createShard(0, 4, createLoads(0, 4, 0)), createShard(2, 4, List.of()));
+    Map<Long, Integer> moves =
+        new RebalancePlanner(shards, createLoads(4, 10, 0), Set.of()).planEvacuation();
+    assertThat(moves).containsOnlyKeys(4L, 5L, 6L, 7L, 8L, 9L);
+    assertThat(moves.values()).containsOnlyOnce(0);
   }
 
   @Test
@@ -108,7 +118,7 @@ class RebalancePlannerTest {
   }
 
   private static Map<Long, Integer> planMoves(List<Shard> shards) {
-    return new RebalancePlanner(shards, Set.of()).planMoves();
+    return new RebalancePlanner(shards, List.of(), Set.of()).planMoves();
   }
 
   private static Shard createShard(int shardId, int processorCount, List<PartitionLoad> loads) {

@@ -16,6 +16,7 @@ import dev.lockstep.core.model.LatencyBudget;
 import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.ProtocolTimeouts;
+import dev.lockstep.core.model.ShardState;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.rpc.NodeHealth;
 import dev.lockstep.rpc.RpcClient;
@@ -170,12 +171,13 @@ public final class ChangeClient {
                         "partition \"" + partitionName + "\" does not exist",
                         null));
     Partition partition = table.findPartitionByName(partitionName).orElseThrow();
-    int shardCount = rpc.getCluster().shardCount();
-    if (targetShardId < 0 || targetShardId >= shardCount || targetShardId == partition.shardId()) {
+    List<Integer> activeIds =
+        cache.refreshTopology().membership().listShardIds(ShardState.ACTIVE::equals);
+    if (!activeIds.contains(targetShardId) || targetShardId == partition.shardId()) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
-          "the target must be a shard from 0 to %d other than the owner %d, not %d"
-              .formatted(shardCount - 1, partition.shardId(), targetShardId),
+          "the target must be an active shard other than the owner %d, not %d"
+              .formatted(partition.shardId(), targetShardId),
           null);
     }
     checkNoRunningChange(table);
@@ -209,12 +211,17 @@ public final class ChangeClient {
         .toList();
   }
 
-  /** Modifies nothing. It is refused during a change, which alters sizes and owners. */
-  public RebalancePlan planRebalance() throws IOException, InterruptedException {
+  /**
+   * Modifies nothing. It is refused during a change, which alters sizes and owners.
+   *
+   * @param evacuatedShardIds unless empty, only their partitions move, and all of them must
+   */
+  public RebalancePlan planRebalance(List<Integer> evacuatedShardIds)
+      throws IOException, InterruptedException {
     checkNoRunningChange(_ -> true);
     return new RebalancePreflight(
             new MovePreflight(rpc, preflight.shards()), cache.refreshCatalog())
-        .planRebalance();
+        .planRebalance(cache.refreshTopology().membership(), evacuatedShardIds);
   }
 
   private Optional<ChangeCommand.Submit> findRepeatedSubmission(ChangeRequest request) {

@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Has one shard plan a change and all shards check it. Nothing is modified. Thread-safe. */
 record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
@@ -36,8 +35,7 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
 
   ChangePreview previewChange(Table table, ChangeRequest request) throws InterruptedException {
     Topology topology = cache.refreshTopology();
-    return previewOnShards(
-        table, request, topology, IntStream.range(0, topology.shards().size()).boxed().toList());
+    return previewOnShards(table, request, topology, topology.listMemberIds());
   }
 
   /** Has the shards of each script plan and check it, and combines the plans into one change. */

@@ -8,6 +8,8 @@ import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.metadata.ShardView;
+import dev.lockstep.core.model.Membership;
+import dev.lockstep.core.model.Topology;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcException;
@@ -106,6 +108,9 @@ public final class MetadataClient {
         throw new MetadataUnavailableException(view.position(), minimumPosition);
       }
       witness.recordView(request.shardId(), view);
+    } else if (result instanceof Topology topology) {
+      // The caller may go on to call any node that the topology names.
+      rpc.applyMembership(topology.membership());
     }
     return result;
   }
@@ -160,5 +165,14 @@ public final class MetadataClient {
         }
       }
     }
+  }
+
+  /** Updates the membership of the RPC client if the metadata has a newer one, and returns it. */
+  public Membership refreshMembership() {
+    if (query(new Query.GetSummary()).membershipVersion()
+        > rpc.getCluster().membership().version()) {
+      var _ = query(new Query.GetTopology());
+    }
+    return rpc.getCluster().membership();
   }
 }

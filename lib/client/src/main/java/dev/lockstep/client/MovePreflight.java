@@ -8,6 +8,7 @@ import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Relocation;
 import dev.lockstep.core.model.ShardEstimate;
+import dev.lockstep.core.model.ShardState;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.move.MovePlanner;
@@ -197,6 +198,9 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
     Map<String, NodeHealth> health = checkReleases();
     List<ShardLoad> loads = new ArrayList<>();
     for (ShardEstimate estimate : estimates) {
+      if (rpc.getCluster().membership().getState(estimate.shardId()) != ShardState.ACTIVE) {
+        continue;
+      }
       List<NodeConfig> replicas = rpc.getCluster().getReplicas(estimate.shardId());
       loads.add(
           new ShardLoad(

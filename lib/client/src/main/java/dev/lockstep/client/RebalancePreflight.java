@@ -7,7 +7,9 @@ import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Membership;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.ShardState;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.move.PartitionLoad;
 import dev.lockstep.core.move.RebalancePlanner;
@@ -23,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /** Measures all shards and plans moves that their sources accept. An instance plans once. */
 final class RebalancePreflight {
@@ -51,7 +52,8 @@ final class RebalancePreflight {
     }
   }
 
-  RebalancePlan planRebalance() throws IOException, InterruptedException {
+  RebalancePlan planRebalance(Membership membership, List<Integer> evacuatedShardIds)
+      throws IOException, InterruptedException {
     if (rpc.getCluster().externalShards()) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "adopted servers keep their partitions", null);
@@ -59,23 +61,43 @@ final class RebalancePreflight {
     Map<String, NodeHealth> health =
         rpc.collectRepliesByNode(
             rpc.getCluster().getNodes(NodeRole.SHARD), NodeHealth.METHOD, "", CALL_TIMEOUT);
-    List<RebalancePlanner.Shard> shards =
-        Parallel.map(
-            IntStream.range(0, rpc.getCluster().shardCount()).boxed().toList(),
-            shardId -> measureShard(shardId, health));
     Map<Long, PartitionLoad> loads = new HashMap<>();
-    shards.forEach(
-        shard -> shard.partitions().forEach(load -> loads.put(load.partitionId(), load)));
+    List<RebalancePlanner.Shard> shards = new ArrayList<>();
+    List<PartitionLoad> evacuated = new ArrayList<>();
+    for (RebalancePlanner.Shard shard :
+        Parallel.map(
+            membership.listShardIds(ShardState::isMember),
+            shardId -> measureShard(shardId, health))) {
+      shard.partitions().forEach(load -> loads.put(load.partitionId(), load));
+      if (evacuatedShardIds.contains(shard.shardId())) {
+        evacuated.addAll(shard.partitions());
+      } else if (membership.getState(shard.shardId()) == ShardState.ACTIVE) {
+        shards.add(shard);
+      }
+    }
     while (true) {
       int obstacleCount = obstacles.size();
-      List<RebalancePlan.PlannedMove> moves = new ArrayList<>();
-      RebalancePlanner planner = new RebalancePlanner(shards, obstacles.keySet());
+      RebalancePlanner planner = new RebalancePlanner(shards, evacuated, obstacles.keySet());
       tables.forEach(planner::separateSiblings);
-      for (var move : planner.planMoves().entrySet()) {
+ List<RebalancePlan.PlannedMove> moves = new ArrayList<>();
+      for (var move :
+          (evacuatedShardIds.isEmpty() ? planner.planMoves() : planner.planEvacuation())
+              .entrySet()) {
         moves.add(checkMove(requireNonNull(loads.get(move.getKey())), move.getValue()));
+      }
+      for (PartitionLoad load : evacuated) {
+        if (moves.stream().noneMatch(move -> move.partitionId() == load.partitionId())) {
+          obstacles.put(
+              load.partitionId(),
+              "partition \"%s\" cannot move, because each remaining shard has a partition of its parent"
+                  .formatted(requireNonNull(locations.get(load.partitionId())).partition().name()));
+        }
       }
       if (obstacles.size() == obstacleCount) {
         return new RebalancePlan(moves, List.copyOf(obstacles.values()));
+      } else if (!evacuatedShardIds.isEmpty()) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED, String.join("; ", obstacles.values()), null);
       }
     }
   }

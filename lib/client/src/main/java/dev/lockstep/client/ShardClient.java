@@ -69,7 +69,8 @@ public final class ShardClient {
     } catch (MetadataUnavailableException _) {
       topology = cache.getTopology();
     }
-    String primary = topology.shards().isEmpty() ? null : topology.getShard(shardId).primary();
+    String primary =
+        shardId >= topology.shards().size() ? null : topology.getShard(shardId).primary();
     if (primary == null) {
       throw new RpcException(
           RpcException.Kind.NOT_EXECUTED, "shard " + shardId + " has no primary");

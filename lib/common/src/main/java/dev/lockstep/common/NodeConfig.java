@@ -1,5 +1,7 @@
 package dev.lockstep.common;
 
+import dev.lockstep.core.model.Membership;
+import dev.lockstep.core.model.ShardState;
 import java.net.InetSocketAddress;
 import java.util.List;
 
@@ -18,6 +20,11 @@ public record NodeConfig(
     int basePort,
     List<Integer> shardIds) {
   public static final int PORT_COUNT = 6;
+
+  /** A removed shard stays in {@link #shardIds}, because its index determines the ports. */
+  public List<Integer> listRunningShardIds(Membership membership) {
+    return shardIds.stream().filter(id -> membership.getState(id) != ShardState.REMOVED).toList();
+  }
 
   public int getRpcPort() {
     return basePort;

@@ -1,14 +1,17 @@
 package dev.lockstep.rpc;
 
 import dev.lockstep.common.ClusterConfig;
+import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.NodeRole;
 import java.security.Principal;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which methods a certificate may call. Its role is that of the node which it names in the
@@ -18,14 +21,35 @@ public final class CallerPolicy {
   private static final X500Principal OPERATOR =
       new X500Principal("CN=" + Credentials.CLIENT_IDENTITY);
 
-  private final Map<Principal, NodeRole> rolesByCaller = new HashMap<>();
-  private final RevocationList revocations;
+  private record Roles(ClusterConfig cluster, Map<Principal, NodeRole> byCaller) {
+    Roles(ClusterConfig cluster) {
+      this(
+          cluster,
+          cluster.nodes().stream()
+              .collect(
+                  Collectors.toMap(
+                      node -> new X500Principal("CN=" + node.name()), NodeConfig::role)));
+    }
+  }
 
-  public CallerPolicy(ClusterConfig cluster, RevocationList revocations) {
+  private final Supplier<ClusterConfig> cluster;
+  private final RevocationList revocations;
+  private volatile Roles roles;
+
+  /** {@code cluster} returns the current nodes. */
+  public CallerPolicy(Supplier<ClusterConfig> cluster, RevocationList revocations) {
+    this.cluster = cluster;
     this.revocations = revocations;
-    cluster
-        .nodes()
-        .forEach(node -> rolesByCaller.put(new X500Principal("CN=" + node.name()), node.role()));
+    this.roles = new Roles(cluster.get());
+  }
+
+  private @Nullable NodeRole findRole(Principal caller) {
+    Roles current = roles;
+    if (current.cluster().membership().version() != cluster.get().membership().version()) {
+      current = new Roles(cluster.get());
+      roles = current;
+    }
+    return current.byCaller().get(caller);
   }
 
   /**
@@ -38,7 +62,7 @@ public final class CallerPolicy {
     if (revocations.isRevoked(session.getPeerCertificates()[0])) {
       throw new RequestDeclinedException("the certificate " + caller.getName() + " is revoked");
     }
-    NodeRole role = rolesByCaller.get(caller);
+    NodeRole role = findRole(caller);
     if (!caller.equals(OPERATOR) && (role == null || !callerRoles.contains(role))) {
       throw new RequestDeclinedException(
           "the certificate " + caller.getName() + " may not call " + operation);

@@ -25,6 +25,7 @@ public record NodeContext(
     NodeConfig node = cluster.getNode(nodeName);
     Credentials credentials = new Credentials(ClusterConfig.resolveFile(clusterPath), nodeName);
     credentials.getPasswords().checkRole(node.role());
+    RpcClient rpcClient = new RpcClient(cluster, credentials);
     return new NodeContext(
         node,
         ClusterConfig.resolveFile(clusterPath),
@@ -33,8 +34,8 @@ public record NodeContext(
         new RpcServer(
             node.getBindAddress(node.getRpcPort()),
             credentials,
-            new CallerPolicy(cluster, credentials.getRevocations())),
-        new RpcClient(cluster, credentials),
+            new CallerPolicy(rpcClient::getCluster, credentials.getRevocations())),
+        rpcClient,
         new PrometheusRegistry());
   }
 

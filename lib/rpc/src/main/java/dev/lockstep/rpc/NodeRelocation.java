@@ -1,8 +1,6 @@
 package dev.lockstep.rpc;
 
 import dev.lockstep.common.ClusterConfig;
-import dev.lockstep.common.DurableFiles;
-import dev.lockstep.common.Json;
 import dev.lockstep.common.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,13 +38,7 @@ public record NodeRelocation(List<NodeConfig> nodes) {
 
   /** Durably rewrites the cluster file at or in {@code clusterPath}, unless it is up to date. */
   public void updateClusterFile(Path clusterPath) throws IOException {
-    ClusterConfig current = ClusterConfig.readFile(clusterPath);
-    ClusterConfig updated = applyToCluster(current);
-    if (!updated.equals(current)) {
-      DurableFiles.writeAtomically(
-          ClusterConfig.resolveFile(clusterPath),
-          Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(updated));
-    }
+    ClusterConfig.updateFile(clusterPath, this::applyToCluster);
   }
 
   ClusterConfig applyToCluster(ClusterConfig cluster) {
@@ -57,6 +49,7 @@ public record NodeRelocation(List<NodeConfig> nodes) {
         cluster.clusterId(),
         cluster.shardCount(),
         cluster.nodes().stream().map(node -> byName.getOrDefault(node.name(), node)).toList(),
-        cluster.externalShards());
+        cluster.externalShards(),
+        cluster.membership());
   }
 }

@@ -3,6 +3,7 @@ package dev.lockstep.rpc;
 import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.Polling;
+import dev.lockstep.core.model.Membership;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
 import io.grpc.ConnectivityState;
@@ -82,6 +83,9 @@ public final class RpcClient implements AutoCloseable {
       Thread.currentThread().interrupt();
       throw new RpcException(RpcException.Kind.OUTCOME_UNKNOWN, "interrupted", interruption);
     } catch (ExecutionException failure) {
+      if (failure.getCause() instanceof RpcException local && local.getCause() == null) {
+        throw local;
+      }
       throw translateFailure(nodeName, method, failure);
     }
   }
@@ -89,7 +93,15 @@ public final class RpcClient implements AutoCloseable {
   /** Calls {@code method} once. The future fails with {@link RpcException}. */
   public <Q, R> CompletableFuture<R> callAsync(
       String nodeName, RpcMethod<Q, R> method, Q request, Duration timeout) {
-    ManagedChannel channel = channels.computeIfAbsent(nodeName, this::openChannel);
+    ManagedChannel channel;
+    try {
+      channel = channels.computeIfAbsent(nodeName, this::openChannel);
+    } catch (IllegalArgumentException unknownNode) {
+      // The node was removed after the caller selected it, or this process has not learned of it.
+      return CompletableFuture.failedFuture(
+          new RpcException(
+              RpcException.Kind.NOT_EXECUTED, String.valueOf(unknownNode.getMessage())));
+    }
     if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
       // gRPC backs off for up to two minutes; callers limit their own retry rate.
       channel.resetConnectBackoff();
@@ -162,6 +174,11 @@ public final class RpcClient implements AutoCloseable {
       }
     }
     return !cluster.equals(previous);
+  }
+
+  /** Adds and removes nodes, unless {@code membership} is outdated. */
+  public synchronized void applyMembership(Membership membership) {
+    cluster = cluster.withMembership(membership);
   }
 
   private ManagedChannel openChannel(String nodeName) {

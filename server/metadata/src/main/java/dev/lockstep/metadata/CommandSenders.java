@@ -7,6 +7,7 @@ import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CoordinatorCommand;
 import dev.lockstep.core.metadata.HandoffCommand;
 import dev.lockstep.core.metadata.LeaseCommand;
+import dev.lockstep.core.metadata.MembershipCommand;
 import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.metadata.TimerCommand;
 import java.util.Set;
@@ -21,6 +22,7 @@ final class CommandSenders {
           ChangeCommand.SetPaused _,
           ChangeCommand.SetThrottle _,
           ChangeCommand.Cutover _,
+          MembershipCommand _,
           PlacementCommand.AcceptDataLoss _ ->
           Set.of();
       case CatalogCommand.CreateTable _,

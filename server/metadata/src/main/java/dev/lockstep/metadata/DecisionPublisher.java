@@ -55,18 +55,16 @@ final class DecisionPublisher {
       RpcMethod.MAX_MESSAGE_BYTES / RaftSettings.MAX_COMMAND_BYTES - 1;
 
   private final RpcClient rpc;
-  private final List<String> witnessNames;
-  private final int requiredWitnessCount;
 
   /** By change id; each completes when the final state may be reported. */
   private final Map<String, CompletableFuture<Boolean>> publications = new ConcurrentHashMap<>();
 
   DecisionPublisher(NodeContext context) {
-    ClusterConfig cluster = context.cluster();
     rpc = context.rpcClient();
-    witnessNames = cluster.getNodes(NodeRole.SHARD).stream().map(NodeConfig::name).toList();
-    requiredWitnessCount =
-        cluster.nodes().size() / 2 - cluster.getNodes(NodeRole.METADATA).size() / 2;
+  }
+
+  private static List<String> listWitnessNames(ClusterConfig cluster) {
+    return cluster.getNodes(NodeRole.SHARD).stream().map(NodeConfig::name).toList();
   }
 
   /** Returns the {@code result} of a command or query once its final states may be reported. */
@@ -98,6 +96,10 @@ final class DecisionPublisher {
   }
 
   private void startPublication(List<Change> changes, CompletableFuture<Boolean> publication) {
+    ClusterConfig cluster = rpc.getCluster();
+    List<String> witnessNames = listWitnessNames(cluster);
+    int requiredWitnessCount =
+        cluster.nodes().size() / 2 - cluster.getNodes(NodeRole.METADATA).size() / 2;
     AtomicInteger storedCount = new AtomicInteger();
     AtomicInteger pendingCount = new AtomicInteger(witnessNames.size());
     for (String witnessName : witnessNames) {
@@ -137,7 +139,7 @@ final class DecisionPublisher {
   void repairWitnesses(List<Change> changes) throws IOException, InterruptedException {
     List<Change> decided = changes.stream().filter(change -> change.decision() != null).toList();
     Parallel.forEach(
-        witnessNames,
+        listWitnessNames(rpc.getCluster()),
         witnessName -> {
           try {
             int storedCount =

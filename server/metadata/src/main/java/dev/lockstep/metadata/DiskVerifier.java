@@ -20,7 +20,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.IntStream;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -91,9 +90,8 @@ final class DiskVerifier implements AutoCloseable {
   /** No quorum could have helped a shard without a majority, so that time counts as its outage. */
   private void reportUnreachableShards() {
     List<Integer> shardIds =
-        IntStream.range(0, context.cluster().shardCount())
+        context.cluster().listMemberIds().stream()
             .filter(shardId -> !hasMajorityAnswered(context.cluster().getReplicas(shardId)))
-            .boxed()
             .toList();
     if (askedWitnesses && !shardIds.isEmpty()) {
       startupReport.set(

@@ -1,5 +1,6 @@
 package dev.lockstep.metadata;
 
+import dev.lockstep.client.MembershipFollower;
 import dev.lockstep.client.MetadataMethods;
 import dev.lockstep.common.Json;
 import dev.lockstep.common.NodeRole;
@@ -8,6 +9,7 @@ import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.LeaseCommand;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Membership;
 import dev.lockstep.rpc.LeaderCandidate;
 import dev.lockstep.rpc.Metrics;
 import dev.lockstep.rpc.NodeContext;
@@ -23,7 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A metadata process: serves {@link MetadataMethods} from its {@link RaftReplica}. Thread-safe. */
-public final class MetadataNode implements LeaderCandidate, NodeRelocation.Listener, AutoCloseable {
+public final class MetadataNode
+    implements LeaderCandidate, NodeRelocation.Listener, MembershipFollower.Source, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataNode.class);
   private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(2);
 
@@ -106,6 +109,12 @@ public final class MetadataNode implements LeaderCandidate, NodeRelocation.Liste
         "lockstep_metadata_applied_index",
         "The index of the last applied Raft log entry",
         () -> (double) replica.getInfo().getLastAppliedIndex());
+  }
+
+  /** A query would count as contact with a client, on which the timeouts of a change depend. */
+  @Override
+  public Membership getMembership() {
+    return replica.queryAppliedState(new Query.GetTopology()).membership();
   }
 
   @Override

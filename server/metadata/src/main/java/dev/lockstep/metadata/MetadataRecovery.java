@@ -69,6 +69,10 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
                     statuses, Comparator.comparing(ReplicaSurvey.Status::getLastEntry))));
     MetadataSnapshot survivingLog =
         rpc.call(newestReplica.name(), REPLAY_LOG, Credentials.CLIENT_IDENTITY, TIMEOUT);
+    if (survivingLog.membership().version() > cluster.membership().version()) {
+      throw new IllegalStateException(
+          "the cluster file predates an added or removed shard: copy that of a running node");
+    }
     long position =
         SnapshotRebuilder.skipCounter(
             LongStream.concat(
@@ -83,15 +87,8 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
                 System.currentTimeMillis())
             .buildSnapshot(
                 position,
-                IntStream.range(0, cluster.shardCount())
-                    .mapToObj(
-                        shardId ->
-                            ShardPlacement.createRecovered(
-                                shardId,
-                                cluster.getReplicas(shardId).stream()
-                                    .map(NodeConfig::name)
-                                    .toList()))
-                    .toList());
+                IntStream.range(0, cluster.shardCount()).mapToObj(this::recoverPlacement).toList(),
+                cluster.membership());
     RestoreRequest request =
         new RestoreRequest(
             SnapshotRebuilder.skipCounter(
@@ -108,6 +105,13 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
         snapshot.catalog().tables().size(),
         snapshot.changes().size(),
         backups);
+  }
+
+  private ShardPlacement recoverPlacement(int shardId) {
+    List<String> replicas = cluster.getReplicas(shardId).stream().map(NodeConfig::name).toList();
+    // The nodes of a removed shard may have left the cluster file.
+    return ShardPlacement.createRecovered(
+        shardId, replicas.isEmpty() ? List.of("removed") : replicas);
   }
 
   /** One at a time, a restored majority could elect a leader while the last replica is closing. */
@@ -169,8 +173,7 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
   /** Any shard may be the only one that has applied a COMMIT, so none can be skipped. */
   private List<ExportedState> exportShards() throws InterruptedException {
     try {
-      return Parallel.map(
-          IntStream.range(0, cluster.shardCount()).boxed().toList(), this::exportState);
+      return Parallel.map(cluster.listMemberIds(), this::exportState);
     } catch (IOException failure) {
       throw new IllegalStateException(failure.getMessage(), failure);
     }

@@ -14,6 +14,7 @@ import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.CoordinatorLease;
 import dev.lockstep.core.model.Decision;
 import dev.lockstep.core.model.Intent;
+import dev.lockstep.core.model.Membership;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.Partition;
@@ -21,6 +22,7 @@ import dev.lockstep.core.model.PartitionSet;
 import dev.lockstep.core.model.PartitionedRange;
 import dev.lockstep.core.model.SchemaRevision;
 import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.ShardState;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TimelineEvent;
 import java.util.Comparator;
@@ -56,7 +58,7 @@ final class SnapshotRebuilder {
   /**
    * Creates a rebuilder.
    *
-   * @param shards one element per shard
+   * @param shards one element per member, in order of id
    * @param witnessed the decided changes of all witnesses
    * @param survivingLog the state at the end of the newest log, with its uncommitted entries
    * @param operatorOutcomes by change id, the outcomes of the changes that are in doubt
@@ -86,10 +88,15 @@ final class SnapshotRebuilder {
                 .flatMapToLong(Function.identity()));
   }
 
-  MetadataSnapshot buildSnapshot(long position, List<ShardPlacement> placements) {
+  MetadataSnapshot buildSnapshot(
+      long position, List<ShardPlacement> placements, Membership membership) {
+    List<Integer> shardIds =
+        membership.withInitialCount(shards.size()).listShardIds(ShardState::isMember);
     List<Change> changes = rebuildChanges();
     List<Table> tables =
-        newestCatalog.tables().stream().map(table -> rebuildTable(table, changes)).toList();
+        newestCatalog.tables().stream()
+            .map(table -> rebuildTable(table, changes, shardIds))
+            .toList();
     // The epoch is a lower bound of each counter, so that a second recovery skips the first one's
     // range.
     long lastId =
@@ -106,7 +113,9 @@ final class SnapshotRebuilder {
                                 table.partitions().stream().mapToLong(Partition::partitionId))));
     long lastSchemaVersion = epoch + skipCounter(changes.stream().mapToLong(Change::targetVersion));
     return new MetadataSnapshot(
-        MetadataSnapshot.FORMAT_VERSION,
+        membership.version() == 0
+            ? MetadataSnapshot.MOVE_FORMAT_VERSION
+            : MetadataSnapshot.MEMBERSHIP_FORMAT_VERSION,
         position,
         new CoordinatorLease(epoch, null, 0, 0),
         0,
@@ -121,7 +130,8 @@ final class SnapshotRebuilder {
         survivingLog.catalog().version() <= newestCatalog.version()
             ? survivingLog.recentRequests()
             : List.of(),
-        List.of());
+        List.of(),
+        membership);
   }
 
   /** Returns a value above every value that a counter with {@code observedValues} can have had. */
@@ -311,10 +321,10 @@ final class SnapshotRebuilder {
         List.of());
   }
 
-  private Table rebuildTable(Table stored, List<Change> changes) {
+  private Table rebuildTable(Table stored, List<Change> changes, List<Integer> shardIds) {
     // The stored rejections can be outdated, and the agents report the current ones again.
     Table table =
-        stored.withPartitions(mergePartitions(stored, changes)).withRejectedPartitions(List.of());
+        stored.withPartitions(mergePartitions(stored, changes, shardIds)).withRejectedPartitions(List.of());
     for (Change change : changes) {
       // A shard swaps before it stores the catalog that contains the revision.
       if (change.tableId() == table.tableId()
@@ -332,11 +342,11 @@ final class SnapshotRebuilder {
    * A partition whose name or range belongs to a newer one was dropped or moved, and its shard
    * lags.
    */
-  private List<Partition> mergePartitions(Table stored, List<Change> changes) {
+  private List<Partition> mergePartitions(Table stored, List<Change> changes, List<Integer> shardIds) {
     List<Partition> newestFirst =
         IntStream.range(0, shards.size())
             .boxed()
-            .flatMap(shardId -> streamPartitions(shardId, stored.tableId(), changes))
+            .flatMap(index -> streamPartitions(shardIds.get(index), shards.get(index), stored.tableId(), changes))
             .filter(partition -> fitsRanges(partition, stored.partitionedRanges()))
             .sorted(Comparator.comparingLong(Partition::partitionId).reversed())
             .toList();
@@ -364,8 +374,9 @@ final class SnapshotRebuilder {
   /**
    * A source can already have stored a catalog without the partitions that a lagging target owns.
    */
-  private Stream<Partition> streamPartitions(int shardId, long tableId, List<Change> changes) {
-    return shards.get(shardId).catalog().findTable(tableId).stream()
+  private Stream<Partition> streamPartitions(
+      int shardId, ExportedState shard, long tableId, List<Change> changes) {
+    return shard.catalog().findTable(tableId).stream()
         .flatMap(
             table ->
                 Stream.concat(

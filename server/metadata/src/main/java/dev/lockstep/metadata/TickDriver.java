@@ -128,13 +128,15 @@ final class TickDriver implements AutoCloseable {
 
   /** Returns whether the log has the current format, or every replica can apply it. */
   private boolean isUpgraded(CoordinatorView view) {
-    return view.formatVersion() >= MetadataSnapshot.FORMAT_VERSION || listOlderReplicas().isEmpty();
+    return view.formatVersion() >= MetadataSnapshot.MOVE_FORMAT_VERSION
+        || listOlderReplicas().isEmpty();
   }
 
   private List<NodeConfig> listOlderReplicas() {
     return context.cluster().getNodes(NodeRole.METADATA).stream()
         .filter(
-            node -> formatVersions.getOrDefault(node.name(), 0) < MetadataSnapshot.FORMAT_VERSION)
+            node ->
+                formatVersions.getOrDefault(node.name(), 0) < MetadataSnapshot.MOVE_FORMAT_VERSION)
         .toList();
   }
 
@@ -159,7 +161,7 @@ final class TickDriver implements AutoCloseable {
     Topology topology = local.queryAppliedState(new Query.GetTopology());
     String changeId = view.listUndecidedChanges().getFirst().change().changeId();
     List<CompletableFuture<Boolean>> clients =
-        shardIds.size() == view.shardCount() ? probeClients() : List.of();
+        shardIds.size() == view.listMemberIds().size() ? probeClients() : List.of();
     Map<Integer, Boolean> reachability = new ConcurrentHashMap<>();
     Parallel.forEach(
         shardIds,

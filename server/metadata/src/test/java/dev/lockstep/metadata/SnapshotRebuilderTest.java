@@ -25,6 +25,7 @@ import dev.lockstep.core.model.Decision;
 import dev.lockstep.core.model.DiscreteBound;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.KeyType;
+import dev.lockstep.core.model.Membership;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.Partition;
@@ -68,7 +69,7 @@ class SnapshotRebuilderTest {
 
   private static MetadataSnapshot rebuildSnapshot(ExportedState... shards) {
     return new SnapshotRebuilder(List.of(shards), List.of(), MetadataSnapshot.EMPTY, Map.of(), 0)
-        .buildSnapshot(10, List.of());
+        .buildSnapshot(10, List.of(), Membership.INITIAL);
   }
 
   @Test
@@ -187,7 +188,7 @@ class SnapshotRebuilderTest {
     MetadataSnapshot snapshot =
         new SnapshotRebuilder(
                 shards, createCommittedLog().changes(), MetadataSnapshot.EMPTY, Map.of(), 0)
-            .buildSnapshot(10, List.of());
+            .buildSnapshot(10, List.of(), Membership.INITIAL);
 
     assertThat(snapshot.changes())
         .extracting(Change::state)
@@ -213,7 +214,7 @@ class SnapshotRebuilderTest {
             createCommittedLog(),
             Map.of(),
             0)
-        .buildSnapshot(10, List.of()).changes().stream()
+        .buildSnapshot(10, List.of(), Membership.INITIAL).changes().stream()
             .map(change -> change.changeId() + " " + change.state());
   }
 

@@ -57,8 +57,7 @@ final class ShardMetrics {
   }
 
   void registerGauges(HostedReplicas replicas) {
-    Supplier<List<ReplicaStatus>> statuses =
-        () -> context.node().shardIds().stream().map(replicas::getStatus).toList();
+    Supplier<List<ReplicaStatus>> statuses = replicas::listStatuses;
     Metrics.registerGauge(
         context.metrics(),
         "lockstep_shard_replica_state",

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Counters of a cluster, summed over its shards.
@@ -31,7 +30,7 @@ record ResourceUsage(long walBytes, long diskBytes, long tableBytes) {
       throws IOException, InterruptedException {
     List<ResourceUsage> shards =
         Parallel.map(
-            IntStream.range(0, cluster.config().shardCount()).boxed().toList(),
+            cluster.config().listMemberIds(),
             shardId ->
                 cluster.readFromPrimary(
                     shardId,

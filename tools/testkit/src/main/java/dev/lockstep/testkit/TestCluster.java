@@ -82,7 +82,7 @@ public final class TestCluster implements AutoCloseable {
   public void awaitReplicasCaughtUp(Duration timeout) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     for (NodeConfig node : getConnection().config().getNodes(NodeRole.SHARD)) {
-      for (int shardId : node.shardIds()) {
+      for (int shardId : node.listRunningShardIds(getConnection().config().membership())) {
         while (getConnection()
             .probeReplica(node.name(), shardId)
             .filter(ReplicaStatus::caughtUp)

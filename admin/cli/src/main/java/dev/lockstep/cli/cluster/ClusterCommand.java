@@ -1,6 +1,7 @@
 package dev.lockstep.cli.cluster;
 
 import dev.lockstep.cli.change.RebalanceCommand;
+import dev.lockstep.cli.change.RemoveShardsCommand;
 import dev.lockstep.cli.option.ClusterOption;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.CredentialRotation;
@@ -31,6 +32,8 @@ import picocli.CommandLine.Parameters;
       ClusterStatusCommand.class,
       AcceptDataLossCommand.class,
       ReplaceHostCommand.class,
+      AddShardsCommand.class,
+      RemoveShardsCommand.class,
       RebalanceCommand.class
     })
 public final class ClusterCommand {

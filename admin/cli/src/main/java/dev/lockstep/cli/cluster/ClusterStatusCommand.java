@@ -6,6 +6,7 @@ import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.ClusterStatus;
 import dev.lockstep.core.failover.ReplicaState;
 import dev.lockstep.core.failover.ReplicaStatus;
+import dev.lockstep.core.model.ShardState;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -47,8 +48,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
     }
     for (ClusterStatus.Shard shard : status.shards()) {
       System.out.printf(
-          "shard %-9d primary %s %s%n",
+          "shard %-9d %sprimary %s %s%n",
           shard.id(),
+          shard.state() == ShardState.ACTIVE ? "" : shard.state() + ", ",
           Objects.toString(shard.primary(), "unknown"),
           Objects.toString(shard.postgresUrl(), ""));
       shard.replicas().forEach(ClusterStatusCommand::printUnhealthyReplica);

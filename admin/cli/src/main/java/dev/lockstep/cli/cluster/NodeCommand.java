@@ -1,6 +1,7 @@
 package dev.lockstep.cli.cluster;
 
 import dev.lockstep.cli.option.ClusterOption;
+import dev.lockstep.client.MembershipFollower;
 import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.common.NodeConfig;
@@ -52,6 +53,7 @@ public final class NodeCommand {
     AutoCloseable role = startRole(context);
     NodeRelocation.registerHandler(context, cluster.getPath(), role);
     List<AutoCloseable> started = new ArrayList<>(List.of(role, context));
+    started.addFirst(new MembershipFollower(context, cluster.getPath(), role));
     MonitoringServer.setHttpLimits();
     if (node.role() == NodeRole.GATEWAY) {
       started.addFirst(new Dashboard(context, cluster.getDirectory()));

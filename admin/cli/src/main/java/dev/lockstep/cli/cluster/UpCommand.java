@@ -41,7 +41,7 @@ final class UpCommand implements Callable<Integer> {
       ClusterInitializer.initializeCluster(cluster.getDirectory(), createLayout());
     }
     try (ClusterConnection connection = cluster.openConnection()) {
-      int shardCount = connection.config().shardCount();
+      int shardCount = connection.config().listMemberIds().size();
       if (shape.shardCount != null && shape.shardCount != shardCount) {
         throw new IllegalArgumentException(
             "--shards is " + shape.shardCount + ", but the existing cluster has " + shardCount);

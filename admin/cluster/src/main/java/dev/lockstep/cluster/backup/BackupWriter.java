@@ -100,7 +100,9 @@ public final class BackupWriter implements AutoCloseable {
     List<TableEntry> entries = new ArrayList<>();
     for (Table table : snapshot.getCatalog().tables()) {
       TableScript script =
-          new TableScriptReader(shards.getFirst(), table, shards.size()).readScript();
+          new TableScriptReader(
+                  shards.getFirst(), table, cluster.config().membership().sequenceStride())
+              .readScript();
       entries.add(
           new TableEntry(
               table,

@@ -11,7 +11,9 @@ import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionSet;
 import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.ShardState;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.Topology;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.rpc.RpcMethod;
 import dev.lockstep.wire.link.GlobalTransactionId;
@@ -87,8 +89,13 @@ final class ClusterSnapshot implements AutoCloseable {
 
   /** Throws if DDL, a failover or {@code pauseTimeout} interrupts the attempt. */
   void takeSnapshots(Duration pauseTimeout) throws IOException, InterruptedException {
+    Topology topology = cluster.metadata().query(new Query.GetTopology());
+    List<Integer> transitionalIds = topology.membership().listShardIds(ShardState::freezesSchema);
+    if (!transitionalIds.isEmpty()) {
+      throw new IOException("the shards " + transitionalIds + " are being added or removed");
+    }
     primaries =
-        Parallel.map(cluster.metadata().query(new Query.GetTopology()).shards(), this::openPrimary);
+        Parallel.map(topology.listMemberIds(), shardId -> openPrimary(topology.getShard(shardId)));
     // A first execution loads classes, which would lengthen the pause.
     hasPartialCommit();
     resumeCommits();
@@ -136,7 +143,7 @@ final class ClusterSnapshot implements AutoCloseable {
         Stream.concat(earlier.partitions().stream(), later.partitions().stream())
             .distinct()
             .filter(
-                partition -> primaries.get(partition.shardId()).snapshot().hasPartition(partition))
+                partition -> getPrimary(partition.shardId()).snapshot().hasPartition(partition))
             .toList();
     Set<Partition> missing = new HashSet<>(earlier.partitions());
     missing.retainAll(Set.copyOf(later.partitions()));
@@ -150,6 +157,14 @@ final class ClusterSnapshot implements AutoCloseable {
               .formatted(earlier.name()));
     }
     return sorted.toList();
+  }
+
+  private Primary getPrimary(int shardId) {
+    return primaries.stream()
+        .filter(primary -> primary.shardId() == shardId)
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalStateException("shard " + shardId + " joined during the snapshot"));
   }
 
   private Primary openPrimary(ShardPlacement placement) throws SQLException, IOException {
@@ -213,7 +228,7 @@ final class ClusterSnapshot implements AutoCloseable {
   /** All {@code globalIds} have the same deciding shard. */
   private boolean hasCommitRecord(List<GlobalTransactionId> globalIds) throws SQLException {
     return Jdbc.queryOne(
-        primaries.get(globalIds.getFirst().decisionShardId()).connection(),
+        getPrimary(globalIds.getFirst().decisionShardId()).connection(),
         """
         SELECT EXISTS (SELECT FROM lockstep_transaction.decision_v1
           WHERE committed AND token_hash = ANY (?::text[]))

@@ -12,13 +12,13 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Carries the sequences of a sharded table to a cluster that may have another shard count. */
-final class SequencePositions {
+public final class SequencePositions {
   private record Position(String name, long value, boolean ascending) {}
 
   private SequencePositions() {}
 
   /** Returns the most advanced value of each used sequence on any of {@code shards}. */
-  static Map<String, Long> readPositions(List<Connection> shards, Table table)
+  public static Map<String, Long> readPositions(List<Connection> shards, Table table)
       throws IOException, InterruptedException {
     Map<String, Long> values = new TreeMap<>();
     for (List<Position> positions : Parallel.map(shards, shard -> readShard(shard, table))) {
@@ -42,7 +42,7 @@ final class SequencePositions {
   }
 
   /** Makes each sequence continue with the shard's first own value beyond its position. */
-  static void applyPositions(Connection shard, Table table, Map<String, Long> positions)
+  public static void applyPositions(Connection shard, Table table, Map<String, Long> positions)
       throws SQLException {
     for (Map.Entry<String, Long> position : positions.entrySet()) {
       Jdbc.queryList(

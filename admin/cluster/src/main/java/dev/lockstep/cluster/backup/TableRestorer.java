@@ -69,7 +69,7 @@ record TableRestorer(
   }
 
   private List<Integer> listShardIds() {
-    return IntStream.range(0, cluster.config().shardCount()).boxed().toList();
+    return cluster.config().listMemberIds();
   }
 
   private void runChanges(List<String> statements) throws SQLException {

@@ -25,7 +25,7 @@ final class TableScriptReader {
   private static final Set<String> CLUSTER_PROPERTIES =
       Set.of("relowner", "relacl", "attacl", "seqstart", "seqincrement", "not_null_constraint");
 
-  /** Shard 0 has the original start value, and every increment is multiplied by the shard count. */
+  /** Shard 0 has the original start value, and every increment is multiplied by the stride. */
   private static final String QUERY_COLUMN =
       """
       WITH owned AS NOT MATERIALIZED (
@@ -50,16 +50,16 @@ final class TableScriptReader {
 
   private final Connection shard;
   private final Table table;
-  private final int shardCount;
+  private final int sequenceStride;
   private final String qualifiedName;
   private final String alterTable;
   private final List<SerialSequence> serialSequences = new ArrayList<>();
   private final List<String> changeStatements = new ArrayList<>();
 
-  TableScriptReader(Connection shard, Table table, int shardCount) {
+  TableScriptReader(Connection shard, Table table, int sequenceStride) {
     this.shard = shard;
     this.table = table;
-    this.shardCount = shardCount;
+    this.sequenceStride = sequenceStride;
     this.qualifiedName = Sql.qualifyName(table.getNamespace(), table.name());
     this.alterTable = "ALTER TABLE " + Sql.quoteIdentifier(table.name());
   }
@@ -180,7 +180,7 @@ final class TableScriptReader {
                     ? null
                     : new SerialSequence(
                         column.name(), row.getString("relname"), row.getString("seqtypid"))),
-        shardCount,
+        sequenceStride,
         qualifiedName,
         column.number());
   }

@@ -1,6 +1,5 @@
 package dev.lockstep.cluster.backup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.postgres.server.PostgresInstallation;
@@ -8,7 +7,6 @@ import dev.lockstep.postgres.server.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -31,8 +29,8 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
 
   BackupFile dumpObjects(SqlEndpoint shard, String snapshotId)
       throws IOException, InterruptedException {
-    runProgram(
-        shard,
+    shard.runProgram(
+        installation,
         "pg_dump",
         "--format=custom",
         "--snapshot=" + snapshotId,
@@ -47,7 +45,8 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
   void restoreObjects(SqlEndpoint gateway, SqlEndpoint homeShard)
       throws IOException, InterruptedException {
     List<String> entries =
-        runProgram(gateway, "pg_restore", "--list", getArchivePath())
+        gateway
+            .runProgram(installation, "pg_restore", "--list", getArchivePath())
             .lines()
             .filter(INTERNAL_ENTRY.asMatchPredicate().negate())
             .toList();
@@ -64,8 +63,8 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
     Path entryList = Files.createTempFile("lockstep-restore-", ".list");
     try {
       Files.write(entryList, entries);
-      runProgram(
-          endpoint,
+      endpoint.runProgram(
+          installation,
           "pg_restore",
           "--dbname=" + PostgresServer.DATABASE,
           "--use-list=" + entryList,
@@ -79,27 +78,5 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
 
   private String getArchivePath() {
     return directory.resolve(FILE_NAME).toAbsolutePath().toString();
-  }
-
-  private String runProgram(SqlEndpoint endpoint, String program, String... arguments)
-      throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>();
-    command.add(installation.binDirectory().resolve(program).toString());
-    command.add("--no-password");
-    command.addAll(List.of(arguments));
-    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
-    builder.environment().keySet().removeIf(name -> name.startsWith("PG"));
-    builder.environment().putAll(endpoint.getLibpqEnvironment());
-    Process process = builder.start();
-    try {
-      String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-      if (process.waitFor() != 0) {
-        throw new IOException(
-            "%s exited with code %d: %s".formatted(program, process.exitValue(), output.strip()));
-      }
-      return output;
-    } finally {
-      process.destroy();
-    }
   }
 }

@@ -37,6 +37,15 @@ public final class CatalogRecords {
         table.definition().adoptedNamespace());
   }
 
+  /** Records that the local table was copied from a shard that has the version of {@code table}. */
+  public static void setSchemaVersion(Connection connection, Table table) throws SQLException {
+    Jdbc.update(
+        connection,
+        "UPDATE lockstep.managed_table SET schema_version = ? WHERE table_id = ?",
+        table.schemaVersion(),
+        table.tableId());
+  }
+
   public static void deleteTable(Connection connection, long tableId) throws SQLException {
     Jdbc.update(connection, "DELETE FROM lockstep.managed_table WHERE table_id = ?", tableId);
   }

@@ -40,6 +40,7 @@ public record PartitionIndexNames(TableDdl table, SequenceStride stride) {
    */
   public void renameIndexes(Connection connection, @Nullable String partitionName)
       throws SQLException {
+    int step = stride.readStride(connection);
     for (TruncatedName index :
         Jdbc.queryList(
             connection,
@@ -49,10 +50,10 @@ public record PartitionIndexNames(TableDdl table, SequenceStride stride) {
             partitionName == null
                 ? table.getTable()
                 : Sql.qualifyName(table.namespace(), partitionName),
-            stride.shardCount(),
+            step,
             stride.shardId())) {
       Optional<String> newName = Optional.empty();
-      for (int number = stride.shardId(); newName.isEmpty(); number += stride.shardCount()) {
+      for (int number = stride.shardId(); newName.isEmpty(); number += step) {
         newName =
             Jdbc.queryOptional(
                 connection,

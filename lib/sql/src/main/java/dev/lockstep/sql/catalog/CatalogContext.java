@@ -21,5 +21,8 @@ public interface CatalogContext extends EvaluationContext {
    */
   boolean confirmCatalog();
 
-  int getShardCount();
+  List<Integer> listShardIds();
+
+  /** Returns the factor by which each shard multiplies the increment of a sequence. */
+  int getSequenceStride();
 }

@@ -100,7 +100,7 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
             : null;
     boolean hasTextBounds = remoteRelations != null && !scope.containsIdentifier("relpartbound");
     boolean joinsRowTypes = remoteRelations != null && new ObjectReferences(scope).joinsRowTypes();
-    SequenceOptions sequences = new SequenceOptions(shardId, context.getShardCount());
+    SequenceOptions sequences = new SequenceOptions(shardId, context.getSequenceStride());
     CatalogFunctions functions =
         remoteRelations == null ? CatalogFunctions.LOCAL : new CatalogFunctions(remoteRelations);
     ParsedQuery query = ParsedQuery.parseQuery(functions.rewriteCalls(resolved));

@@ -103,8 +103,7 @@ final class CatalogView {
     namesByShardId.forEach(
         (shardId, names) ->
             queries.put(
-                shardId,
-                renderJsonQuery(names, new SequenceOptions(shardId, sequences.shardCount()))));
+                shardId, renderJsonQuery(names, new SequenceOptions(shardId, sequences.stride()))));
     return "[" + String.join(",", context.queryShards(queries)) + "]";
   }
 

@@ -4,9 +4,9 @@ import java.util.Map;
 
 /**
  * Restores the declared increment and start of a sharded table's sequences. Each shard stores the
- * increment times {@code shardCount}, and a start that is {@code shardId} increments later.
+ * increment times {@code stride}, and a start that is {@code shardId} increments later.
  */
-record SequenceOptions(int shardId, int shardCount) {
+record SequenceOptions(int shardId, int stride) {
   private record Columns(String namespace, String increment, String start) {}
 
   private static final Map<String, Columns> COLUMNS_BY_RELATION =
@@ -31,11 +31,6 @@ record SequenceOptions(int shardId, int shardCount) {
           pg_catalog.jsonb_build_object('%2$s', %2$s::int8 / %5$d, '%3$s', %3$s::int8 - %2$s::int8 / %5$d * %4$d) END)
         """
             .formatted(
-                columns.namespace(),
-                columns.increment(),
-                columns.start(),
-                shardId,
-                shardCount,
-                row);
+                columns.namespace(), columns.increment(), columns.start(), shardId, stride, row);
   }
 }

@@ -90,9 +90,9 @@ final class SourceFilters {
         checkNoOverlap(sources.get(index).relation().table(), selection.overlapped(), context);
       }
       if (selection.includesGap()
-          && selection.shardIds().cardinality() < context.getShardCount()
+          && selection.shardIds().cardinality() < context.listShardIds().size()
           && !context.confirmPartitions(sources.get(index).relation().table())) {
-        selection.shardIds().set(0, context.getShardCount());
+        context.listShardIds().forEach(selection.shardIds()::set);
       }
       shardIdsBySource.add(selection.shardIds());
     }

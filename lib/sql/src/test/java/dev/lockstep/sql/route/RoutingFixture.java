@@ -74,7 +74,12 @@ final class RoutingFixture implements RoutingContext {
   }
 
   @Override
-  public int getShardCount() {
+  public List<Integer> listShardIds() {
+    return IntStream.range(0, getSequenceStride()).boxed().toList();
+  }
+
+  @Override
+  public int getSequenceStride() {
     return SHARD_COUNT;
   }
 

@@ -116,7 +116,7 @@ public final class FailoverDriver implements AutoCloseable {
       replies.add(() -> planner.updateTopology(topology));
       // A switch of primaries discards running index builds, so it waits until no change runs.
       boolean rebalanceAllowed =
-          topology.shards().stream()
+          topology.listRunningShards().stream()
                   .anyMatch(shard -> !shard.replicas().getFirst().equals(shard.primary()))
               && metadata.query(new Query.GetShardView(0, List.of())).changes().isEmpty();
       replies.add(() -> planner.setRebalanceAllowed(rebalanceAllowed));

@@ -50,7 +50,7 @@ record ShardedSequence(Session session, String schema, String name) {
           "cannot advance a sequence in a read-only transaction",
           null);
     }
-    for (int shardId = 0; shardId < session.getServices().shards().getShardCount(); shardId++) {
+    for (int shardId : session.getServices().shards().listShardIds()) {
       session.getCancellation().checkNotRequested();
       var request = new SequenceMethods.AdvanceRequest(getName(shardId), value, isCalled);
       ShardMethods.Refusal refusal =

@@ -126,12 +126,17 @@ record StatementContext(Session session, Versions versions) implements QueryCont
 
   @Override
   public int getAnyShardId() {
-    return session.getRetryCount() % getShardCount();
+    return session.getServices().shards().selectAnyShardId(session.getRetryCount());
   }
 
   @Override
-  public int getShardCount() {
-    return session.getServices().shards().getShardCount();
+  public List<Integer> listShardIds() {
+    return session.getServices().shards().listShardIds();
+  }
+
+  @Override
+  public int getSequenceStride() {
+    return session.getServices().shards().getSequenceStride();
   }
 
   @Override

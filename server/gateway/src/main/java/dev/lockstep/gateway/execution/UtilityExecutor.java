@@ -161,7 +161,7 @@ record UtilityExecutor(Session session) {
     }
     Partition partition = relation.partition();
     return partition == null
-        ? IntStream.range(0, session.getServices().shards().getShardCount())
+        ? session.getServices().shards().listShardIds().stream().mapToInt(Integer::intValue)
         : IntStream.of(partition.shardId());
   }
 }

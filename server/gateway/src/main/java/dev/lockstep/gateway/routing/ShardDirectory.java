@@ -3,14 +3,18 @@ package dev.lockstep.gateway.routing;
 import dev.lockstep.client.CatalogCache;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.core.model.ShardPlacement;
+import dev.lockstep.core.model.ShardState;
+import dev.lockstep.core.model.Topology;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.SessionLinkBudget;
 import dev.lockstep.wire.link.ShardLink;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,8 +41,20 @@ public final class ShardDirectory implements AutoCloseable {
     Thread.startVirtualThread(this::pollMetadata);
   }
 
-  public int getShardCount() {
-    return node.cluster().shardCount();
+  /** Returns the shards that have every table, in order of id. */
+  public List<Integer> listShardIds() {
+    return node.cluster().listMemberIds();
+  }
+
+  /** Returns a shard for a statement that any can run; each {@code attempt} selects the next. */
+  public int selectAnyShardId(int attempt) {
+    return attempt == 0
+        ? 0
+        : listShardIds().stream().skip(attempt % listShardIds().size()).findFirst().orElse(0);
+  }
+
+  public int getSequenceStride() {
+    return node.cluster().membership().sequenceStride();
   }
 
   public boolean hasExternalShards() {
@@ -58,7 +74,12 @@ public final class ShardDirectory implements AutoCloseable {
   private void pollMetadata() {
     while (!closed) {
       try {
-        catalogs.refreshTopology().shards().forEach(this::updatePrimary);
+        Topology topology = catalogs.refreshTopology();
+        for (ShardPlacement placement : topology.shards()) {
+          boolean removed =
+              topology.membership().getState(placement.shardId()) == ShardState.REMOVED;
+          updatePrimary(placement, removed ? null : placement.primary());
+        }
         catalogs.refreshCatalog();
       } catch (MetadataUnavailableException failure) {
         LOG.debug("metadata poll failed", failure);
@@ -71,9 +92,8 @@ public final class ShardDirectory implements AutoCloseable {
     primaries.values().forEach(primary -> primary.link().close());
   }
 
-  private void updatePrimary(ShardPlacement placement) {
+  private void updatePrimary(ShardPlacement placement, @Nullable String nodeName) {
     int shardId = placement.shardId();
-    String nodeName = placement.primary();
     Primary previous = primaries.get(shardId);
     if (previous != null && !previous.nodeName().equals(nodeName)) {
       LOG.info(

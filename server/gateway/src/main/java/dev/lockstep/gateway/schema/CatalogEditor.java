@@ -38,7 +38,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -447,7 +446,7 @@ record CatalogEditor(Session session, String lastRequestId) {
   }
 
   private List<Integer> getAllShardIds() {
-    return IntStream.range(0, session.getServices().shards().getShardCount()).boxed().toList();
+    return session.getServices().shards().listShardIds();
   }
 
   private Router getRouter() {

@@ -18,7 +18,7 @@ public final class DirectPartitions {
       return !table.isAdopted()
           || !services
               .shardClient()
-              .followPartitions(services.shards().getShardCount(), TIMEOUT)
+              .followPartitions(services.shards().listShardIds().size(), TIMEOUT)
               .contains(table.tableId());
     } catch (IOException unavailable) {
       return false;

@@ -247,7 +247,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
     for (int attempt = 0; ; attempt++) {
       try (ShardSession shardSession =
           openShardSession(
-              requiresShardZero ? HOME_SHARD_ID : attempt % services.shards().getShardCount())) {
+              requiresShardZero ? HOME_SHARD_ID : services.shards().selectAnyShardId(attempt))) {
         EvaluationQuery query =
             new EvaluationQuery(shardSession, bindQuery(sql, parameters, requiresShardZero));
         return requiresShardZero

@@ -1,8 +1,8 @@
 package dev.lockstep.gateway.session;
 
+import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 
 /**
  * Predicts the shards of a connection's next REPEATABLE READ transaction. Under continuous
@@ -12,16 +12,17 @@ import java.util.stream.IntStream;
 final class SnapshotShards {
   private Set<Integer> shardIds = Set.of();
 
-  Set<Integer> getShardIds() {
+  Set<Integer> getShardIds(Supplier<List<Integer>> allIds) {
+    if (!shardIds.isEmpty() && !Set.copyOf(allIds.get()).containsAll(shardIds)) {
+      // A shard was removed.
+      clearPrediction();
+    }
     return shardIds;
   }
 
   /** The first failure predicts {@code requiredIds}, and the second all shards. */
-  void recordLateJoin(Set<Integer> requiredIds, int shardCount) {
-    shardIds =
-        shardIds.isEmpty()
-            ? Set.copyOf(requiredIds)
-            : IntStream.range(0, shardCount).boxed().collect(Collectors.toSet());
+  void recordLateJoin(Set<Integer> requiredIds, List<Integer> allIds) {
+    shardIds = shardIds.isEmpty() ? Set.copyOf(requiredIds) : Set.copyOf(allIds);
   }
 
   void clearPrediction() {

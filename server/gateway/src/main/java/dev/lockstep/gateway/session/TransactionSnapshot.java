@@ -56,7 +56,8 @@ public final class TransactionSnapshot {
   void addQueryShards(Collection<Integer> shardIds) {
     if (memberIds.isEmpty()) {
       Set<Integer> initialIds = new TreeSet<>(shardIds);
-      initialIds.addAll(session.getSnapshotShards().getShardIds());
+      initialIds.addAll(
+          session.getSnapshotShards().getShardIds(session.getServices().shards()::listShardIds));
       extendSnapshot(initialIds);
     }
     addShards(shardIds);
@@ -91,7 +92,7 @@ public final class TransactionSnapshot {
     memberIds.removeAll(joiningIds);
     session
         .getSnapshotShards()
-        .recordLateJoin(allIds, session.getServices().shards().getShardCount());
+        .recordLateJoin(allIds, session.getServices().shards().listShardIds());
     throw new LinkException(
         LinkException.Kind.ABORTED,
         "could not serialize access to shards %s: a cross-shard transaction has committed since the snapshot"

@@ -124,7 +124,7 @@ public final class ControlService implements PrimaryLifecycle {
     PrimaryEnvironment environment =
         new PrimaryEnvironment(
             primaryContext,
-            new SequenceStride(shardId, context.cluster().shardCount()),
+            new SequenceStride(shardId, context.cluster().membership().initialShardCount()),
             new WriteLatencyMonitor(),
             scheduler,
             standbyGrants,

@@ -50,7 +50,7 @@ public final class DataServer implements AutoCloseable {
 
   public DataServer(NodeContext node) throws IOException {
     this.node = node;
-    this.callerPolicy = new CallerPolicy(node.cluster(), node.credentials().getRevocations());
+    this.callerPolicy = new CallerPolicy(node::cluster, node.credentials().getRevocations());
     node.credentials().getRevocations().addListener(this::closeRevokedLinks);
     registerMethods(node.rpcServer());
     listener =

@@ -73,6 +73,10 @@ final class CheckpointTuner implements AutoCloseable {
     tasks.forEach(PeriodicTask::start);
   }
 
+  void removeServer(int shardId) {
+    servers.remove(shardId);
+  }
+
   private boolean recordRate(WriteRate rate) {
     budget.recordRate(rate.shardId(), rate.writesPerSecond(), System.nanoTime());
     return true;

@@ -6,8 +6,10 @@ import dev.lockstep.client.ReplicaMethods;
 import dev.lockstep.common.DiskFingerprint;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.Parallel;
+import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.failover.ReplicaStatus;
+import dev.lockstep.core.model.ShardState;
 import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.server.PostgresServer;
 import dev.lockstep.rpc.Credentials;
@@ -18,10 +20,11 @@ import dev.lockstep.shard.primary.PrimaryLifecycle;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntToDoubleFunction;
 
 /** The replicas of one shard node, each in the directory {@code shard-ID}. Thread-safe. */
@@ -29,7 +32,13 @@ public final class HostedReplicas implements AutoCloseable {
   private final Map<Integer, ShardReplica> replicas;
   private final CheckpointTuner tuner;
 
-  private HostedReplicas(Map<Integer, ShardReplica> replicas, CheckpointTuner tuner) {
+  private final PeriodicTask removal;
+
+  private HostedReplicas(
+      NodeContext context, Map<Integer, ShardReplica> replicas, CheckpointTuner tuner) {
+    this.removal =
+        new PeriodicTask(
+            "replica removal", Duration.ofSeconds(1), () -> stopRemovedReplicas(context));
     this.tuner = tuner;
     this.replicas = replicas;
   }
@@ -49,9 +58,9 @@ public final class HostedReplicas implements AutoCloseable {
                 OperatorSettings.readSettings(
                     context.clusterFile().resolveSibling(OperatorSettings.FILE_NAME)));
     ClusterAccess cluster = new RpcClusterAccess(context.rpcClient(), metadata);
-    Map<Integer, ShardReplica> replicas = new TreeMap<>();
-    Map<Integer, PostgresServer> servers = new TreeMap<>();
-    for (int shardId : node.shardIds()) {
+    Map<Integer, ShardReplica> replicas = new ConcurrentSkipListMap<>();
+    Map<Integer, PostgresServer> servers = new ConcurrentSkipListMap<>();
+    for (int shardId : node.listRunningShardIds(context.cluster().membership())) {
       PostgresServer server = createServer(context, shardId);
       servers.put(shardId, server);
       DiskFingerprint fingerprint =
@@ -75,7 +84,8 @@ public final class HostedReplicas implements AutoCloseable {
     if (tuning.walShareBytes() > 0) {
       tuner.start();
     }
-    HostedReplicas hosted = new HostedReplicas(replicas, tuner);
+    HostedReplicas hosted = new HostedReplicas(context, replicas, tuner);
+    hosted.removal.start();
     context.rpcServer().register(ReplicaMethods.PROBE, hosted::handleProbe);
     context
         .rpcServer()
@@ -104,17 +114,28 @@ public final class HostedReplicas implements AutoCloseable {
     return hosted;
   }
 
-  public ReplicaStatus getStatus(int shardId) {
-    return getReplica(shardId).getStatus();
+  public List<ReplicaStatus> listStatuses() {
+    return replicas.values().stream().map(ShardReplica::getStatus).toList();
+  }
+
+  private void stopRemovedReplicas(NodeContext context) throws IOException {
+    for (var replica : replicas.entrySet()) {
+      if (context.cluster().membership().getState(replica.getKey()) == ShardState.REMOVED) {
+        tuner.removeServer(replica.getKey());
+        replica.getValue().close();
+        replicas.remove(replica.getKey());
+      }
+    }
   }
 
   /** Returns why the local replica of {@code shardId} makes no progress. */
   public Optional<String> findProblem(int shardId) {
-    return Optional.ofNullable(getStatus(shardId).problem());
+    return Optional.ofNullable(getReplica(shardId).getStatus().problem());
   }
 
   @Override
   public void close() throws IOException, InterruptedException {
+    removal.close();
     tuner.close();
     Parallel.forEach(List.copyOf(replicas.values()), ShardReplica::close);
   }

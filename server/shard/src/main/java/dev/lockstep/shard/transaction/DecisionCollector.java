@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -97,8 +96,7 @@ public final class DecisionCollector implements AutoCloseable {
   /** Waits until every shard has answered once, because a record does not name its participants. */
   private Set<String> collectPreparedHashes() throws InterruptedException {
     Set<String> tokenHashes = new HashSet<>();
-    Set<Integer> pendingShardIds =
-        new HashSet<>(IntStream.range(0, peers.getShardCount()).boxed().toList());
+    Set<Integer> pendingShardIds = new HashSet<>(peers.listShardIds());
     while (true) {
       Map<Integer, CompletableFuture<PreparedTransactions>> calls = new HashMap<>();
       for (int shardId : pendingShardIds) {
@@ -112,6 +110,7 @@ public final class DecisionCollector implements AutoCloseable {
           LOG.debug("shard={} has not listed its prepared transactions", call.getKey(), failure);
         }
       }
+      pendingShardIds.retainAll(peers.listShardIds());
       if (pendingShardIds.isEmpty()) {
         return tokenHashes;
       }

@@ -3,6 +3,7 @@ package dev.lockstep.shard.transaction;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RpcMethod;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -13,8 +14,11 @@ import java.util.function.Function;
 public record PeerShards(NodeContext node) {
   private static final Duration RPC_TIMEOUT = Duration.ofSeconds(4);
 
-  int getShardCount() {
-    return node.cluster().shardCount();
+  /** A shard joins only after every shard node has listed it here. */
+  List<Integer> listShardIds() {
+    return node.cluster()
+        .membership()
+        .listShardIds(state -> state.isMember() || state.freezesSchema());
   }
 
   /** Completes with the first answer, or fails once every replica has failed. */

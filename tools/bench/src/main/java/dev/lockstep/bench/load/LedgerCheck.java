@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.IntStream;
 
 /** Compares a {@link WriteLedger} with the rows in each shard's PostgreSQL. Used once. */
 final class LedgerCheck {
@@ -35,7 +34,7 @@ final class LedgerCheck {
       throws IOException, InterruptedException {
     for (ShardRows rows :
         Parallel.map(
-            IntStream.range(0, cluster.config().shardCount()).boxed().toList(),
+            cluster.config().listMemberIds(),
             shardId -> cluster.readFromPrimary(shardId, primary -> readShard(primary, relation)))) {
       addEntries(summaries, rows.summaries());
       addEntries(revisions, rows.revisions());

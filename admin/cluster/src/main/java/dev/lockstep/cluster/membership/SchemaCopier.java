@@ -1,0 +1,123 @@
+package dev.lockstep.cluster.membership;
+
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.backup.SequencePositions;
+import dev.lockstep.common.Parallel;
+import dev.lockstep.common.Polling;
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.server.PostgresInstallation;
+import dev.lockstep.postgres.state.CatalogRecords;
+import dev.lockstep.postgres.table.ClientRoles;
+import dev.lockstep.postgres.table.SequenceStride;
+import dev.lockstep.postgres.table.TableDdl;
+import dev.lockstep.postgres.table.TableInspector;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Gives joining shards the sharded tables of shard 0, without partitions. */
+record SchemaCopier(ClusterConnection cluster, SequenceAllocator sequences, Catalog catalog) {
+  /** Recent versions of pg_dump enclose a script in these commands for psql. */
+  private static final Pattern RESTRICT_COMMAND = Pattern.compile("(?m)^\\\\restrict (\\w+)$");
+
+  /** The members must have their final stride, and no change may run. */
+  void copySchema(List<Integer> shardIds) throws IOException, InterruptedException, SQLException {
+    String script = catalog.tables().isEmpty() ? "" : dumpTables();
+    var positions = sequences.readPositions(cluster.config().listMemberIds(), catalog);
+    Parallel.forEach(
+        shardIds,
+        shardId ->
+            cluster.readFromPrimary(
+                shardId,
+                primary -> {
+                  Jdbc.runInTransaction(
+                      primary,
+                      transaction -> createTables(transaction, shardId, script, positions));
+                  return true;
+                }));
+  }
+
+  private String dumpTables() throws IOException, InterruptedException, SQLException {
+    if (!Polling.waitUntil(
+        MembershipEditor.STEP_TIMEOUT,
+        MembershipEditor.POLL_INTERVAL,
+        () -> cluster.readFromPrimary(0, this::isCleanedUp))) {
+      throw new IOException("shard 0 has not cleaned up after a change: see cluster status");
+    }
+    Path scriptFile = Files.createTempFile("lockstep-schema-", ".sql");
+    try {
+      List<String> arguments =
+          new ArrayList<>(List.of("--schema-only", "--encoding=UTF8", "--file=" + scriptFile));
+      catalog.tables().forEach(table -> arguments.add("--table=" + getDdl(table).getTable()));
+      cluster
+          .getPrimaryEndpoint(0)
+          .runProgram(
+              PostgresInstallation.findInstallation(), "pg_dump", arguments.toArray(String[]::new));
+      // The server can be older than pg_dump.
+      String script =
+          Files.readString(scriptFile)
+              .replaceFirst("(?m)^SET transaction_timeout = 0;$(?=\\nSET client_encoding)", "");
+      Matcher restriction = RESTRICT_COMMAND.matcher(script);
+      return restriction.find() && script.contains("\\unrestrict " + restriction.group(1))
+          ? script.replaceAll("\\\\(un)?restrict " + restriction.group(1), "")
+          : script;
+    } finally {
+      Files.delete(scriptFile);
+    }
+  }
+
+  private boolean isCleanedUp(Connection shard) throws SQLException {
+    for (Table table : catalog.tables()) {
+      if (!TableInspector.findLeftovers(shard, table.tableId(), getDdl(table)).isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void createTables(
+      Connection transaction, int shardId, String script, Map<Long, Map<String, Long>> positions)
+      throws SQLException {
+    SequenceStride stride = sequences.getStride(shardId);
+    if (!stride.widenStride(transaction, cluster.config().membership().sequenceStride())) {
+      // An earlier run has committed this transaction.
+      return;
+    }
+    for (Table table : catalog.tables()) {
+      String schema = Sql.quoteIdentifier(table.getNamespace());
+      Jdbc.execute(
+          transaction, "CREATE SCHEMA " + schema + ";" + ClientRoles.buildSchemaGrants(schema));
+      CatalogRecords.insertTable(transaction, table);
+      CatalogRecords.setSchemaVersion(transaction, table);
+    }
+    VerbatimSql.executeAll(transaction, List.of(script));
+    stride.shiftCopiedSequences(transaction);
+    for (Table table : catalog.tables()) {
+      Map<String, Long> used = positions.getOrDefault(table.tableId(), Map.of());
+      SequencePositions.applyPositions(transaction, table, used);
+      // A member that was advanced to a value of another shard stands up to one step before it.
+      for (String name : used.keySet()) {
+        Jdbc.execute(
+            transaction,
+            "SELECT nextval("
+                + Sql.quoteLiteral(Sql.qualifyName(table.getNamespace(), name))
+                + ")");
+      }
+    }
+  }
+
+  private static TableDdl getDdl(Table table) {
+    return new TableDdl(table.getNamespace(), table.name());
+  }
+}
