@@ -2,10 +2,13 @@ package dev.lockstep.cluster;
 
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.client.ReplicaMethods;
 import dev.lockstep.common.NodeConfig;
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.failover.Election;
+import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.core.metadata.PlacementCommand.ElectionResult;
 import dev.lockstep.core.metadata.Query;
@@ -48,7 +51,8 @@ public record ClusterStatus(
       String metricsUrl,
       @Nullable String problem,
       List<BlockedOperation> blocked,
-      @Nullable String version) {}
+      @Nullable String version,
+      boolean drained) {}
 
   /**
    * A shard; its primary is null during a failover and without a metadata quorum.
@@ -109,7 +113,18 @@ public record ClusterStatus(
         "http://" + node.host() + ":" + node.getHttpPort() + "/metrics",
         health.map(NodeHealth::problem).orElse(null),
         health.map(NodeHealth::blocked).orElse(List.of()),
-        health.map(NodeHealth::version).orElse(null));
+        health.map(NodeHealth::version).orElse(null),
+        health.isPresent()
+            && node.role() == NodeRole.SHARD
+            && connection
+                .rpcClient()
+                .collectReplies(
+                    List.of(node),
+                    ReplicaMethods.PROBE,
+                    ReplicaProbe.STATUS_ONLY,
+                    MetadataClient.DEFAULT_TIMEOUT)
+                .stream()
+                .anyMatch(ReplicaProbe.Response::drained));
   }
 
   private static List<Shard> readShards(

@@ -1,5 +1,6 @@
 package dev.lockstep.cluster;
 
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.common.Polling;
 import dev.lockstep.core.metadata.Query;
@@ -71,6 +72,10 @@ public record LocalCluster(ClusterConnection connection) {
 
   /** Shuts every node down. Data stays. */
   public void stop() throws IOException, InterruptedException {
+    // A coordinator would hand the primaries from one stopping node to the next.
+    Parallel.forEach(
+        getNodes().stream().filter(node -> node.config().role() == NodeRole.COORDINATOR).toList(),
+        LocalNode::stop);
     Parallel.forEach(getNodes(), LocalNode::stop);
   }
 

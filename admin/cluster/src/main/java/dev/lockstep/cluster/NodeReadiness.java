@@ -55,7 +55,7 @@ public record NodeReadiness(ClusterConnection connection) {
         .isEmpty();
   }
 
-  private static boolean isCaughtUp(ReplicaStatus status) {
+  static boolean isCaughtUp(ReplicaStatus status) {
     return status.state() == ReplicaState.PRIMARY
         || (status.state() == ReplicaState.STREAMING && status.caughtUp());
   }

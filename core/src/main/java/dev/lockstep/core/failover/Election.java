@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +36,15 @@ public final class Election {
    */
   public static Optional<ElectionResult> chooseWinner(
       ShardPlacement placement, Map<String, ReplicaStatus> statuses, long majorityAgeMillis) {
+    return chooseWinner(placement, statuses, majorityAgeMillis, _ -> false);
+  }
+
+  /** Among running standbys that hold every write, prefers one whose node is not drained. */
+  static Optional<ElectionResult> chooseWinner(
+      ShardPlacement placement,
+      Map<String, ReplicaStatus> statuses,
+      long majorityAgeMillis,
+      Predicate<String> isDrained) {
     List<Vote> votes = new ArrayList<>();
     for (String nodeName : placement.replicas()) {
       ReplicaStatus status = statuses.get(nodeName);
@@ -46,7 +56,9 @@ public final class Election {
       }
     }
     // A running standby needs no crash recovery. The stable sort keeps the order of preference.
-    votes.sort(Comparator.comparing(vote -> !vote.caughtUp()));
+    votes.sort(
+        Comparator.<Vote, Boolean>comparing(vote -> !vote.caughtUp())
+            .thenComparing(vote -> isDrained.test(vote.nodeName())));
     boolean allAnswered = countDetached(placement, statuses) == placement.replicas().size();
     boolean trustsRestartedVoters =
         votes.size() >= placement.getMajoritySize()

@@ -137,7 +137,8 @@ public final class FailoverPlanner {
       Optional<ElectionStart> start = planElectionStart(placement, statuses, nowMillis);
       start.ifPresent(starts::add);
       if (start.isEmpty() && placement.primary() == null) {
-        Election.chooseWinner(placement, statuses, majorityAgeMillis).ifPresent(results::add);
+        Election.chooseWinner(placement, statuses, majorityAgeMillis, this::isDrained)
+            .ifPresent(results::add);
       }
       planRebalance(placement, statuses, nowMillis);
     }
@@ -255,19 +256,31 @@ public final class FailoverPlanner {
   private void planRebalance(
       ShardPlacement placement, Map<String, ReplicaStatus> statuses, long nowMillis) {
     ReplicaStatus preferred = statuses.get(placement.replicas().getFirst());
+    boolean hasStandbys = hasMajorityInState(placement, statuses, ReplicaState.STREAMING);
+    // Unlike the return to the preferred node, a drain also interrupts a running change.
+    boolean drains =
+        hasStandbys
+            && placement.primary() != null
+            && isDrained(placement.primary())
+            && !placement.listStandbys().stream().allMatch(this::isDrained);
     boolean ready =
         rebalanceAllowed
+            && !isDrained(placement.replicas().getFirst())
             && preferred != null
             && preferred.caughtUp()
             && isInState(preferred, placement, ReplicaState.STREAMING)
-            && hasMajorityInState(placement, statuses, ReplicaState.STREAMING);
-
-    if (readyToRebalance.measureAge(placement.shardId(), ready, nowMillis)
-        >= REBALANCE_DELAY_MILLIS) {
+            && hasStandbys;
+    if (readyToRebalance.measureAge(placement.shardId(), ready, nowMillis) >= REBALANCE_DELAY_MILLIS
+        || drains) {
       resigningTerms.put(placement.shardId(), placement.term());
     } else {
       resigningTerms.remove(placement.shardId());
     }
+  }
+
+  private boolean isDrained(String nodeName) {
+    ReplicaProbe.Response response = getNode(nodeName).response;
+    return response != null && response.drained();
   }
 
   private ReplicaProbe buildProbe(Node node) {

@@ -1,5 +1,6 @@
 package dev.lockstep.core.failover;
 
+import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.ShardPlacement;
 import java.util.List;
 import java.util.Optional;
@@ -13,8 +14,12 @@ import java.util.Optional;
 public record ReplicaProbe(List<ShardPlacement> placements, List<Integer> resigningShardIds) {
   public static final ReplicaProbe STATUS_ONLY = new ReplicaProbe(List.of(), List.of());
 
-  /** The replicas of one node. */
-  public record Response(List<ReplicaStatus> replicas) {
+  /** The replicas of one node. A {@code drained} node is to be the primary of no shard. */
+  public record Response(List<ReplicaStatus> replicas, @OptionalField boolean drained) {
+    public Response(List<ReplicaStatus> replicas) {
+      this(replicas, false);
+    }
+
     public Optional<ReplicaStatus> findReplica(int shardId) {
       return replicas.stream().filter(replica -> replica.shardId() == shardId).findFirst();
     }

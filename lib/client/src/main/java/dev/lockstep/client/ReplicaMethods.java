@@ -22,6 +22,10 @@ public final class ReplicaMethods {
   public static final RpcMethod<ExportRequest, OfflineExport> EXPORT_OFFLINE =
       new RpcMethod<>("ExportOffline", ExportRequest.class, OfflineExport.class, Set.of());
 
+  /** Durably sets whether the node hands its primaries to its peers. */
+  public static final RpcMethod<Boolean, Boolean> SET_DRAINED =
+      new RpcMethod<>("SetDrained", Boolean.class, Boolean.class, Set.of());
+
   private ReplicaMethods() {}
 
   /** The state at {@code position}, the end of a replica's WAL, or else the problem. */

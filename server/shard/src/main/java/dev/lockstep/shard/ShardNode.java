@@ -7,6 +7,7 @@ import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.shard.control.ControlService;
 import dev.lockstep.shard.data.DataServer;
 import dev.lockstep.shard.external.ExternalShard;
+import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.primary.PrimaryLifecycle;
 import dev.lockstep.shard.replica.HostedReplicas;
 import java.io.IOException;
@@ -38,7 +39,19 @@ public final class ShardNode {
     ShardMetrics metrics = new ShardMetrics(context);
     ControlService control = new ControlService(context, metadata, dataServer);
     metrics.registerBlockedGauge(control);
-    PrimaryLifecycle lifecycle = metrics.observePrimaries(control);
+    PrimaryLifecycle observed = metrics.observePrimaries(control);
+    PrimaryLifecycle lifecycle =
+        new PrimaryLifecycle() {
+          @Override
+          public AutoCloseable start(PrimaryContext primary) throws Exception {
+            return observed.start(primary);
+          }
+
+          @Override
+          public void stopCommits(int shardId) throws InterruptedException {
+            dataServer.stopCommits(shardId);
+          }
+        };
     if (context.cluster().externalShards()) {
       ExternalShard external = new ExternalShard(context, metadata, lifecycle);
       return new RunningNode(control, dataServer, external);

@@ -3,8 +3,10 @@ package dev.lockstep.cli.cluster;
 import dev.lockstep.cli.change.RebalanceCommand;
 import dev.lockstep.cli.change.RemoveShardsCommand;
 import dev.lockstep.cli.option.ClusterOption;
+import dev.lockstep.cli.option.DurationConverter;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.CredentialRotation;
+import dev.lockstep.cluster.DrainControl;
 import dev.lockstep.cluster.HostExport;
 import dev.lockstep.cluster.LocalCluster;
 import dev.lockstep.cluster.LocalNode;
@@ -13,6 +15,7 @@ import dev.lockstep.core.ClientLogin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +84,45 @@ public final class ClusterCommand {
   void startNodes(@Mixin NodeSelection selection) throws IOException, InterruptedException {
     try (ClusterConnection connection = selection.cluster.openConnection()) {
       new LocalCluster(connection).startNodes(selection.getNodes(connection));
+    }
+  }
+
+  @Command(
+      name = "drain",
+      description = {
+        "Hands a shard node's primaries to its peers, and keeps them there until undrain.",
+        "Exits with 0 once the node can stop, and with 1 after the timeout."
+      })
+  int drainNode(
+      @Mixin ClusterOption cluster,
+      @Parameters(paramLabel = "NODE") String name,
+      @Option(
+              names = "--timeout",
+              paramLabel = "D",
+              defaultValue = "120s",
+              converter = DurationConverter.class,
+              description = "How long to wait for the peers.")
+          Duration timeout)
+      throws IOException, InterruptedException {
+    try (ClusterConnection connection = cluster.openConnection()) {
+      DrainControl control = new DrainControl(connection);
+      control.setDrained(name, true);
+      boolean drained = control.waitUntilDrained(name, timeout);
+      System.out.println(
+          name
+              + (drained
+                  ? " is drained"
+                  : " is still needed: each of its shards requires a coordinator and two other"
+                        + " replicas that have caught up, one of them not drained"));
+      return drained ? 0 : 1;
+    }
+  }
+
+  @Command(name = "undrain", description = "Lets a drained node be a primary again.")
+  void undrainNode(@Mixin ClusterOption cluster, @Parameters(paramLabel = "NODE") String name)
+      throws IOException {
+    try (ClusterConnection connection = cluster.openConnection()) {
+      new DrainControl(connection).setDrained(name, false);
     }
   }
 

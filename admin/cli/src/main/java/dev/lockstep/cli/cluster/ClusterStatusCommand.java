@@ -38,11 +38,12 @@ final class ClusterStatusCommand implements Callable<Integer> {
     status.dashboards().forEach(url -> System.out.println("dashboard       " + url));
     for (ClusterStatus.Node node : status.nodes()) {
       System.out.printf(
-          "%-15s %s%s%s%s%n",
+          "%-15s %s%s%s%s%s%n",
           node.name(),
           node.up() ? "up, pid " + node.pid() : "down",
           node.up() ? ", version " + Objects.toString(node.version(), "unknown") : "",
           node.leader() ? ", leader" : "",
+          node.drained() ? ", drained" : "",
           node.problem() == null ? "" : ", " + node.problem());
       node.blocked().forEach(blocked -> System.out.println("  " + blocked.formatText()));
     }

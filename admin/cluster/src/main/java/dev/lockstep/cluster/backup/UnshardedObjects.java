@@ -1,6 +1,5 @@
 package dev.lockstep.cluster.backup;
 
-
 import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.server.PostgresServer;

@@ -47,6 +47,10 @@ final class Heartbeat implements AutoCloseable {
     task.start();
   }
 
+  void requestReply() {
+    task.trigger();
+  }
+
   void addLink(long linkId) {
     linkIds.add(linkId);
   }

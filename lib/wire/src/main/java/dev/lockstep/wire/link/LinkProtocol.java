@@ -25,6 +25,9 @@ public final class LinkProtocol {
 
   public static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
+  /** How long a resigned primary refuses the requests on its links, until gateways have left. */
+  public static final Duration REFUSAL_PERIOD = Duration.ofSeconds(3);
+
   /** An agent rolls back a session after this long without a request or a heartbeat. */
   public static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(10);
 

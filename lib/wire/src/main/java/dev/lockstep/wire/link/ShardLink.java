@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +30,9 @@ import org.slf4j.LoggerFactory;
 public final class ShardLink implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardLink.class);
   static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+
+  private static final Duration DEPOSED_REPLY_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration DEPOSED_GRACE = Duration.ofSeconds(1);
 
   private final int shardId;
   private final NodeConfig node;
@@ -185,6 +189,27 @@ public final class ShardLink implements AutoCloseable {
 
   void closeSockets() {
     sockets.forEach(this::closeSocket);
+  }
+
+  /**
+   * Closes the link in the background. A primary that answers can first refuse the requests in
+   * flight.
+   */
+  public void closeAfterReplies() {
+    long startNanos = System.nanoTime();
+    heartbeat.requestReply();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            Thread.sleep(DEPOSED_REPLY_TIMEOUT);
+            if (heartbeat.getLastReplyNanos() - startNanos > 0) {
+              Thread.sleep(DEPOSED_GRACE);
+            }
+          } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+          }
+          close();
+        });
   }
 
   @Override

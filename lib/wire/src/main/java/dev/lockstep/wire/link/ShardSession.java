@@ -48,6 +48,12 @@ public final class ShardSession implements AutoCloseable {
   private long reservedBytes;
   private boolean inTransaction;
   private boolean transactionIdAssigned;
+
+  /**
+   * The socket closed with no request in flight, so the shard has received none of the later ones.
+   */
+  private boolean closedWhileIdle;
+
   private boolean reusable = true;
   private boolean noticesMuted;
 
@@ -197,6 +203,7 @@ public final class ShardSession implements AutoCloseable {
   }
 
   private Response sendRequest() {
+    closedWhileIdle |= pendingResponses.isEmpty() && connection.socket().isClosed();
     Response response = endRequest();
     flush();
     return response;
@@ -323,7 +330,10 @@ public final class ShardSession implements AutoCloseable {
       return readWithinBudget(connection.reader());
     } catch (IOException failure) {
       link.closeSocket(connection.socket());
-      throw failResponse(link.createFailure(LinkException.Kind.OUTCOME_UNKNOWN, failure));
+      throw failResponse(
+          link.createFailure(
+              closedWhileIdle ? LinkException.Kind.ABORTED : LinkException.Kind.OUTCOME_UNKNOWN,
+              failure));
     }
   }
 

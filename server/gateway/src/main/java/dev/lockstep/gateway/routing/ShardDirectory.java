@@ -26,7 +26,10 @@ public final class ShardDirectory implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardDirectory.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-  private record Primary(String nodeName, ShardLink link) {}
+  private static final Duration ELECTION_POLL_INTERVAL = Duration.ofMillis(25);
+  private static final Duration ELECTION_DURATION = Duration.ofSeconds(1);
+
+  private record Primary(String nodeName, long term, ShardLink link) {}
 
   private final NodeContext node;
   private final CatalogCache catalogs;
@@ -34,6 +37,9 @@ public final class ShardDirectory implements AutoCloseable {
   private final SessionLinkBudget linkBudget =
       new SessionLinkBudget(Runtime.getRuntime().maxMemory() / 4);
   private volatile boolean closed;
+
+  /** Used only by the polling thread. */
+  private long electionEndNanos = System.nanoTime();
 
   public ShardDirectory(NodeContext node, CatalogCache catalogs) {
     this.node = node;
@@ -87,7 +93,9 @@ public final class ShardDirectory implements AutoCloseable {
         LOG.warn("metadata poll failed", failure);
       }
       primaries.values().forEach(primary -> primary.link().closeIdleConnections());
-      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      LockSupport.parkNanos(
+          (System.nanoTime() - electionEndNanos < 0 ? ELECTION_POLL_INTERVAL : POLL_INTERVAL)
+              .toNanos());
     }
     primaries.values().forEach(primary -> primary.link().close());
   }
@@ -95,14 +103,16 @@ public final class ShardDirectory implements AutoCloseable {
   private void updatePrimary(ShardPlacement placement, @Nullable String nodeName) {
     int shardId = placement.shardId();
     Primary previous = primaries.get(shardId);
-    if (previous != null && !previous.nodeName().equals(nodeName)) {
+    if (previous != null
+        && (!previous.nodeName().equals(nodeName) || previous.term() != placement.term())) {
       LOG.info(
           "shard={} term={} node {} is no longer the primary",
           shardId,
           placement.term(),
           previous.nodeName());
       primaries.remove(shardId);
-      previous.link().close();
+      previous.link().closeAfterReplies();
+      electionEndNanos = System.nanoTime() + ELECTION_DURATION.toNanos();
     }
     if (nodeName != null) {
       primaries.computeIfAbsent(
@@ -110,6 +120,7 @@ public final class ShardDirectory implements AutoCloseable {
           _ ->
               new Primary(
                   nodeName,
+                  placement.term(),
                   new ShardLink(
                       shardId,
                       node.cluster().getNode(nodeName),

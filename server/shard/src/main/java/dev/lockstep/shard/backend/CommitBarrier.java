@@ -1,5 +1,6 @@
 package dev.lockstep.shard.backend;
 
+import dev.lockstep.wire.link.LinkException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +14,8 @@ public final class CommitBarrier {
   private int runningCommitCount;
   private @Nullable String pauseId;
   private long deadlineNanos;
+  private volatile boolean refusesTransactions;
+  private boolean refusesCommits;
 
   /** Waits for the end of a pause. The caller then commits and calls {@link #exitCommit}. */
   synchronized void enterCommit() throws InterruptedIOException {
@@ -24,13 +27,44 @@ public final class CommitBarrier {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while commits were paused");
     }
+    if (refusesCommits) {
+      throw createRefusal();
+    }
     runningCommitCount++;
   }
 
   synchronized void exitCommit() {
-    if (--runningCommitCount == 0 && pauseId != null) {
+    if (--runningCommitCount == 0 && (pauseId != null || refusesCommits)) {
       notifyAll();
     }
+  }
+
+  /** The first step of a planned stop, which is final. */
+  public void refuseTransactions() {
+    refusesTransactions = true;
+  }
+
+  public boolean refusesTransactions() {
+    return refusesTransactions;
+  }
+
+  void checkTransactionAllowed() {
+    if (refusesTransactions) {
+      throw createRefusal();
+    }
+  }
+
+  /** The second step; waits up to {@code timeout} for the running commits. */
+  public synchronized void refuseCommits(Duration timeout) throws InterruptedException {
+    refusesCommits = true;
+    long deadline = System.nanoTime() + timeout.toNanos();
+    while (runningCommitCount > 0 && deadline - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+    }
+  }
+
+  private static LinkException createRefusal() {
+    return new LinkException(LinkException.Kind.ABORTED, "the shard's primary is resigning");
   }
 
   /** Starts a pause of at most {@code timeout}; returns whether all running commits ended in it. */

@@ -49,6 +49,7 @@ public final class ConnectionLease implements AutoCloseable {
       throws IOException, InterruptedException {
     this.pool = pool;
     this.admission = admission;
+    admission.getCommitBarrier().checkTransactionAllowed();
     this.connection = pool.acquireConnection(login, heldSessionCount, timeout);
   }
 

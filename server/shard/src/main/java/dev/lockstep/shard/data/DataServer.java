@@ -104,6 +104,14 @@ public final class DataServer implements AutoCloseable {
     return service;
   }
 
+  /** See {@link DataService#stopCommits}. */
+  public void stopCommits(int shardId) throws InterruptedException {
+    DataService service = services.get(shardId);
+    if (service != null && !service.getResources().isClosed()) {
+      service.stopCommits();
+    }
+  }
+
   /** Returns the recent client writes per second that this node has served for {@code shardId}. */
   public double getWriteRate(int shardId) {
     DataService service = services.get(shardId);

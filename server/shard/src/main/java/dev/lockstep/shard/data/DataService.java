@@ -1,9 +1,11 @@
 package dev.lockstep.shard.data;
 
 import dev.lockstep.common.PeriodicTask;
+import dev.lockstep.common.Polling;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.shard.backend.CommitBarrier;
 import dev.lockstep.shard.backend.ServingAuthority;
 import dev.lockstep.shard.backend.TableGate;
 import dev.lockstep.shard.batch.WriteBatcher;
@@ -30,6 +32,7 @@ import java.util.Collection;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** Serves client statements while a local replica is the primary of its shard. Thread-safe. */
@@ -38,6 +41,11 @@ public final class DataService implements AutoCloseable {
 
   /** How long a swap waits for admitted write transactions before it aborts them. */
   private static final Duration SWAP_GRACE = Duration.ofMillis(50);
+
+  /** How long a planned stop waits for open transactions, which then get 40001. */
+  private static final Duration STOP_GRACE = Duration.ofMillis(100);
+
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
 
   /** The first message of a link. */
   record LinkHeader(byte type, long linkId) {}
@@ -187,12 +195,37 @@ public final class DataService implements AutoCloseable {
     return resources;
   }
 
-  /** Closes all links and PostgreSQL connections without waiting. */
+  /** Refuses new transactions, then also commits, and waits for the commits that are running. */
+  void stopCommits() throws InterruptedException {
+    CommitBarrier barrier = resources.getAdmission().getCommitBarrier();
+    barrier.refuseTransactions();
+    var _ =
+        Polling.waitUntil(
+            STOP_GRACE,
+            Duration.ofMillis(2),
+            () -> sessions.getSessions().stream().noneMatch(GatedSession::holdsConnection));
+    barrier.refuseCommits(COMMIT_TIMEOUT);
+  }
+
+  /**
+   * Closes all links and PostgreSQL connections without waiting. After {@link #stopCommits} the
+   * links answer with refusals for a while, because a lost request has an unknown outcome.
+   */
   @Override
   public void close() {
     maintenance.close();
     stallDetection.close();
     resources.close();
+    if (resources.getAdmission().getCommitBarrier().refusesTransactions()) {
+      CompletableFuture.delayedExecutor(
+              LinkProtocol.REFUSAL_PERIOD.toMillis(), TimeUnit.MILLISECONDS)
+          .execute(this::closeLinks);
+    } else {
+      closeLinks();
+    }
+  }
+
+  private void closeLinks() {
     sockets.forEach(Sockets::closeQuietly);
   }
 }

@@ -12,4 +12,7 @@ public interface PrimaryLifecycle {
    *     may already be down by then
    */
   AutoCloseable start(PrimaryContext context) throws Exception;
+
+  /** Precedes a planned stop. Afterwards every commit has a known outcome, and none starts. */
+  default void stopCommits(int shardId) throws InterruptedException {}
 }

@@ -33,12 +33,14 @@ public final class HostedReplicas implements AutoCloseable {
   private final CheckpointTuner tuner;
 
   private final PeriodicTask removal;
+  private final NodeDrain drain;
 
   private HostedReplicas(
       NodeContext context, Map<Integer, ShardReplica> replicas, CheckpointTuner tuner) {
     this.removal =
         new PeriodicTask(
             "replica removal", Duration.ofSeconds(1), () -> stopRemovedReplicas(context));
+    this.drain = new NodeDrain(context.dataDirectory());
     this.tuner = tuner;
     this.replicas = replicas;
   }
@@ -87,6 +89,7 @@ public final class HostedReplicas implements AutoCloseable {
     HostedReplicas hosted = new HostedReplicas(context, replicas, tuner);
     hosted.removal.start();
     context.rpcServer().register(ReplicaMethods.PROBE, hosted::handleProbe);
+    context.rpcServer().register(ReplicaMethods.SET_DRAINED, hosted.drain::setDrained);
     context
         .rpcServer()
         .register(
@@ -136,13 +139,17 @@ public final class HostedReplicas implements AutoCloseable {
   @Override
   public void close() throws IOException, InterruptedException {
     removal.close();
+    drain.handOverPrimaries(
+        () -> replicas.values().stream().anyMatch(ShardReplica::isReplaceablePrimary));
     tuner.close();
     Parallel.forEach(List.copyOf(replicas.values()), ShardReplica::close);
   }
 
   private ReplicaProbe.Response handleProbe(ReplicaProbe probe) {
+    drain.observeProbe(probe);
     return new ReplicaProbe.Response(
-        replicas.values().stream().map(replica -> replica.handleProbe(probe)).toList());
+        replicas.values().stream().map(replica -> replica.handleProbe(probe)).toList(),
+        drain.isDrained());
   }
 
   private ShardReplica getReplica(int shardId) {

@@ -62,7 +62,7 @@ final class PrimaryRole extends ReplicaRole {
   void runAttempt() throws Exception {
     try {
       serveTerm();
-      setProblem("the preferred replica has caught up");
+      setProblem("a planned switchover");
     } catch (Exception failure) {
       if (!elected && (state == ReplicaState.PROMOTING || !hasStandbys())) {
         state = ReplicaState.PROMOTING;
@@ -94,6 +94,7 @@ final class PrimaryRole extends ReplicaRole {
       setProblem(null);
       logEvent("serving as the primary");
       monitorServer(replication);
+      environment.lifecycle().stopCommits(placement.shardId());
     } finally {
       standbys = null;
       stopServing(services);

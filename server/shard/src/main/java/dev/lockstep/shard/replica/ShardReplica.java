@@ -79,6 +79,10 @@ public final class ShardReplica implements AutoCloseable {
             0, ReplicaState.STARTING, null, false, 0, 0, "waiting for the metadata");
   }
 
+  boolean isReplaceablePrimary() {
+    return role instanceof PrimaryRole primary && !primary.placement.listStandbys().isEmpty();
+  }
+
   /** Applies the node's current PostgreSQL passwords. A later primary assigns them by itself. */
   void applyPasswords() throws IOException, SQLException {
     environment.server().storeReplicationPassword();
@@ -222,6 +226,7 @@ public final class ShardReplica implements AutoCloseable {
     supervisor.interrupt();
     try {
       supervisor.join();
+      environment.lifecycle().stopCommits(environment.shardId());
       ReplicaRole current = role;
       if (current != null) {
         current.stop();

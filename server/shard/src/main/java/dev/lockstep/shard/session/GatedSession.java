@@ -350,6 +350,11 @@ public final class GatedSession implements AutoCloseable {
     return holder != null && holder.getConnection().isInTransaction();
   }
 
+  /** Thread-safe. */
+  public boolean holdsConnection() {
+    return lease != null;
+  }
+
   /** Classifies a failure of the PostgreSQL connection outside a commit. */
   LinkException translateFailure(IOException failure) {
     ConnectionLease holder = lease;
