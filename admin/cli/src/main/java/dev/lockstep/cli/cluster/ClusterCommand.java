@@ -113,7 +113,7 @@ public final class ClusterCommand {
               + (drained
                   ? " is drained"
                   : " is still needed: each of its shards requires a coordinator and two other"
-                        + " replicas that have caught up, one of them not drained"));
+                      + " replicas that have caught up, one of them not drained"));
       return drained ? 0 : 1;
     }
   }

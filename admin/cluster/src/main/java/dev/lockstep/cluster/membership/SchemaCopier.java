@@ -13,6 +13,7 @@ import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.state.CatalogRecords;
 import dev.lockstep.postgres.table.ClientRoles;
 import dev.lockstep.postgres.table.SequenceStride;
+import dev.lockstep.postgres.table.SharedObjects;
 import dev.lockstep.postgres.table.TableDdl;
 import dev.lockstep.postgres.table.TableInspector;
 import java.io.IOException;
@@ -33,6 +34,7 @@ record SchemaCopier(ClusterConnection cluster, SequenceAllocator sequences, Cata
 
   /** The members must have their final stride, and no change may run. */
   void copySchema(List<Integer> shardIds) throws IOException, InterruptedException, SQLException {
+    copySharedObjects(shardIds);
     String script = catalog.tables().isEmpty() ? "" : dumpTables();
     var positions = sequences.readPositions(cluster.config().listMemberIds(), catalog);
     Parallel.forEach(
@@ -46,6 +48,20 @@ record SchemaCopier(ClusterConnection cluster, SequenceAllocator sequences, Cata
                       transaction -> createTables(transaction, shardId, script, positions));
                   return true;
                 }));
+  }
+
+  /** Copies the types, routines, extensions and roles that the shards lack. */
+  void copySharedObjects(List<Integer> shardIds) throws SQLException, InterruptedException {
+    for (int shardId : shardIds) {
+      cluster.readFromPrimary(
+          shardId,
+          target -> {
+            try (Connection source = cluster.connectToPrimary(0)) {
+              SharedObjects.copyObjects(source, target);
+              return true;
+            }
+          });
+    }
   }
 
   private String dumpTables() throws IOException, InterruptedException, SQLException {

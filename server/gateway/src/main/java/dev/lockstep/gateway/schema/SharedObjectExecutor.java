@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
  * Selects the transaction for {@link SharedObjectDdl}. That is the client's, unless queued DDL on a
@@ -164,6 +163,6 @@ public record SharedObjectExecutor(Session session) {
   }
 
   private List<Integer> getShardIds() {
-    return IntStream.range(0, session.getServices().shards().getShardCount()).boxed().toList();
+    return session.getServices().shards().listShardIds();
   }
 }

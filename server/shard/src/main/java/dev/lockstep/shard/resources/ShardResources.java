@@ -75,6 +75,8 @@ public final class ShardResources implements AutoCloseable {
       hostsUserObjects =
           primary.shardId() == 0
               || primary.isExternal()
+              // A joining shard receives its routines without this agent.
+              || !node.cluster().membership().getState(primary.shardId()).followsCatalog()
               || Jdbc.queryOne(connection, QUERY_HAS_ROUTINES, row -> row.getBoolean(1));
     }
     this.shardId = primary.shardId();

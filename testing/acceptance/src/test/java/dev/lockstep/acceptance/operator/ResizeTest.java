@@ -42,6 +42,9 @@ class ResizeTest {
             + " PARTITION BY RANGE (day)");
     executeSql(
         "BEGIN; ALTER TABLE numbered DROP unused; CREATE INDEX ON numbered (amount); COMMIT");
+    executeSql("CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 2 * $1");
+    executeSql("CREATE TYPE mood AS ENUM ('calm'); CREATE ROLE auditor");
+    executeSql("CREATE TABLE typed (day int PRIMARY KEY, value mood) PARTITION BY RANGE (day)");
     createPartition(0, 1);
     createPartition(1, 2);
     createPartition(2, 100);
@@ -88,6 +91,8 @@ class ResizeTest {
       }
       assertThat(queryGateway("SELECT increment_by FROM pg_sequences ORDER BY 1"))
           .containsExactly("-3", "1", "1");
+      assertThat(queryGateway("SELECT DISTINCT twice(day) FROM numbered WHERE day = 100"))
+          .containsExactly("200");
       fixture.runCli(0, "verify");
       fixture.runCli(
           0, "backup", fixture.cluster().getConnection().directory().resolve("backup").toString());
