@@ -175,7 +175,7 @@ class SnapshotRebuilderTest {
                             shardId < 2 && handedOffBySource[shardId])))
             .toList();
     return new SnapshotRebuilder(shards, List.of(), MetadataSnapshot.EMPTY, operatorOutcomes, 0)
-        .buildSnapshot(10, List.of())
+        .buildSnapshot(10, List.of(), Membership.INITIAL)
         .changes()
         .getFirst()
         .state();
