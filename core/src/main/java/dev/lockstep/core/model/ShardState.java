@@ -31,8 +31,13 @@ public enum ShardState {
 
   public boolean canBecome(ShardState next) {
     return next == this
-        || next.ordinal() == ordinal() + 1
-        || (next == REMOVED && !followsCatalog())
-        || (next == ACTIVE && this == LEAVING);
+        || switch (this) {
+          case PROVISIONING -> next == JOINING || next == REMOVED;
+          case JOINING -> next == ACTIVE || next == REMOVED;
+          case ACTIVE -> next == LEAVING;
+          case LEAVING -> next == DETACHED || next == ACTIVE;
+          case DETACHED -> next == REMOVED;
+          case REMOVED -> false;
+        };
   }
 }

@@ -96,14 +96,16 @@ record SequenceAllocator(ClusterConnection cluster, MembershipEditor editor) {
                 targetId, Namespaces.getLive(table.getKey()), position.getKey());
         var request = new SequenceMethods.AdvanceRequest(name, position.getValue(), true);
         long deadline = System.nanoTime() + MembershipEditor.STEP_TIMEOUT.toNanos();
-        while (shards
-                .call(
-                    targetId,
-                    SequenceMethods.ADVANCE_SEQUENCE,
-                    request,
-                    MembershipEditor.CALL_TIMEOUT)
-                .refusal()
-            instanceof ShardMethods.Refusal refusal) {
+        ShardMethods.Refusal refusal;
+        while ((refusal =
+                shards
+                    .call(
+                        targetId,
+                        SequenceMethods.ADVANCE_SEQUENCE,
+                        request,
+                        MembershipEditor.CALL_TIMEOUT)
+                    .refusal())
+            != null) {
           if (!refusal.sqlState().equals(SqlState.LOCK_NOT_AVAILABLE)
               || System.nanoTime() - deadline > 0) {
             throw new IOException(

@@ -122,7 +122,7 @@ public final class HostedReplicas implements AutoCloseable {
   }
 
   private void stopRemovedReplicas(NodeContext context) throws IOException {
-    for (var replica : replicas.entrySet()) {
+    for (var replica : List.copyOf(replicas.entrySet())) {
       if (context.cluster().membership().getState(replica.getKey()) == ShardState.REMOVED) {
         tuner.removeServer(replica.getKey());
         replica.getValue().close();
