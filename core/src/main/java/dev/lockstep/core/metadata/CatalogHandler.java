@@ -181,7 +181,8 @@ final class CatalogHandler {
             .filter(change -> change.decision() == null)
             .map(change -> change.plan().moves())
             .orElse(List.of());
-    PartitionLayout layout = new PartitionLayout(table.partitions(), table.partitionedRanges(), moves, state.placements);
+    PartitionLayout layout =
+        new PartitionLayout(table.partitions(), table.partitionedRanges(), moves, state.placements);
     layout.excludeShards(state.membership.states().keySet());
     return layout;
   }

@@ -137,7 +137,8 @@ final class PartitionLayout {
             .collect(Collectors.toSet());
     return IntStream.range(0, partitionCounts.length)
         .boxed()
-        .filter(shardId -> !occupiedShardIds.contains(shardId) && !excludedShardIds.contains(shardId));
+        .filter(
+            shardId -> !occupiedShardIds.contains(shardId) && !excludedShardIds.contains(shardId));
   }
 
   /**

@@ -4,7 +4,6 @@ import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionedRange;
 import dev.lockstep.core.model.Table;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -149,7 +148,10 @@ public final class RebalancePlanner {
     return true;
   }
 
-  /** Like {@link #planMoves}, but moves only the evacuated partitions, the largest load first. It omits a leaf whose siblings occupy all other shards. */
+  /**
+   * Like {@link #planMoves}, but moves only the evacuated partitions, the largest load first. It
+   * omits a leaf whose siblings occupy all other shards.
+   */
   public Map<Long, Integer> planEvacuation() {
     Comparator<PartitionLoad> byShare =
         Comparator.comparingDouble(

@@ -57,7 +57,7 @@ class RebalancePlannerTest {
             leaves);
     List<Shard> shards =
         List.of(createShard(0, 4, createLoads(0, 4, 0)), createShard(1, 4, createLoads(4, 5, 0)));
-    RebalancePlanner planner = new RebalancePlanner(shards, Set.of());
+    RebalancePlanner planner = new RebalancePlanner(shards, List.of(), Set.of());
     planner.separateSiblings(table.withPartitionedRanges(List.of(range)));
 
     assertThat(planMoves(shards)).isEqualTo(Map.of(0L, 1));

@@ -79,7 +79,7 @@ final class RebalancePreflight {
       int obstacleCount = obstacles.size();
       RebalancePlanner planner = new RebalancePlanner(shards, evacuated, obstacles.keySet());
       tables.forEach(planner::separateSiblings);
- List<RebalancePlan.PlannedMove> moves = new ArrayList<>();
+      List<RebalancePlan.PlannedMove> moves = new ArrayList<>();
       for (var move :
           (evacuatedShardIds.isEmpty() ? planner.planMoves() : planner.planEvacuation())
               .entrySet()) {

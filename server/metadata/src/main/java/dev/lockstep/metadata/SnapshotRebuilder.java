@@ -324,7 +324,9 @@ final class SnapshotRebuilder {
   private Table rebuildTable(Table stored, List<Change> changes, List<Integer> shardIds) {
     // The stored rejections can be outdated, and the agents report the current ones again.
     Table table =
-        stored.withPartitions(mergePartitions(stored, changes, shardIds)).withRejectedPartitions(List.of());
+        stored
+            .withPartitions(mergePartitions(stored, changes, shardIds))
+            .withRejectedPartitions(List.of());
     for (Change change : changes) {
       // A shard swaps before it stores the catalog that contains the revision.
       if (change.tableId() == table.tableId()
@@ -342,11 +344,15 @@ final class SnapshotRebuilder {
    * A partition whose name or range belongs to a newer one was dropped or moved, and its shard
    * lags.
    */
-  private List<Partition> mergePartitions(Table stored, List<Change> changes, List<Integer> shardIds) {
+  private List<Partition> mergePartitions(
+      Table stored, List<Change> changes, List<Integer> shardIds) {
     List<Partition> newestFirst =
         IntStream.range(0, shards.size())
             .boxed()
-            .flatMap(index -> streamPartitions(shardIds.get(index), shards.get(index), stored.tableId(), changes))
+            .flatMap(
+                index ->
+                    streamPartitions(
+                        shardIds.get(index), shards.get(index), stored.tableId(), changes))
             .filter(partition -> fitsRanges(partition, stored.partitionedRanges()))
             .sorted(Comparator.comparingLong(Partition::partitionId).reversed())
             .toList();

@@ -142,8 +142,7 @@ final class ClusterSnapshot implements AutoCloseable {
     List<Partition> partitions =
         Stream.concat(earlier.partitions().stream(), later.partitions().stream())
             .distinct()
-            .filter(
-                partition -> getPrimary(partition.shardId()).snapshot().hasPartition(partition))
+            .filter(partition -> getPrimary(partition.shardId()).snapshot().hasPartition(partition))
             .toList();
     Set<Partition> missing = new HashSet<>(earlier.partitions());
     missing.retainAll(Set.copyOf(later.partitions()));
