@@ -57,7 +57,7 @@ public final class BackendViews {
   public static String buildQuery(RelationReference reference, CatalogContext context) {
     View view = requireNonNull(VIEWS.get(reference.name().name()));
     Map<Integer, String> queries = new HashMap<>();
-    for (int shardId = 0; shardId < context.getShardCount(); shardId++) {
+    for (int shardId : context.listShardIds()) {
       queries.put(
           shardId,
           "SELECT pg_catalog.json_strip_nulls(pg_catalog.to_json(r)) FROM (SELECT %d AS shard_id, * FROM (%s) v) r"

@@ -22,7 +22,7 @@ record SignalExecutor(Session session, QueryExecutor queries) {
       return "NULL";
     }
     int shardId = Integer.parseInt(shardIdText);
-    if (shardId < 0 || shardId >= session.getServices().shards().getShardCount()) {
+    if (!session.getServices().shards().listShardIds().contains(shardId)) {
       return "false";
     }
     String sql =
