@@ -4,8 +4,10 @@ import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.PartitionMethod;
 import dev.lockstep.core.model.Relocation;
 import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.ShardState;
@@ -144,6 +146,11 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
       Table table, Result local, Map<Integer, Double> writeRates, Relocation relocation)
       throws IOException, InterruptedException {
     checkOwned(table);
+    if (relocation == Relocation.AUTO
+        && table.definition().method() == PartitionMethod.HASH
+        && (local.plan().strategy() == Strategy.COPY || table.keyType() == KeyType.TEXT)) {
+      throw new IOException("its target would scan a hash partition while writers wait");
+    }
     MovePlanner planner =
         new MovePlanner(
             readShardLoads(local.estimates(), writeRates, relocation),

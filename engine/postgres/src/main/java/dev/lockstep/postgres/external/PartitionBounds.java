@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts PostgreSQL's text of a partition's bounds to the catalog's form. */
 record PartitionBounds(Connection connection, Table table) implements EvaluationContext {
-  /** {@code bounds} is a FOR VALUES clause as pg_get_expr prints it. */
+  /**
+   * {@code bounds} is a FOR VALUES clause as pg_get_expr prints it, with standard-conforming
+   * strings.
+   */
   CatalogCommand.NewPartition parsePartition(String name, String bounds, int shardId) {
     var create =
         (Statement.CreatePartition)

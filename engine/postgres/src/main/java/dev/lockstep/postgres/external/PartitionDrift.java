@@ -65,7 +65,10 @@ public record PartitionDrift(
   /** Returns the drift of each adopted table that has any. It must start a transaction. */
   public static List<PartitionDrift> readAll(Connection connection, int shardId)
       throws SQLException {
-    Jdbc.execute(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+    Jdbc.execute(
+        connection,
+        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET LOCAL standard_conforming_strings ="
+            + " on");
     List<Long> tableIds =
         Jdbc.queryList(connection, "SELECT table_id FROM " + ADOPTED_TABLES, row -> row.getLong(1));
     List<PartitionDrift> drifts = new ArrayList<>();

@@ -101,6 +101,7 @@ public record TableSurvey(
     }
     try (Connection connection = login.openConnection()) {
       Jdbc.execute(connection, "SET default_transaction_read_only = on; SET lock_timeout = '10s'");
+      Jdbc.execute(connection, "SET standard_conforming_strings = on");
       attachment.isInstalled(connection);
       String name = table.getTable();
       List<String> problems =

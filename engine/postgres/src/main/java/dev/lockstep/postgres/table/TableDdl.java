@@ -104,6 +104,8 @@ public record TableDdl(String namespace, String tableName) {
       throws SQLException {
     if (!hasPartition(connection, partition.name())
         && !hasPartitionInOtherNamespace(connection, partition.name())) {
+      // A list bound can contain backslashes.
+      Jdbc.execute(connection, "SET LOCAL standard_conforming_strings = on");
       AttachLock.lockParent(connection, getTable());
       String owner =
           Jdbc.queryOne(

@@ -25,8 +25,9 @@ class AdoptedDiscreteKeyTest {
       CREATE TABLE accounts_{n} PARTITION OF accounts FOR VALUES WITH (MODULUS 2, REMAINDER {n});
       INSERT INTO accounts SELECT id, 1 FROM generate_series(1, 100) id WHERE satisfies_hash_partition('accounts'::regclass, 2, {n}, id);
       CREATE TABLE tenants (name text PRIMARY KEY) PARTITION BY LIST (name);
-      CREATE TABLE tenants_{n} PARTITION OF tenants FOR VALUES IN ('it''s {n}', 'shared');
+      CREATE TABLE tenants_{n} PARTITION OF tenants FOR VALUES IN (E'it''s \\\\{n}', 'shared');
       GRANT ALL ON accounts, tenants TO lockstep_app;
+      RESET ROLE; ALTER DATABASE lockstep SET standard_conforming_strings = off;
       """;
 
   @Test
@@ -61,8 +62,9 @@ class AdoptedDiscreteKeyTest {
                 + " VALUES IN ('direct'); INSERT INTO public.tenants VALUES ('direct')");
         assertThat(queryText(gateway, "SELECT count(*) FROM tenants WHERE name = 'direct'"))
             .isEqualTo("1");
-        Jdbc.execute(gateway, "CREATE TABLE tenants_2 PARTITION OF tenants FOR VALUES IN ('new')");
-        Jdbc.execute(gateway, "INSERT INTO tenants VALUES ('it''s 0'), ('new')");
+        Jdbc.execute(
+            gateway, "CREATE TABLE tenants_2 PARTITION OF tenants FOR VALUES IN ('new\\t')");
+        Jdbc.execute(gateway, "INSERT INTO tenants VALUES ('it''s \\0'), ('new\\t')");
         assertThat(queryText(gateway, "SELECT count(*) FROM tenants")).isEqualTo("3");
         assertSuccess(cluster.runCli("verify"));
       }

@@ -180,7 +180,7 @@ class DiscreteKeyDifferentialTest {
     }
     FIXTURE.runCommand(0, "verify");
     FIXTURE.runCommand(0, "backup", directory.toString());
-    try (TestCluster target = TestCluster.startMinimal(4)) {
+    try (TestCluster target = TestCluster.startMinimal(3)) {
       CommandOutput output = target.runCli("restore", directory.toString());
       assertThat(output.exitCode()).as(output.stderr()).isZero();
       try (var session =
