@@ -27,7 +27,7 @@ CREATE TABLE IF NOT EXISTS days_2 PARTITION OF days FOR VALUES FROM ('2024-03-02
 CREATE TABLE days_2 (k int) -- unsupported
 CREATE UNIQUE INDEX ON days (day, n) -- error
 ALTER TABLE days ALTER k TYPE bigint USING k + 1 -- error
-ALTER TABLE days DROP k, ADD k bigint GENERATED ALWAYS AS IDENTITY, ADD PRIMARY KEY (day, k) -- error
+ALTER TABLE days DROP k -- unsupported
 ALTER TABLE days RENAME k TO id -- unsupported
 ALTER TABLE days_2 ADD x int -- unsupported
 SELECT * FROM days_2 -- unsupported
