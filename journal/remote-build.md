@@ -75,6 +75,23 @@ a lock on it. The target now rotates the log between its own rounds, as the loca
 - A metadata recovery merged the shards' stored catalogs. A source with the new catalog and a target with the old one
   gave a partition without an owner.
 
+## A partition that outlived its drop
+
+The simulator first had its own reconciliation, which compared the catalog with a shard's actual partitions. The agent
+compares it with the previous catalog. With the agent's logic, one seed of the suite failed: a partition moved and was dropped
+before its target read either catalog. Both lists were equal, the swap attached the partition, and nothing dropped it. A
+move of the shard now counts as a difference.
+
+## Evidence of a handoff
+
+`metadata recover --commit` lost writes if every shard had voted yes but a source had not handed off.
+
+| Option | Verdict |
+|---|---|
+| Always refuse `--commit` for moves | Aborts a change that a client saw as COMMITTED |
+| Use the record that the source wrote when its writers ended | No cost, but wrong after a failed last drain |
+| Write that record after the last drain, and replicate it before the vote | Chosen. Exact; writers wait for one more local commit and one replication round trip, not measured on an idle host. |
+
 ## Verification that never ended
 
 The first verifier checked 100,000 keys after each complete round, on the replay's thread. On one machine that took
