@@ -194,6 +194,18 @@ class FrozenCopyTest {
     table.commitAndCompare(change);
   }
 
+  /** The new versions fill blocks that are not copied yet. Their removal takes several batches. */
+  @Test
+  void removesRowsThatTheStreamCopiedTwice() throws Exception {
+    table.executeOnBoth("DELETE FROM t WHERE id > 35000 AND id < 39900");
+    Jdbc.execute(lockHolder, "VACUUM " + table.getLayout().qualifyLive("p0"));
+    ChangeExecution change = startSlowStream();
+    waitUntil(() -> TableFixture.countCopiedRows(change) > 5000);
+    table.executeOnBoth("UPDATE t SET n = 1 WHERE id <= 3000");
+    lockHolder.close();
+    table.commitAndCompare(change);
+  }
+
   @Test
   void abortsDuringTheStream() throws Exception {
     table.abortAndCompare(startSlowStream());

@@ -100,8 +100,7 @@ final class BinaryCopy implements AutoCloseable {
   }
 
   /** The driver would block a rollback until the COPY ends. */
-  private static void abortIfActive(Connection connection, CopyOperation operation)
-      throws SQLException {
+  static void abortIfActive(Connection connection, CopyOperation operation) throws SQLException {
     if (operation.isActive()) {
       connection.abort(Runnable::run);
     }

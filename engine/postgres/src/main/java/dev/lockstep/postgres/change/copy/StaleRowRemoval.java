@@ -3,8 +3,11 @@ package dev.lockstep.postgres.change.copy;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 
 /**
  * Ends the COPYING phase. Chunks use separate snapshots, so the copy can hold a row twice, or a
@@ -12,6 +15,8 @@ import java.sql.SQLException;
  * remain, so the replay inserts them again.
  */
 record StaleRowRemoval(BuildContext context, PartitionTables partition) {
+  private static final int MAX_PARALLEL_WORKER_COUNT = 4;
+
   /** A detached shadow partition will get the indexes of its parent and of the live partition. */
   private static final String QUERY_HAS_SECONDARY_KEY =
       """
@@ -29,12 +34,7 @@ record StaleRowRemoval(BuildContext context, PartitionTables partition) {
                   connection,
                   "SELECT EXISTS (SELECT FROM " + partition.getLogTable() + ")",
                   row -> row.getBoolean(1))) {
-                BatchCursor cursor = findStaleRows(connection);
-                for (String batch = cursor.fetchBatch();
-                    batch != null;
-                    batch = cursor.fetchBatch()) {
-                  deleteRows(batch);
-                }
+                deleteStaleRows(connection);
               }
               context
                   .checkpoints()
@@ -43,8 +43,30 @@ record StaleRowRemoval(BuildContext context, PartitionTables partition) {
             });
   }
 
+  /** Unlike a cursor, COPY can stream the result of a parallel plan. */
+  private void deleteStaleRows(Connection connection) throws SQLException, InterruptedException {
+    String query = buildStaleRowQuery(connection);
+    Jdbc.execute(
+        connection,
+        "SET LOCAL enable_nestloop = off; SET LOCAL enable_mergejoin = off;"
+            + " SET LOCAL max_parallel_workers_per_gather = "
+            + Math.min(MAX_PARALLEL_WORKER_COUNT, context.throttle().getStreamCount() / 2));
+    CopyOut batches =
+        connection
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyOut("COPY (" + query + ") TO STDOUT");
+    try {
+      for (byte[] line = batches.readFromCopy(); line != null; line = batches.readFromCopy()) {
+        deleteRows(new String(line, StandardCharsets.US_ASCII).strip());
+      }
+    } finally {
+      BinaryCopy.abortIfActive(connection, batches);
+    }
+  }
+
   /** If only the locator is unique, a single stale copy stays: the replay updates it in place. */
-  private BatchCursor findStaleRows(Connection connection) throws SQLException {
+  private String buildStaleRowQuery(Connection connection) throws SQLException {
     boolean hasOtherKey =
         context.mapping().requiresLocatorIndex()
             || Jdbc.queryOne(
@@ -53,11 +75,8 @@ record StaleRowRemoval(BuildContext context, PartitionTables partition) {
                 row -> row.getBoolean(1),
                 context.layout().getShadowTable(),
                 partition.getLiveTable());
-    Jdbc.execute(connection, "SET LOCAL enable_nestloop = off; SET LOCAL enable_mergejoin = off");
-    return BatchCursor.openCursor(
-        connection,
-        new ReplayStatements(partition, context.getLineage(connection))
-            .buildStaleRowBatches(hasOtherKey ? 1 : 2));
+    return new ReplayStatements(partition, context.getLineage(connection))
+        .buildStaleRowBatches(hasOtherKey ? 1 : 2);
   }
 
   private void deleteRows(String locations) throws SQLException, InterruptedException {
