@@ -53,6 +53,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
   private final ShadowHierarchy hierarchy;
   private final WriterLocks locks;
   private final Throttle throttle;
+  private final BackgroundBuild build;
   private final SwapBlockerMonitor blockers;
   private final PeriodicTask blockerSampling;
   private volatile @Nullable String blockerWait = "a sample of the table's locks";
@@ -62,11 +63,6 @@ public final class CopyAndSwapChange implements ChangeExecution {
 
   /** Hides the end of a drain until the locks have been sampled again. */
   private volatile boolean pollingDrain;
-
-  private volatile BuildFailures failures;
-  private volatile Thread buildThread;
-  private final AtomicBoolean buildStarted = new AtomicBoolean();
-  private volatile @Nullable BuildScheduler scheduler;
 
   public CopyAndSwapChange(
       ShardEnvironment environment,
@@ -90,8 +86,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
             this::sampleBlockers);
     this.locks = new WriterLocks(connections);
     this.throttle = new Throttle(environment, connections);
-    this.failures = new BuildFailures(intent);
-    this.buildThread = createBuildThread();
+    this.build = new BackgroundBuild("build-" + layout.workNamespace(), () -> new BuildFailures(intent), this::createScheduler, this::runBuild);
   }
 
   @Override
@@ -112,16 +107,15 @@ public final class CopyAndSwapChange implements ChangeExecution {
 
   @Override
   public void startBuild() {
-    if (!buildStarted.getAndSet(true)) {
-      buildThread.start();
+    if (build.tryStartThread()) {
       blockerSampling.start();
     }
   }
 
   @Override
   public BuildProgress getProgress() {
-    BuildScheduler current = scheduler;
-    Failure failure = failures.getPermanentFailure();
+    BuildScheduler current = build.findScheduler();
+    Failure failure = build.getFailures().getPermanentFailure();
     Optional<String> voteWait =
         Optional.ofNullable(current).filter(_ -> !mirrored).flatMap(BuildScheduler::findVoteWait);
     boolean built = current != null && (mirrored || current.isReady());
@@ -135,7 +129,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
             .or(hosting::findDrainWait)
             .or(locks::findWait)
             .or(throttle::findWait)
-            .or(failures::findRetryReason)
+            .or(build.getFailures()::findRetryReason)
             .orElse(null),
         current == null ? Map.of() : current.getPartitionStates());
   }
@@ -163,7 +157,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
       hosting.pollDrain();
       sampleBlockers();
     } catch (SQLException failure) {
-      throw failures.recordIfPermanent(failure);
+      throw build.getFailures().recordIfPermanent(failure);
     } finally {
       pollingDrain = false;
     }
@@ -180,7 +174,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
           try {
             check.run(connection);
           } catch (SQLException failure) {
-            throw failures.recordIfPermanent(failure);
+            throw build.getFailures().recordIfPermanent(failure);
           }
         });
   }
@@ -192,7 +186,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
         connections.runInTransaction(Durability.ASYNCHRONOUS, hierarchy::checkLiveDefinition);
       }
     } catch (SQLException failure) {
-      throw failures.recordIfPermanent(failure);
+      throw build.getFailures().recordIfPermanent(failure);
     }
   }
 
@@ -240,21 +234,21 @@ public final class CopyAndSwapChange implements ChangeExecution {
   }
 
   private void startMirroring(TransactionHook hook) throws SQLException, InterruptedException {
-    BuildScheduler current = scheduler;
-    if (current == null || !current.isReady() || failures.getPermanentFailure() != null) {
+    BuildScheduler current = build.findScheduler();
+    if (current == null || !current.isReady() || build.getFailures().getPermanentFailure() != null) {
       throw new SQLException(
           "the copy of table \"%s\" is not ready".formatted(layout.tableName()),
           SqlState.NOT_IN_PREREQUISITE_STATE);
     }
     current.runExclusively(
         () -> {
-          new PrepareStep(current, hierarchy, failures).prepareChange(hook);
+          new PrepareStep(current, hierarchy, build.getFailures()).prepareChange(hook);
           mirrored = true;
           // The build thread is idle here, so the interrupt closes no connection that the swap
           // needs.
-          buildThread.interrupt();
+          build.interruptThread();
         });
-    stopBuild();
+    build.stopThread();
   }
 
   @Override
@@ -290,7 +284,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
         LockPolicy.terminateAfter(swapMethod.getBlockerGrace()),
         gate);
     blockerSampling.close();
-    stopBuild();
+    build.stopThread();
   }
 
   @Override
@@ -300,7 +294,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
         connection -> {
           // Only an accepted step may stop the build.
           blockerSampling.close();
-          stopBuild();
+          build.stopThread();
           if (checkpoints.findStage(connection).isPresent()) {
             checkpoints.advanceStage(
                 connection, Set.of(Stage.BUILDING, Stage.PREPARED, Stage.ABORTED), Stage.ABORTED);
@@ -346,7 +340,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
   @Override
   public void close() {
     blockerSampling.close();
-    stopBuild();
+    build.stopThread();
     connections.close();
   }
 
@@ -372,12 +366,12 @@ public final class CopyAndSwapChange implements ChangeExecution {
       abort(_ -> {});
       new ChangeCleanup(layout, connections, checkpoints).dropObjects(this::createShadow);
     } else {
-      failure = failures.getPermanentFailure();
+      failure = build.getFailures().getPermanentFailure();
     }
-    if (failure != null || !buildThread.isAlive()) {
-      restartBuild();
+    if (failure != null || !build.isRunning()) {
+      build.restartThread();
     }
-    BuildScheduler current = scheduler;
+    BuildScheduler current = build.findScheduler();
     if (current == null || !current.isReady() || current.findVoteWait().isPresent()) {
       throw new SQLException(
           "table \"%s\" is being copied again after direct DDL%s"
@@ -392,34 +386,19 @@ public final class CopyAndSwapChange implements ChangeExecution {
       Jdbc.execute(connection, WriterLocks.SET_LONG_LOCK_TIMEOUT);
       hierarchy.createShadow(connection, intent.plan(), environment);
     } catch (SQLException failure) {
-      throw failures.recordIfPermanent(failure);
+      throw build.getFailures().recordIfPermanent(failure);
     }
-  }
-
-  private Thread createBuildThread() {
-    return Thread.ofVirtual()
-        .name("build-" + layout.workNamespace())
-        .unstarted(() -> failures.runWithRetries(this::runBuild));
-  }
-
-  /** Discards the in-memory state of the build and resumes it from its checkpoints. */
-  private void restartBuild() {
-    stopBuild();
-    scheduler = null;
-    failures = new BuildFailures(intent);
-    buildThread = createBuildThread();
-    buildThread.start();
   }
 
   private void modifyPartition(String partitionName, Action transaction)
       throws SQLException, InterruptedException {
-    getScheduler()
+    build.loadScheduler()
         .modifyPartition(
             partitionName, () -> connections.runInTransaction(Durability.LOCAL, transaction));
   }
 
   private void runBuild() throws SQLException, InterruptedException {
-    BuildScheduler current = getScheduler();
+    BuildScheduler current = build.loadScheduler();
     if (readStage().equals(Optional.of(Stage.BUILDING))) {
       current.runUntilInterrupted();
     } else {
@@ -428,41 +407,12 @@ public final class CopyAndSwapChange implements ChangeExecution {
     }
   }
 
-  private BuildScheduler getScheduler() throws SQLException, InterruptedException {
-    synchronized (buildStarted) {
-      BuildScheduler current = scheduler;
-      if (current == null) {
-        RowMapping mapping =
-            connections.callWithConnection(
-                connection ->
-                    checkpoints
-                        .readDefinition(connection)
-                        .mapping()
-                        .qualifyOperators(connection, layout));
-        current =
-            new BuildScheduler(
-                new BuildContext(
-                    layout,
-                    connections,
-                    checkpoints,
-                    locks,
-                    throttle,
-                    mapping,
-                    new CopyStreams(throttle),
-                    new AtomicReference<>()),
-                failures,
-                new SuspendedPartitions(
-                    new PartitionScanner(layout, intent.plan(), connections, throttle)),
-                intent.partitions());
-        scheduler = current;
-      }
-      return current;
-    }
-  }
-
-  private void stopBuild() {
-    if (buildStarted.getAndSet(true)) {
-      ParallelTasks.stopThreads(List.of(buildThread));
-    }
+  private BuildScheduler createScheduler(BuildFailures failures) throws SQLException, InterruptedException {
+    RowMapping mapping = connections.callWithConnection(connection -> checkpoints.readDefinition(connection).mapping().qualifyOperators(connection, layout));
+    return new BuildScheduler(
+        new BuildContext(layout, connections, checkpoints, locks, throttle, mapping, new CopyStreams(throttle), new AtomicReference<>()),
+        failures,
+        new SuspendedPartitions(new PartitionScanner(layout, intent.plan(), connections, throttle)),
+        intent.partitions());
   }
 }
