@@ -65,7 +65,7 @@ public final class TableVerifier {
       StandbyComparison.Result standbys) {}
 
   /** The cleanup follows the report of a decision. */
-  private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(20);
 
   private final ClusterConnection cluster;
   private final Table table;
@@ -151,7 +151,7 @@ public final class TableVerifier {
       throws SQLException, InterruptedException {
     String subject = "shard " + shardId;
     Polling.waitUntil(
-        SETTLE_TIMEOUT, Duration.ofMillis(250), () -> findLeftovers(primary).isEmpty());
+        CLEANUP_TIMEOUT, Duration.ofMillis(250), () -> findLeftovers(primary).isEmpty());
     long storedVersion =
         Jdbc.queryOptional(
                 primary,

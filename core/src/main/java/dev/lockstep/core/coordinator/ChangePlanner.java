@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * reports.
  */
 final class ChangePlanner {
-  private static final String OLD_SNAPSHOTS = "old snapshots";
 
   private ChangePlanner() {}
 
@@ -72,8 +71,8 @@ final class ChangePlanner {
 
   /** Returns the step with which a ready shard drains old snapshots, if the vote waits for that. */
   static @Nullable Step planDrain(long epoch, Transition transition, ShardReport report) {
-    return transition instanceof Transition.Wait(String condition, _)
-            && condition.equals(OLD_SNAPSHOTS)
+    return transition instanceof Transition.Wait wait
+            && wait.drainsSnapshots()
             && report.requiresDrain()
         ? new Step.Drain(epoch, report.changeId())
         : null;
@@ -104,7 +103,7 @@ final class ChangePlanner {
             .toList();
     return draining.isEmpty()
         ? new Transition.OpenVote()
-        : new Transition.Wait(OLD_SNAPSHOTS, draining);
+        : new Transition.Wait("old snapshots", draining, true);
   }
 
   private static Transition planDecision(ActiveChange active, ChangeObservations observations) {

@@ -148,7 +148,7 @@ final class ProgressTracker {
   }
 
   private static String describeWait(Transition transition, List<ShardReport> reports) {
-    if (!(transition instanceof Transition.Wait(String condition, List<Integer> shardIds))) {
+    if (!(transition instanceof Transition.Wait(String condition, List<Integer> shardIds, _))) {
       return "a metadata write";
     }
     if (shardIds.isEmpty()) {

@@ -14,6 +14,15 @@ sealed interface Transition {
 
   record Finish() implements Transition {}
 
-  /** No transition is due until {@code condition} holds, on {@code shardIds} if there are any. */
-  record Wait(String condition, List<Integer> shardIds) implements Transition {}
+  /**
+   * No transition is due until {@code condition} holds, on {@code shardIds} if there are any.
+   *
+   * @param drainsSnapshots whether the shards must drain their old snapshots meanwhile
+   */
+  record Wait(String condition, List<Integer> shardIds, boolean drainsSnapshots)
+      implements Transition {
+    public Wait(String condition, List<Integer> shardIds) {
+      this(condition, shardIds, false);
+    }
+  }
 }

@@ -120,7 +120,8 @@ final class RoutineIsolation {
         return;
       }
       // A gateway commits every shard on which it has appended rows.
-      probeRequired = isQuery && template.access() != Access.APPEND && mayWriteUnseen(connection);
+      probeRequired =
+          isQuery && template.access() != Access.APPEND && requiresWriteProbe(connection);
       readOnlyRequired =
           isQuery && template.access() == Access.READ && !connection.isInTransaction();
     }
@@ -208,7 +209,7 @@ final class RoutineIsolation {
   /** Must precede a fetch from a suspended portal. */
   void prepareFetch(BackendConnection connection, Map<String, String> settings) throws IOException {
     restoreRole(connection, settings);
-    probeRequired = resources.hostsUserObjects() && mayWriteUnseen(connection);
+    probeRequired = resources.hostsUserObjects() && requiresWriteProbe(connection);
   }
 
   /** Must precede a commit, because the routine role cannot take part in a two-phase commit. */
@@ -218,7 +219,7 @@ final class RoutineIsolation {
     }
   }
 
-  private boolean mayWriteUnseen(BackendConnection connection) {
+  private boolean requiresWriteProbe(BackendConnection connection) {
     return connection.isInTransaction() && !transactionIdAssigned;
   }
 

@@ -18,7 +18,7 @@ import java.util.Map;
  * @param movedOwners by partition name, the target of its last committed move
  */
 record ShardInspector(ClusterConnection cluster, Map<String, Integer> movedOwners) {
-  private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(1);
   private static final long POLL_INTERVAL_MILLIS = 500;
 
   private static final String QUERY_LIVE_TABLE =
@@ -52,7 +52,7 @@ record ShardInspector(ClusterConnection cluster, Map<String, Integer> movedOwner
   /** Repeats the read until the asynchronous cleanup and replay have ended, or time out. */
   ShardContents readSettledContents(int shardId) throws SQLException, InterruptedException {
     long startNanos = System.nanoTime();
-    while (System.nanoTime() - startNanos < SETTLE_TIMEOUT.toNanos()) {
+    while (System.nanoTime() - startNanos < CLEANUP_TIMEOUT.toNanos()) {
       try {
         ShardContents contents = readContents(shardId);
         if (contents.leftovers().isEmpty() && contents.divergentReplicas().isEmpty()) {

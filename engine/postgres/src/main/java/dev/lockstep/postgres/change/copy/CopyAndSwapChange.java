@@ -14,7 +14,6 @@ import dev.lockstep.postgres.change.ChangeConnections.Action;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ChangeExecution;
 import dev.lockstep.postgres.change.LockPolicy;
-import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.SwapBlockerMonitor;
 import dev.lockstep.postgres.change.SwapGate;
@@ -33,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +84,12 @@ public final class CopyAndSwapChange implements ChangeExecution {
             this::sampleBlockers);
     this.locks = new WriterLocks(connections);
     this.throttle = new Throttle(environment, connections);
-    this.build = new BackgroundBuild("build-" + layout.workNamespace(), () -> new BuildFailures(intent), this::createScheduler, this::runBuild);
+    this.build =
+        new BackgroundBuild(
+            "build-" + layout.workNamespace(),
+            () -> new BuildFailures(intent),
+            this::createScheduler,
+            this::runBuild);
   }
 
   @Override
@@ -235,7 +238,9 @@ public final class CopyAndSwapChange implements ChangeExecution {
 
   private void startMirroring(TransactionHook hook) throws SQLException, InterruptedException {
     BuildScheduler current = build.findScheduler();
-    if (current == null || !current.isReady() || build.getFailures().getPermanentFailure() != null) {
+    if (current == null
+        || !current.isReady()
+        || build.getFailures().getPermanentFailure() != null) {
       throw new SQLException(
           "the copy of table \"%s\" is not ready".formatted(layout.tableName()),
           SqlState.NOT_IN_PREREQUISITE_STATE);
@@ -392,7 +397,8 @@ public final class CopyAndSwapChange implements ChangeExecution {
 
   private void modifyPartition(String partitionName, Action transaction)
       throws SQLException, InterruptedException {
-    build.loadScheduler()
+    build
+        .loadScheduler()
         .modifyPartition(
             partitionName, () -> connections.runInTransaction(Durability.LOCAL, transaction));
   }
@@ -407,10 +413,25 @@ public final class CopyAndSwapChange implements ChangeExecution {
     }
   }
 
-  private BuildScheduler createScheduler(BuildFailures failures) throws SQLException, InterruptedException {
-    RowMapping mapping = connections.callWithConnection(connection -> checkpoints.readDefinition(connection).mapping().qualifyOperators(connection, layout));
+  private BuildScheduler createScheduler(BuildFailures failures)
+      throws SQLException, InterruptedException {
+    RowMapping mapping =
+        connections.callWithConnection(
+            connection ->
+                checkpoints
+                    .readDefinition(connection)
+                    .mapping()
+                    .qualifyOperators(connection, layout));
     return new BuildScheduler(
-        new BuildContext(layout, connections, checkpoints, locks, throttle, mapping, new CopyStreams(throttle), new AtomicReference<>()),
+        new BuildContext(
+            layout,
+            connections,
+            checkpoints,
+            locks,
+            throttle,
+            mapping,
+            new CopyStreams(throttle),
+            new AtomicReference<>()),
         failures,
         new SuspendedPartitions(new PartitionScanner(layout, intent.plan(), connections, throttle)),
         intent.partitions());
