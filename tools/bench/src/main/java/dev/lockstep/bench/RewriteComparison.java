@@ -95,7 +95,7 @@ public record RewriteComparison(
     log.accept(
         "loading %d partitions of %d rows"
             .formatted(table.partitionCount(), table.rowsPerPartition()));
-    table.createAndGenerate(cluster);
+    table.createAndLoad(cluster.getOperatorEndpoints());
     CatalogCache cache = new CatalogCache(cluster.metadata());
     String liveTable =
         Namespaces.getLive(cache.refreshCatalog().findTable(table.name()).orElseThrow().tableId())
@@ -107,59 +107,6 @@ public record RewriteComparison(
     IndexScript indexScript = new IndexScript(agent, liveTable);
     ChangeClient client = new ChangeClient(cluster.metadata(), cluster.rpcClient(), cache);
     List<Measurement> measurements = new ArrayList<>();
-    if (System.getenv("VARIANTS") != null) {
-      for (String variant : System.getenv("VARIANTS").split(" ")) {
-        String[] parts = variant.split("@");
-        if (variant.equals("sql")) {
-          try (Connection connection = admin.openConnection()) {
-            String source = Jdbc.queryOne(connection, "SELECT min(inhrelid::regclass::text) FROM pg_inherits WHERE inhparent = ?::regclass", row -> row.getString(1), liveTable);
-            Jdbc.execute(connection, "SET max_parallel_maintenance_workers = 0; SET max_parallel_workers_per_gather = 0; SET maintenance_work_mem = '64MB'; SET enable_sort = off; SET wal_compression = zstd; CREATE EXTENSION pg_prewarm");
-            for (int index = 0; index < 9; index++) {
-              String order = index % 3 == 1 ? " ORDER BY event_date, shipment_id, event_id" : "";
-              System.out.print(List.of("heap", "key", "prewarm").get(index % 3));
-              for (String statement : List.of("CREATE TABLE public.copied AS SELECT * FROM " + source + order, index % 3 == 2 ? "SELECT pg_prewarm('public.copied')" : "SELECT", "CREATE UNIQUE INDEX ON public.copied (event_date, shipment_id, event_id)", "CREATE INDEX ON public.copied (left(location, 2), occurred_at)", "SELECT sum(hash_record_extended(copied, 0)) FROM public.copied")) {
-                long startNanos = System.nanoTime();
-                Jdbc.execute(connection, statement);
-                System.out.printf(" %.2f", (System.nanoTime() - startNanos) / 1e9);
-              }
-              System.out.println();
-              Jdbc.execute(connection, "DROP TABLE public.copied");
-            }
-          }
-          continue;
-        }
-        java.nio.file.Files.writeString(java.nio.file.Path.of("/tmp/lockstep-variant"), parts[0]);
-        try (Connection connection = admin.openConnection()) {
-          Jdbc.execute(connection, "DELETE FROM " + liveTable + " WHERE event_id > " + table.rowsPerPartition());
-          if (parts[0].equals("repack")) {
-            runChange(client, StandardChange.B, Strategy.COPY);
-            Thread.sleep(3000);
-          }
-          runCheckpoints(cluster, agent);
-          try (LoadGenerator traffic = new LoadGenerator(table, new LoadGenerator.Settings(Integer.parseInt(parts[1]), 64, 1, 0), cluster.getApplicationEndpoints())) {
-            String[] profile = {""};
-            Measurement result = measureRewrite(Method.LOCKSTEP, () -> {
-              ResourceSampler sampler = new ResourceSampler(admin);
-              switch (parts[0]) {
-                case "repack" -> runPgRepack(admin, connection, liveTable);
-                case "bare" -> roofline.copyPartitions();
-                default -> runChange(client, StandardChange.B, Strategy.COPY);
-              }
-              profile[0] = sampler.finishSampling();
-            }, connection, liveTable, traffic.getWriteLatencies());
-            System.out.printf("%s %.1fs p99 %.0f>%.0f max %.0f wal %d %s%n", variant, result.seconds(), result.before().p99Millis(), result.during().p99Millis(), result.during().maxMillis(), result.walBytes() >> 20, profile[0]);
-          }
-        }
-        if (parts[0].equals("bare")) {
-          roofline.dropCopies();
-          continue;
-        }
-        try (Connection connection = cluster.getOperatorEndpoints().getFirst().openConnection()) {
-          Jdbc.execute(connection, "ALTER TABLE " + table.name() + " DROP region");
-        }
-      }
-      return new Report(List.of(), List.of(), List.of());
-    }
     try (Connection connection = admin.openConnection();
         LoadGenerator traffic = new LoadGenerator(table, load, cluster.getApplicationEndpoints())) {
       for (Method method : new TreeSet<>(methods)) {
@@ -261,7 +208,7 @@ public record RewriteComparison(
 
   private static void runPgRepack(SqlEndpoint admin, Connection connection, String liveTable)
       throws SQLException, IOException, InterruptedException {
-    Jdbc.execute(connection, "CREATE EXTENSION IF NOT EXISTS pg_repack");
+    Jdbc.execute(connection, "CREATE EXTENSION pg_repack");
     ProcessBuilder builder =
         new ProcessBuilder("pg_repack", "--no-order", "--jobs=2", "--parent-table=" + liveTable)
             .redirectErrorStream(true);

@@ -89,7 +89,7 @@ final class FrozenCopier {
    *     instead. The stream does not wait for the first update rate, which decides that.
    */
   long streamBlocks(boolean supportsShortSnapshots) throws SQLException, InterruptedException {
-    if (dev.lockstep.postgres.change.Experiment.isEnabled("chunks") || checkpoint.blockCount() < MIN_BLOCK_COUNT || !permitsLongTransaction()) {
+    if (checkpoint.blockCount() < MIN_BLOCK_COUNT || !permitsLongTransaction()) {
       return 0;
     }
     try {
@@ -143,7 +143,7 @@ final class FrozenCopier {
     return !(checksWriter && hasWriterFailed(writerPid))
             && context.throttle().tryAwaitChunk(CHUNK_BLOCKS * BLOCK_BYTES, IDLE_TIMEOUT)
             && permitsLongTransaction()
-        ? dev.lockstep.postgres.change.Experiment.getValue("blocks", 64)
+        ? CHUNK_BLOCKS
         : 0;
   }
 

@@ -59,7 +59,7 @@ final class PartitionVerifier {
       Connection connection, PartitionTables partition, RowMapping mapping, int workerCount)
       throws SQLException {
     String settings =
-        (dev.lockstep.postgres.change.Experiment.isEnabled("v8") ? "SET LOCAL min_parallel_table_scan_size = '64kB';" : "") + "SET LOCAL enable_seqscan = on; SET LOCAL max_parallel_workers_per_gather = %d;"
+        "SET LOCAL enable_seqscan = on; SET LOCAL max_parallel_workers_per_gather = %d;"
             .formatted(workerCount - 1);
     String sourceRows = mapping.verified().applyTo("SELECT * FROM " + partition.getLiveTable());
     String targetRows = "SELECT * FROM " + partition.getShadowTable();

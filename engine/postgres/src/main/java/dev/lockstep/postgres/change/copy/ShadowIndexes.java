@@ -155,10 +155,9 @@ final class ShadowIndexes {
                       List.of(
                           "SET LOCAL max_parallel_maintenance_workers = " + (workerCount - 1),
                           "SET LOCAL maintenance_work_mem = '"
-                              + (workerCount * dev.lockstep.postgres.change.Experiment.getValue("mem", 64))
+                              + (workerCount * SORT_MEMORY_MIB_PER_WORKER)
                               + "MB'",
                           IndexDefinition.CLEAR_DEFAULT_TABLESPACE,
-dev.lockstep.postgres.change.Experiment.isEnabled("lz4") ? "SET LOCAL wal_compression = lz4" : "SELECT",
                           statement));
                   return true;
                 }));
