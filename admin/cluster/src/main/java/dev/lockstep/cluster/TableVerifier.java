@@ -151,7 +151,7 @@ public final class TableVerifier {
       throws SQLException, InterruptedException {
     String subject = "shard " + shardId;
     Polling.waitUntil(
-        CLEANUP_TIMEOUT, Duration.ofMillis(250), () -> findLeftovers(primary).isEmpty());
+        CLEANUP_TIMEOUT, Duration.ofMillis(250), () -> findOrphanedObjects(primary).isEmpty());
     long storedVersion =
         Jdbc.queryOptional(
                 primary,
@@ -164,7 +164,7 @@ public final class TableVerifier {
           "%s has schema version %d; expected %d"
               .formatted(subject, storedVersion, table.schemaVersion()));
     }
-    compareLists(subject, List.of(), findLeftovers(primary));
+    compareLists(subject, List.of(), findOrphanedObjects(primary));
     List<RelationDescription> relations = TableInspector.readDescriptions(primary, location);
     if (relations.isEmpty()) {
       throw new SQLException("partitioned table " + location.getTable() + " does not exist");
@@ -199,8 +199,8 @@ public final class TableVerifier {
             : new StandbyComparison(cluster, shardId, primary, contents).compareStandbys());
   }
 
-  private List<String> findLeftovers(Connection connection) throws SQLException {
-    return TableInspector.findLeftovers(connection, table.tableId(), location);
+  private List<String> findOrphanedObjects(Connection connection) throws SQLException {
+    return TableInspector.findOrphanedObjects(connection, table.tableId(), location);
   }
 
   private static List<String> describeSchema(TableSchema schema) {

@@ -95,7 +95,7 @@ record SchemaCopier(ClusterConnection cluster, SequenceAllocator sequences, Cata
 
   private boolean isCleanedUp(Connection shard) throws SQLException {
     for (Table table : catalog.tables()) {
-      if (!TableInspector.findLeftovers(shard, table.tableId(), getDdl(table)).isEmpty()) {
+      if (!TableInspector.findOrphanedObjects(shard, table.tableId(), getDdl(table)).isEmpty()) {
         return false;
       }
     }

@@ -51,8 +51,8 @@ public final class TableInspector {
   }
 
   /** Describes the objects and markers that changes of the table have not removed. */
-  public static List<String> findLeftovers(Connection connection, long tableId, TableDdl table)
-      throws SQLException {
+  public static List<String> findOrphanedObjects(
+      Connection connection, long tableId, TableDdl table) throws SQLException {
     return Jdbc.queryList(
         connection,
         QUERY_LEFTOVERS,

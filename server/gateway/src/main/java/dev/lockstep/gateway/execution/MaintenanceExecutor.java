@@ -167,7 +167,7 @@ record MaintenanceExecutor(Session session) {
                 request.shardId(),
                 MaintenanceMethods.POLL_STATEMENT,
                 request,
-                Backoff.HOLD_TIMEOUT);
+                Backoff.RETRY_TIMEOUT);
       } while (!status.finished());
       return status;
     } finally {

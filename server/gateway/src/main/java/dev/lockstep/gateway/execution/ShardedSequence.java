@@ -79,7 +79,7 @@ record ShardedSequence(Session session, String schema, String name) {
         shardId,
         ShardMethods.SYNC_CATALOG,
         new ShardMethods.SyncRequest(shardId, catalogVersion, true, null),
-        Backoff.HOLD_TIMEOUT);
-    return client.call(shardId, method, request, Backoff.HOLD_TIMEOUT);
+        Backoff.RETRY_TIMEOUT);
+    return client.call(shardId, method, request, Backoff.RETRY_TIMEOUT);
   }
 }

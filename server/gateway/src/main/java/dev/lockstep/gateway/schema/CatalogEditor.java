@@ -133,7 +133,7 @@ record CatalogEditor(Session session, String lastRequestId) {
     return session
         .getServices()
         .shardClient()
-        .call(shardId, ShardMethods.VALIDATE_TABLE, request, Backoff.HOLD_TIMEOUT);
+        .call(shardId, ShardMethods.VALIDATE_TABLE, request, Backoff.RETRY_TIMEOUT);
   }
 
   /** Throws 0A000 unless every shard resolves the user-defined objects as shard 0 does. */
@@ -189,7 +189,7 @@ record CatalogEditor(Session session, String lastRequestId) {
             .distinct()
             .toList();
     CreationProgress progress = new CreationProgress(session, table);
-    Duration timeout = table.isAdopted() ? Backoff.HOLD_TIMEOUT : SYNC_TIMEOUT;
+    Duration timeout = table.isAdopted() ? Backoff.RETRY_TIMEOUT : SYNC_TIMEOUT;
     long catalogVersion = getRouter().getCatalog().version();
     boolean applied;
     do {
@@ -324,7 +324,7 @@ record CatalogEditor(Session session, String lastRequestId) {
             ? new CatalogCommand.DropTable(requestId, target.tableId())
             : new CatalogCommand.DropPartition(requestId, target.tableId(), target.partitionId()));
     if (!syncShards(
-        target.tableId(), target.shardIds(), /* ignoresDrops= */ false, Backoff.HOLD_TIMEOUT)) {
+        target.tableId(), target.shardIds(), /* ignoresDrops= */ false, Backoff.RETRY_TIMEOUT)) {
       throw createUnappliedError("the drop of \"" + target.name() + "\"");
     }
   }
@@ -333,7 +333,7 @@ record CatalogEditor(Session session, String lastRequestId) {
     return new SqlException(
         SqlState.STATEMENT_COMPLETION_UNKNOWN,
         "%s is recorded, but a shard has not applied it within %d s"
-            .formatted(subject, Backoff.HOLD_TIMEOUT.toSeconds()),
+            .formatted(subject, Backoff.RETRY_TIMEOUT.toSeconds()),
         "It completes when the shard is available and no transaction uses the table.");
   }
 
@@ -379,7 +379,7 @@ record CatalogEditor(Session session, String lastRequestId) {
   /** Waits while a change's vote has frozen the partition set. */
   private void executeCommand(CatalogCommand command) {
     try {
-      while (session.getServices().metadata().execute(command, Backoff.HOLD_TIMEOUT)
+      while (session.getServices().metadata().execute(command, Backoff.RETRY_TIMEOUT)
           instanceof CommandResult.Rejected(RejectionCode code, String message)) {
         if (code != RejectionCode.VOTE_OPEN) {
           throw new SqlException(code.getSqlState(), message, null);

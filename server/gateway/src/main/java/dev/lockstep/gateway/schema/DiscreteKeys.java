@@ -51,7 +51,7 @@ final class DiscreteKeys {
     return switch (session
         .getServices()
         .shardClient()
-        .call(request.shardId(), ShardMethods.VALIDATE_KEY, request, Backoff.HOLD_TIMEOUT)) {
+        .call(request.shardId(), ShardMethods.VALIDATE_KEY, request, Backoff.RETRY_TIMEOUT)) {
       case ShardMethods.ValidKey(PartitionKey key) -> key;
       case ShardMethods.Refusal refusal ->
           throw new SqlException(refusal.sqlState(), refusal.message(), null);

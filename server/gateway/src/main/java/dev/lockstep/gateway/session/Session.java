@@ -306,7 +306,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
       throw new PostgresException(
           SqlState.SERIALIZATION_FAILURE,
           "the statement was not executed within %d s: %s"
-              .formatted(Backoff.HOLD_TIMEOUT.toSeconds(), failure.getMessage()));
+              .formatted(Backoff.RETRY_TIMEOUT.toSeconds(), failure.getMessage()));
     } else if (failure.getKind() == LinkException.Kind.STALE) {
       services.statements().refreshStaleCatalog(catalogVersion);
     }

@@ -11,7 +11,7 @@ class BackoffTest {
 
   @Test
   void countsTheSilenceBeforeTheFirstFailure() {
-    assertThat(createBackoff(HOUR, Backoff.HOLD_TIMEOUT).awaitRetry()).isFalse();
+    assertThat(createBackoff(HOUR, Backoff.RETRY_TIMEOUT).awaitRetry()).isFalse();
   }
 
   @Test
