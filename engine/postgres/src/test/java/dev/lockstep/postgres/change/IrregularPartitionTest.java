@@ -81,10 +81,11 @@ class IrregularPartitionTest {
   }
 
   @Test
-  void runningCopyFollowsASplitOfTheDefaultPartition() throws Exception {
-    ChangeExecution change = table.startThrottledChange(DDL, 500);
+  void unfinishedCopyFollowsASplitOfTheDefaultPartition() throws Exception {
+    // A running build could deadlock with a transaction that locks the parent after a partition.
+    table.startThrottledChange(DDL, 500).close();
     executeOnBoth(SPLIT_DEFAULT + "; DROP TABLE p1; INSERT INTO t VALUES (1, 1)");
-    drainAndCommit(change);
+    drainAndCommit(table.reopenChange());
   }
 
   @ParameterizedTest
