@@ -15,5 +15,11 @@ Each shard assigns its own OIDs, but drivers look a result's type up on shard 0,
 Agents see only committed types. A `CREATE TYPE` directly before the `ALTER TABLE` that names it is therefore rolled back to
 a savepoint and queued. Committing it early would have broken `ROLLBACK`.
 
+A second such pair after a catalog query would have waited forever for the lock of the first. Catalog reads now keep
+the statements deferrable, and any other separation is refused.
+
+A joining shard copies the definitions. Copying once more after its activation would miss a concurrent `DROP` and fail on `ADD VALUE`.
+Instead the DDL reads the membership under its lock, and the copy waits for that lock.
+
 `CREATEROLE` lets a role of PostgreSQL 15 join any other, so a superuser's function edits roles. **Failed first:** the event
 trigger that isolates routines reassigned that function's owner.

@@ -58,6 +58,10 @@ public final class SharedDefinitions {
   /** Also selects routines, without their privileges. */
   public static final String OBJECT_QUERY = QUERY.replace("{includes routines}", "true");
 
+  /** Serializes DDL on shared objects. The keys are "lock" and "step" in ASCII. */
+  public static final String LOCK_QUERY =
+      "SELECT pg_catalog.pg_advisory_xact_lock(1819239275, 1937007984)";
+
   private SharedDefinitions() {}
 
   /** Returns whether {@code sqlState} reports a missing table, type, routine or schema. */

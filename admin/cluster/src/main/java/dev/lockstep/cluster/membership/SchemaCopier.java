@@ -51,7 +51,7 @@ record SchemaCopier(ClusterConnection cluster, SequenceAllocator sequences, Cata
   }
 
   /** Copies the types, routines, extensions and roles that the shards lack. */
-  void copySharedObjects(List<Integer> shardIds) throws SQLException, InterruptedException {
+  private void copySharedObjects(List<Integer> shardIds) throws SQLException, InterruptedException {
     for (int shardId : shardIds) {
       cluster.readFromPrimary(
           shardId,

@@ -179,13 +179,11 @@ public final class ShardAddition {
     Catalog catalog = editor.synchronizeCatalog(memberIds);
     SequenceAllocator sequences = new SequenceAllocator(cluster, editor);
     sequences.widenStrides();
-    SchemaCopier copier = new SchemaCopier(cluster, sequences, catalog);
-    copier.copySchema(shardIds);
+    new SchemaCopier(cluster, sequences, catalog).copySchema(shardIds);
     editor.setStates(shardIds, ShardState.ACTIVE);
     editor.publishMembership(_ -> false);
     catalog = editor.synchronizeCatalog(shardIds);
-    // Until now, the clients' setval and DDL on shared objects have omitted the new shards.
-    copier.copySharedObjects(shardIds);
+    // Until now, a client's setval has omitted the new shards.
     for (int shardId : shardIds) {
       sequences.carryPositions(List.of(0), shardId, catalog);
     }

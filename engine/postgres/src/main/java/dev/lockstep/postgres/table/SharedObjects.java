@@ -97,9 +97,15 @@ public final class SharedObjects {
 
   /**
    * Creates the shared objects of {@code source} that {@code target} lacks, in one transaction.
-   * Both are agent connections in autocommit mode.
+   * Both are agent connections in autocommit mode. It first waits for open transactions with DDL on
+   * these objects; the caller must exclude later ones.
    */
   public static void copyObjects(Connection source, Connection target) throws SQLException {
+    Jdbc.runInTransaction(
+        source,
+        transaction ->
+            Jdbc.execute(
+                transaction, "SET LOCAL lock_timeout = '2min';" + SharedDefinitions.LOCK_QUERY));
     Jdbc.runInTransaction(
         target,
         transaction -> {

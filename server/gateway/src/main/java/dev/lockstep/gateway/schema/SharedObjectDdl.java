@@ -2,6 +2,11 @@ package dev.lockstep.gateway.schema;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.client.MetadataClient;
+import dev.lockstep.core.SqlState;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.ShardState;
+import dev.lockstep.core.model.Topology;
 import dev.lockstep.sql.SharedDefinitions;
 import dev.lockstep.sql.SharedObjectStatement;
 import dev.lockstep.sql.SqlException;
@@ -26,18 +31,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shards an open transaction on each shard, in the order of the shard ids
  */
-record SharedObjectDdl(List<ShardSession> shards, Versions versions) {
-  /** The keys are "lock" and "step" in ASCII. */
-  private static final String LOCK_QUERY =
-      "SELECT pg_catalog.pg_advisory_xact_lock(1819239275, 1937007984)";
-
+record SharedObjectDdl(List<ShardSession> shards, Versions versions, MetadataClient metadata) {
   /** Returns the command tag. After an exception the transactions must roll back. */
   String executeStatement(SharedObjectStatement statement) {
+    // The compared shards must both have finished the previous transaction with such DDL.
+    shards.stream()
+        .limit(2)
+        .forEach(shard -> shard.executeSql(SharedDefinitions.LOCK_QUERY).awaitCompletion());
+    checkMembership();
     if (shards.size() == 1) {
       return executeOnHomeShard(statement);
     }
-    // The compared shards must both have finished the previous transaction with such DDL.
-    shards.subList(0, 2).forEach(shard -> shard.executeSql(LOCK_QUERY).awaitCompletion());
     Set<String> earlierDifferences = subtractDefinitions(1, 0, SharedDefinitions.OBJECT_QUERY);
     copyMissingTypes();
     String commandTag = executeOnHomeShard(statement);
@@ -65,6 +69,29 @@ record SharedObjectDdl(List<ShardSession> shards, Versions versions) {
       copyMissingTypes();
     }
     return commandTag;
+  }
+
+  /**
+   * A JOINING shard copies the objects after it has waited for the lock, so it would miss this
+   * statement. So would a member that the gateway does not know yet.
+   */
+  private void checkMembership() {
+    Topology topology = metadata.query(new Query.GetTopology());
+    List<Integer> joiningIds = topology.membership().listShardIds(ShardState.JOINING::equals);
+    if (!joiningIds.isEmpty()) {
+      throw new SqlException(
+          SqlState.OBJECT_IN_USE,
+          "cluster add-shards has not finished for shards " + joiningIds,
+          "Wait, or run that command again if it was interrupted.");
+    } else if (!shards.stream()
+        .map(ShardSession::getShardId)
+        .toList()
+        .containsAll(topology.listMemberIds())) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "a shard was added during the statement",
+          "Retry the transaction.");
+    }
   }
 
   /** Copies what a routine or an earlier release has created on shard 0, where that is possible. */

@@ -159,7 +159,10 @@ public record SharedObjectExecutor(Session session) {
 
   private SharedObjectDdl createDdl(List<ShardSession> shards) {
     Router router = session.getServices().statements().getRouter();
-    return new SharedObjectDdl(shards, PlannedQuery.getVersions(router.getCatalog(), List.of()));
+    return new SharedObjectDdl(
+        shards,
+        PlannedQuery.getVersions(router.getCatalog(), List.of()),
+        session.getServices().metadata());
   }
 
   private List<Integer> getShardIds() {

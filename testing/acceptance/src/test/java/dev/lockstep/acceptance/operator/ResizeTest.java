@@ -1,6 +1,7 @@
 package dev.lockstep.acceptance.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.cluster.PortReservation;
@@ -96,6 +97,42 @@ class ResizeTest {
       fixture.runCli(0, "verify");
       fixture.runCli(
           0, "backup", fixture.cluster().getConnection().directory().resolve("backup").toString());
+      fixture.close();
+    }
+  }
+
+  @Test
+  void aJoiningShardMissesNoDdlOnSharedObjects() throws Exception {
+    executeSql("CREATE TYPE mood AS ENUM ('calm')");
+    try (PortReservation ports = new PortReservation(3 * NodeConfig.PORT_COUNT);
+        Connection client = fixture.cluster().connectToGateway()) {
+      Jdbc.execute(client, "BEGIN; ALTER TYPE mood ADD VALUE 'tense'; SAVEPOINT altered");
+      FutureTask<?> command =
+          new FutureTask<>(
+              () ->
+                  fixture.runCli(
+                      0,
+                      "cluster",
+                      "add-shards",
+                      "--count=1",
+                      "--base-port=" + ports.getBasePort()));
+      Thread.startVirtualThread(command);
+      String waiterQuery =
+          "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND objid = 1937007984 AND NOT"
+              + " granted";
+      OperatorFixture.POLLING.until(() -> command.isDone() || !queryGateway(waiterQuery).isEmpty());
+
+      assertThatThrownBy(() -> Jdbc.execute(client, "CREATE ROLE auditor"))
+          .hasMessageContaining("add-shards has not finished");
+      Jdbc.execute(client, "ROLLBACK TO altered; COMMIT");
+      command.get();
+
+      try (Connection shard = fixture.cluster().connectToShard(2)) {
+        assertThat(
+                Jdbc.<String>queryOne(
+                    shard, "SELECT enum_range(NULL::mood)::text", row -> row.getString(1)))
+            .isEqualTo("{calm,tense}");
+      }
       fixture.close();
     }
   }
