@@ -201,23 +201,47 @@ class InPlaceSelectionTest {
   }
 
   @Test
-  void partitionLimitDependsOnTheStatementCount() throws Exception {
+  void partitionCountIsUnlimited() throws Exception {
     try (TableFixture table =
         TableFixture.createStandardTable(POSTGRES, 3).setStrategy(Strategy.IN_PLACE)) {
-      table.executeOnBoth(
+      table.executeIn(
+          table.getLiveNamespace(),
           """
-          DO $$ BEGIN FOR day IN 3..209 LOOP
+          DO $$ BEGIN FOR day IN 3..1000 LOOP
             EXECUTE format('CREATE TABLE p%s PARTITION OF t FOR VALUES FROM (%1$s) TO (%1$s + 1)', day);
           END LOOP; END $$
           """);
-      ChangePlan shortPlan = table.planChange("ALTER TABLE t ADD a int", Map.of());
-
-      assertThatThrownBy(
-              () -> table.planChange("ALTER TABLE t ALTER n DROP DEFAULT;".repeat(20), Map.of()))
-          .hasMessageContaining("210 partitions");
-      assertThat(table.getEngine().estimateChange(0, table.getLayout(), shortPlan).extraBytes())
+      ChangePlan plan = table.planChange("ALTER TABLE t ADD a int DEFAULT 2", Map.of());
+      assertThat(table.getEngine().estimateChange(0, table.getLayout(), plan).extraBytes())
           .isZero();
-      table.commitAndCompare(table.beginChange(shortPlan));
+
+      ChangeExecution change = table.beginChange(plan);
+      table.prepareChange(change);
+      change.swap(TableFixture.NO_HOOK, SwapGate.NONE);
+
+      assertThat(table.queryNumber("SELECT sum(a) FROM t")).isEqualTo(6);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER INDEX p1_pkey RENAME TO p2_v_n_idx",
+        "ALTER INDEX p2_pkey RENAME TO p2_v_n_idx",
+        "CREATE INDEX p1_v_n_idx ON p1 (id)",
+        "CREATE INDEX own ON p2 (n)",
+        """
+        DO $$ BEGIN FOR day IN 3..5 LOOP
+          EXECUTE format('CREATE TABLE %s PARTITION OF t FOR VALUES FROM (%s) TO (%2$s + 1)', repeat('p', 56) || day, day);
+        END LOOP; END $$
+        """
+      })
+  void irregularPartitionsReceivePostgresIndexNames(String setup) throws Exception {
+    try (TableFixture table =
+        TableFixture.createStandardTable(POSTGRES, 3).setStrategy(Strategy.IN_PLACE)) {
+      table.executeOnBoth(setup);
+
+      table.commitAndCompare(table.beginChange("CREATE INDEX ON t (v, n)"));
     }
   }
 

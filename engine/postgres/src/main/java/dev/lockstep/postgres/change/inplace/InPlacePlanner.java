@@ -16,48 +16,44 @@ import dev.lockstep.postgres.change.plan.ReservedNames;
 import dev.lockstep.postgres.change.plan.SwapObstacles;
 import dev.lockstep.postgres.definition.PartitionKeys;
 import dev.lockstep.postgres.definition.RelationDescription;
+import dev.lockstep.sql.Lexer;
+import dev.lockstep.sql.Token;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Derives an {@link InPlacePlan} by running the DDL on an empty copy of the hierarchy. The copy has
- * every name that the live namespace has, so DDL that succeeds here also succeeds at the swap. Each
- * method runs in the caller's transaction and rolls its work back. Stateless.
+ * a {@link PartitionSample}, so DDL that succeeds here also succeeds at the swap. Each method runs
+ * in the caller's transaction and rolls its work back. Stateless.
  */
 record InPlacePlanner(TableLayout layout, ChangePlan plan) {
-  /** Writers wait while the swap alters every partition; see journal/hidden-columns.md. */
-  private static final int MAX_PARTITION_COUNT = 1_000;
-
-  /** Limits the product of partitions and statements beyond {@link #SAMPLE_PARTITION_COUNT}. */
-  private static final int MAX_PARTITION_STATEMENT_COUNT = 3_000;
-
   /** The number of partitions that can be planned within the timeout of a preflight check. */
-  private static final int SAMPLE_PARTITION_COUNT = 200;
+  private static final int MAX_PREFLIGHT_GROUP_COUNT = 200;
 
-  /**
-   * Throws {@link CopyRequiredException} if the partitions are too many, or one of the oldest is
-   * ineligible.
-   */
+  private static final String DROP_COPY = "ROLLBACK TO empty_copy; RELEASE empty_copy";
+
+  /** Throws {@link CopyRequiredException} if a partition of the oldest groups is ineligible. */
   void checkPartitions(Connection connection) throws SQLException {
-    HierarchyDefinition hierarchy = readHierarchy(connection);
     var _ =
         planOnCopy(
             connection,
-            hierarchy.withoutPartitions(
-                hierarchy.getPartitions().stream()
-                    .skip(SAMPLE_PARTITION_COUNT)
-                    .map(RelationDefinition::name)
-                    .toList()));
+            PartitionSample.ofAllPartitions(
+                readSample(connection).limitGroups(MAX_PREFLIGHT_GROUP_COUNT).getHierarchy()));
   }
 
   /** Plans for one new partition, or throws {@link CopyRequiredException}. */
   InPlacePlan planNewPartition(Connection connection) throws SQLException {
-    return planOnCopy(connection, readHierarchy(connection).withoutPartitions());
+    return planOnCopy(
+        connection,
+        PartitionSample.ofAllPartitions(
+            HierarchyDefinition.readHierarchy(connection, layout).withoutPartitions()));
   }
 
   /** Plans for the current partitions, or throws {@link CopyRequiredException}. */
@@ -68,7 +64,7 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
 
   /** Plans without regard to objects such as views, which can make the statements fail. */
   InPlacePlan planDespiteDependents(Connection connection) throws SQLException {
-    return planOnCopy(connection, readHierarchy(connection));
+    return planOnCopy(connection, readSample(connection));
   }
 
   /** Returns whether the live definitions are those for which {@code inPlacePlan} was derived. */
@@ -95,23 +91,19 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
             kind -> kind == DdlStatement.Kind.ALTER_TABLE || kind == DdlStatement.Kind.DROP_INDEX);
   }
 
-  private HierarchyDefinition readHierarchy(Connection connection) throws SQLException {
-    HierarchyDefinition hierarchy = HierarchyDefinition.readHierarchy(connection, layout);
-    int maxCount =
-        Math.clamp(
-            MAX_PARTITION_STATEMENT_COUNT / plan.statements().size(),
-            SAMPLE_PARTITION_COUNT,
-            MAX_PARTITION_COUNT);
-    if (hierarchy.getPartitions().size() > maxCount) {
-      throw new CopyRequiredException(
-          "a shard has %d partitions, and writers would wait too long for more than %d"
-              .formatted(hierarchy.getPartitions().size(), maxCount));
-    }
-    return hierarchy;
+  private PartitionSample readSample(Connection connection) throws SQLException {
+    Set<String> identifiers = new HashSet<>(ReservedNames.readFrom(plan.constants()).names());
+    plan.statements().stream()
+        .flatMap(statement -> Lexer.tokenize(statement).stream())
+        .filter(Token::isIdentifier)
+        .forEach(token -> identifiers.add(token.value()));
+    return PartitionSample.groupPartitions(
+        HierarchyDefinition.readHierarchy(connection, layout), identifiers);
   }
 
-  private InPlacePlan planOnCopy(Connection connection, HierarchyDefinition hierarchy)
+  private InPlacePlan planOnCopy(Connection connection, PartitionSample sample)
       throws SQLException {
+    HierarchyDefinition hierarchy = sample.getHierarchy();
     Jdbc.execute(connection, "SAVEPOINT empty_copy; " + WriterLocks.SET_LONG_LOCK_TIMEOUT);
     hierarchy.createShadow(connection);
     if (hierarchy.getPartitions().isEmpty()) {
@@ -147,9 +139,14 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
             ? effects.stream().flatMap(effect -> effect.columns().stream()).toList()
             : List.of();
     List<StatementEffect> liveEffects =
-        effects.stream()
-            .map(effect -> effect.restrictToPartitions(partitionOids.keySet()))
-            .toList();
+        sample
+            .expandEffects(
+                effects, ReservedNames.readRelationNames(connection, layout.liveNamespace()))
+            .orElse(null);
+    if (liveEffects == null) {
+      Jdbc.execute(connection, DROP_COPY);
+      return planOnCopy(connection, PartitionSample.ofAllPartitions(sample.live()));
+    }
     PartitionNamespaces namespaces = PartitionNamespaces.readNamespaces(connection, layout);
     checkIndexNames(connection, liveEffects, namespaces);
     List<String> swapStatements =
@@ -158,8 +155,8 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
     swapStatements.addAll(placeholders.buildDropStatements(layout.liveNamespace()));
     InPlacePlan result =
         new InPlacePlan(
-            hierarchy.computeFingerprints(),
-            hierarchy.getPartitions(),
+            sample.live().computeFingerprints(),
+            sample.live().getPartitions(),
             listIndexes(liveEffects),
             listIndexes(effects).stream().anyMatch(PartitionIndex::unique),
             earlyColumns.stream().map(NewColumn::buildEarlyAddAction).toList(),
@@ -182,7 +179,7 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
                   addsColumnsEarly),
               expected);
     }
-    Jdbc.execute(connection, "ROLLBACK TO empty_copy; RELEASE empty_copy");
+    Jdbc.execute(connection, DROP_COPY);
     return result;
   }
 

@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change.inplace;
 import static dev.lockstep.core.Sql.qualifyName;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
+import dev.lockstep.postgres.change.plan.RelationDefinition;
 import dev.lockstep.postgres.change.PartitionNamespaces;
 
 /**
@@ -13,6 +14,12 @@ import dev.lockstep.postgres.change.PartitionNamespaces;
  */
 record PartitionIndex(
     long partitionOid, String partitionName, String temporaryName, boolean unique, String method) {
+  PartitionIndex withPartition(RelationDefinition partition) {
+    String prefix = temporaryName.substring(0, temporaryName.lastIndexOf('_') + 1);
+    return new PartitionIndex(
+        partition.oid(), partition.name(), prefix + partition.oid(), unique, method);
+  }
+
   String qualifyTemporaryName(PartitionNamespaces namespaces) {
     return qualifyName(namespaces.getNamespace(partitionName), temporaryName);
   }

@@ -9,6 +9,7 @@ import dev.lockstep.postgres.change.plan.CheckConstraint;
 import dev.lockstep.postgres.change.plan.ColumnDefinition;
 import dev.lockstep.postgres.change.plan.DdlStatement;
 import dev.lockstep.postgres.change.plan.IndexDefinition;
+import dev.lockstep.postgres.change.plan.RelationDefinition;
 import dev.lockstep.sql.mask.TableMask;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,7 +96,14 @@ record StatementEffect(
    *     name
    */
   record NewPartitionIndex(
-      PartitionIndex early, IndexDefinition definition, Map<String, String> columnNames) {}
+      PartitionIndex early, IndexDefinition definition, Map<String, String> columnNames) {
+    NewPartitionIndex withPartition(RelationDefinition partition, String indexName) {
+      return new NewPartitionIndex(
+          early.withPartition(partition),
+          definition.withNames(partition.name(), indexName),
+          columnNames);
+    }
+  }
 
   /** Returns whether the swap must run other statements than the user's. */
   private boolean isRewritten(boolean addsColumnsEarly) {
@@ -108,16 +116,14 @@ record StatementEffect(
         || partitionIndexes.stream().anyMatch(index -> !index.columnNames().isEmpty());
   }
 
-  StatementEffect restrictToPartitions(Set<String> names) {
+  StatementEffect withPartitionIndexes(List<NewPartitionIndex> newIndexes) {
     return new StatementEffect(
         statement,
         columns,
         checks,
         unvalidatedChecks,
         indexes,
-        partitionIndexes.stream()
-            .filter(index -> names.contains(index.early().partitionName()))
-            .toList(),
+        newIndexes,
         readsRows,
         hasMutableDefault);
   }

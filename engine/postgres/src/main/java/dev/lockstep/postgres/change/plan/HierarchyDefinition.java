@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Everything that a shadow copies from a live table and its partitions.
@@ -81,9 +83,10 @@ public record HierarchyDefinition(
   }
 
   public HierarchyDefinition withoutPartitions(List<String> names) {
+    Set<String> omittedNames = Set.copyOf(names);
     return new HierarchyDefinition(
         layout,
-        relations.stream().filter(relation -> !names.contains(relation.name())).toList(),
+        relations.stream().filter(relation -> !omittedNames.contains(relation.name())).toList(),
         indexes,
         constraints,
         sequences);
@@ -92,6 +95,8 @@ public record HierarchyDefinition(
   /** Returns a digest of each relation's definition, by name. */
   public Map<String, String> computeFingerprints() {
     Map<String, String> fingerprints = new HashMap<>();
+    Map<String, List<IndexDefinition>> indexesByTable =
+        indexes.stream().collect(Collectors.groupingBy(IndexDefinition::tableName));
     for (RelationDefinition relation : relations) {
       String definition =
           String.join(
@@ -105,7 +110,10 @@ public record HierarchyDefinition(
               relation.storageClauses(),
               relation.columnSignature(),
               String.join(";", relation.tableStatements()),
-              String.join(";", buildDependentStatements(relation, indexes)));
+              String.join(
+                  ";",
+                  buildDependentStatements(
+                      relation, indexesByTable.getOrDefault(relation.name(), List.of()))));
       fingerprints.put(relation.name(), computeDigest(definition));
     }
     return fingerprints;

@@ -179,6 +179,28 @@ public record IndexDefinition(
     return statements;
   }
 
+  /** Returns the same index on table {@code newTableName}, under the name {@code newName}. */
+  public IndexDefinition withNames(String newTableName, String newName) {
+    return new IndexDefinition(
+        newTableName,
+        newName,
+        unique,
+        method,
+        portableMethod,
+        statisticsTargets,
+        constraintType,
+        constraint,
+        deferral,
+        partitioned,
+        replicaIdentity,
+        clustered,
+        comment,
+        constraintComment,
+        keyColumns,
+        parentName,
+        creationRank);
+  }
+
   public String buildDropStatement(String namespace) {
     return constraintType.isEmpty()
         ? "DROP INDEX " + qualifyName(namespace, name)
