@@ -29,3 +29,11 @@ Plain PostgreSQL 15, 2,000 empty partitions, two runs:
 
 Of these, only the renaming of indexes needs no lock that blocks writers. Running it earlier would save under a fifth
 of change A's pause, and was not built.
+
+## Planning on a sample
+
+The empty copy had every partition: planning took 7 to 17 s at 1,000 partitions, and each new partition repeated it.
+Partitions that differ only in name and bounds now share one copy, and the index names of the others follow from its
+name. If PostgreSQL would truncate or number a name, planning uses every partition instead of imitating that rule.
+
+The full copy had also shown, before the vote, that the swap's locks fit the lock table. An estimate replaces that.

@@ -33,6 +33,14 @@ public interface ChangeExecution extends AutoCloseable {
 
   void setControls(ChangeControls controls);
 
+  /**
+   * Returns whether the swap cannot run beside a query. No query may then start to stream its
+   * result between the call of {@link #prepare} and the end of the vote. Never blocks.
+   */
+  default boolean excludesReaders() {
+    return false;
+  }
+
   /** Returns whether the vote should wait for {@link #drainSnapshots}. Never blocks. */
   default boolean requiresDrain() {
     return false;

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 public final class SwapBlockerMonitor {
   /** A client that ran one long query is likely to run another. */
   private static final Duration COOLDOWN = Duration.ofSeconds(2);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+
+  /** Limits the wait for recurring transactions to a fraction of the vote. */
+  private static final Duration MAX_RECURRING_WAIT = Duration.ofSeconds(5);
 
   /** The time from a vote to its swap, with slack. */
   private static final Duration VOTE_HORIZON =
@@ -75,10 +81,7 @@ public final class SwapBlockerMonitor {
    */
   public synchronized Optional<String> findWait(
       Connection connection, String mode, boolean waitsForClients) throws SQLException {
-    List<LockHolder> holders = new ArrayList<>();
-    for (String table : tables) {
-      holders.addAll(LockHolder.readBlockers(connection, table, mode));
-    }
+    List<LockHolder> holders = readBlockers(connection, mode);
     holders.removeIf(
         holder ->
             switch (holder.kind()) {
@@ -98,9 +101,7 @@ public final class SwapBlockerMonitor {
     holders.removeAll(clients.stream().filter(recurring::includesHolder).toList());
     updateReportedHolders(holders);
     if (!reportedHolders.isEmpty()) {
-      return Optional.of(
-          "long transactions on %s to end (%s)"
-              .formatted(tables.getFirst(), LockHolder.describeHolders(reportedHolders)));
+      return Optional.of(describeWait(reportedHolders));
     }
     return cancelsWraparoundVacuum ? Optional.empty() : findDueVacuum(connection);
   }
@@ -117,6 +118,46 @@ public final class SwapBlockerMonitor {
     if (wait.isPresent()) {
       throw new SQLException(wait.get(), SqlState.LOCK_NOT_AVAILABLE);
     }
+  }
+
+  /**
+   * Waits for the client transactions that conflict with {@code mode} now. A sample cannot tell
+   * whether a young one will become long. Recurring transactions that outlast the wait are left to
+   * the swap.
+   *
+   * @throws SQLException with state 55P03 if any other transaction becomes long
+   */
+  public void awaitOpenTransactions(Connection connection, String mode)
+      throws SQLException, InterruptedException {
+    boolean isRecurring = hasRecurringTransactions();
+    Duration timeout = isRecurring ? MAX_RECURRING_WAIT : LockPolicy.LONG_TRANSACTION_AGE;
+    long startNanos = System.nanoTime();
+    List<LockHolder> remaining = readBlockers(connection, mode);
+    remaining.removeIf(holder -> holder.kind() != LockHolder.Kind.CLIENT);
+    while (!remaining.isEmpty() && System.nanoTime() - startNanos < timeout.toNanos()) {
+      Thread.sleep(POLL_INTERVAL);
+      Set<String> openIds =
+          readBlockers(connection, mode).stream()
+              .map(LockHolder::transactionId)
+              .collect(Collectors.toSet());
+      remaining.removeIf(holder -> !openIds.contains(holder.transactionId()));
+    }
+    if (!remaining.isEmpty() && !isRecurring) {
+      throw new SQLException(describeWait(remaining), SqlState.LOCK_NOT_AVAILABLE);
+    }
+  }
+
+  private List<LockHolder> readBlockers(Connection connection, String mode) throws SQLException {
+    List<LockHolder> holders = new ArrayList<>();
+    for (String table : tables) {
+      holders.addAll(LockHolder.readBlockers(connection, table, mode));
+    }
+    return holders;
+  }
+
+  private String describeWait(List<LockHolder> holders) {
+    return "long transactions on %s to end (%s)"
+        .formatted(tables.getFirst(), LockHolder.describeHolders(holders));
   }
 
   private void updateReportedHolders(List<LockHolder> holders) {

@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;
@@ -247,6 +248,38 @@ class InPlaceChangeTest {
   }
 
   @Test
+  void newPartitionRepeatsNoScan() throws Exception {
+    // This reader delays the constraint, whose validation would start the second scans.
+    Connection reader = table.openTransaction("LOCK p1 IN ACCESS SHARE MODE");
+    ChangeExecution change = table.startThrottledChange("ALTER TABLE t ADD CHECK (n >= 0)", 500);
+    waitUntil(() -> !listReadyPartitions(change).isEmpty());
+    change.setControls(new ChangeControls(true, 500, false));
+    List<String> scannedNames = listReadyPartitions(change);
+
+    addPartition(change, 3);
+    waitUntil(
+        () ->
+            change.getProgress().partitions().containsKey("p3")
+                || String.valueOf(change.getProgress().waitingFor()).contains("open transactions"));
+
+    assertThat(listReadyPartitions(change)).containsAll(scannedNames);
+    reader.commit();
+    table.commitAndCompare(change);
+  }
+
+  @Test
+  void readerThatStartedJustBeforeTheVotePreventsIt() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    Connection reader = table.openTransaction(READ);
+
+    assertThatThrownBy(() -> change.prepare(NO_HOOK))
+        .hasFieldOrPropertyWithValue("SQLState", "55P03");
+
+    reader.commit();
+    table.commitAndCompare(change);
+  }
+
+  @Test
   void oversizedIndexEntryFailsTheBuildAndNamesThePartition() throws Exception {
     table.executeOnBoth(
         "UPDATE t SET v = (SELECT string_agg(md5(i::text), '') FROM generate_series(1, 200) i)"
@@ -369,6 +402,17 @@ class InPlaceChangeTest {
         "p" + droppedDay,
         connection ->
             Jdbc.execute(connection, table.duplicateStatement("DROP TABLE p" + droppedDay)));
+    addPartition(change, addedDay);
+  }
+
+  private static List<String> listReadyPartitions(ChangeExecution change) {
+    return change.getProgress().partitions().entrySet().stream()
+        .filter(entry -> entry.getValue().phase() == PartitionPhase.READY)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private void addPartition(ChangeExecution change, int addedDay) throws Exception {
     change.addPartition(
         "p" + addedDay,
         connection ->

@@ -7,6 +7,7 @@ import dev.lockstep.common.Json;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.server.TemporaryPostgres;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -214,6 +215,16 @@ class InPlaceSelectionTest {
       ChangePlan plan = table.planChange("ALTER TABLE t ADD a int DEFAULT 2", Map.of());
       assertThat(table.getEngine().estimateChange(0, table.getLayout(), plan).extraBytes())
           .isZero();
+      ChangePlan longPlan =
+          new ChangePlan(
+              Collections.nCopies(1_000, "ALTER TABLE t ALTER n DROP DEFAULT"),
+              plan.settings(),
+              plan.strategy(),
+              "",
+              plan.constants(),
+              plan.resultingSchema());
+      assertThatThrownBy(() -> table.getEngine().estimateChange(0, table.getLayout(), longPlan))
+          .hasMessageContaining("max_locks_per_transaction");
 
       ChangeExecution change = table.beginChange(plan);
       table.prepareChange(change);

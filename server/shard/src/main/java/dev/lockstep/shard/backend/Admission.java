@@ -1,6 +1,7 @@
 package dev.lockstep.shard.backend;
 
 import dev.lockstep.shard.primary.PrimaryContext;
+import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
@@ -34,6 +35,18 @@ public final class Admission {
 
   public boolean isHandingOff(long tableId) {
     return authority.isHandingOff(tableId);
+  }
+
+  /** Returns whether {@code template} is a read that must not start to stream its result now. */
+  public boolean excludesStreaming(StatementTemplate template) {
+    if (template.access() == Access.READ) {
+      for (Versions.TableVersion table : template.versions().tables()) {
+        if (authority.excludesStreamingReads(table.tableId())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Throws ABORTED unless this replica is the primary and all that it shows has replicated. */

@@ -55,6 +55,11 @@ public interface ServingAuthority {
     return false;
   }
 
+  /** Returns whether the table is in the vote of a change whose swap terminates running queries. */
+  default boolean excludesStreamingReads(long tableId) {
+    return false;
+  }
+
   /** Returns the live namespaces of all tables. Called for every statement. */
   List<String> getLiveNamespaces();
 

@@ -34,6 +34,8 @@ final class LocalChange {
   private volatile @Nullable LeasedView sourceVersionLease;
   private volatile BuildProgress.@Nullable Failure externalFailure;
 
+  private volatile boolean preparing;
+
   /** Initially true, because an earlier primary of a prepared source may have handed off. */
   private volatile boolean handedOff = true;
 
@@ -99,6 +101,15 @@ final class LocalChange {
 
   boolean isPrepared() {
     return stored.phase() == ShardPhase.PREPARED;
+  }
+
+  void setPreparing(boolean preparing) {
+    this.preparing = preparing;
+  }
+
+  /** Returns whether a swap that would terminate a running query may follow at any moment. */
+  boolean excludesStreamingReads() {
+    return (preparing || isPrepared()) && execution.excludesReaders();
   }
 
   boolean hasVoted(int voteAttempt) {

@@ -58,6 +58,7 @@ record OperationExecutor(
           classifyFailure(operation, new SQLException(defect.toString(), SqlState.INTERNAL_ERROR));
     }
     reloadState(operation.tableId(), result instanceof OperationResult.Unfinished);
+    state.findChange(operation.changeId()).ifPresent(change -> change.setPreparing(false));
     // The coordinator repeats DRAIN with every poll.
     if (result instanceof OperationResult.Done && operation.action() != ShardAction.DRAIN) {
       LOG.info(
@@ -122,6 +123,7 @@ record OperationExecutor(
       case DRAIN -> execution.drainSnapshots(hook);
       case PREPARE -> {
         change.setHandedOff(false);
+        change.setPreparing(true);
         execution.prepare(hook);
       }
       case HAND_OFF ->

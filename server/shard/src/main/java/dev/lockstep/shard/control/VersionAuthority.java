@@ -116,6 +116,13 @@ record VersionAuthority(
   }
 
   @Override
+  public boolean excludesStreamingReads(long tableId) {
+    return state.getChanges().stream()
+        .anyMatch(
+            change -> change.getIntent().tableId() == tableId && change.excludesStreamingReads());
+  }
+
+  @Override
   public boolean confirmPrimary() {
     return views.holdsServingLease() || replication.confirmReplication(REPLICATION_TIMEOUT);
   }

@@ -62,6 +62,11 @@ public final class SessionLinkHandler {
   /** The statement of the current request, until its partitions are confirmed. */
   private @Nullable StatementTemplate unconfirmedTemplate;
 
+  /** The statement of the current request, until its first row. */
+  private @Nullable StatementTemplate startingTemplate;
+
+  private @Nullable WithheldResult withheldResult;
+
   /** The requests that PostgreSQL has received behind the one whose response is being relayed. */
   private int pipelinedRequestCount;
 
@@ -167,6 +172,8 @@ public final class SessionLinkHandler {
 
     answerSkippedRequests(failure);
     unconfirmedTemplate = null;
+    startingTemplate = null;
+    withheldResult = null;
     session.exitAfterResponse();
     if (ddlExecuted) {
       resources.recordDdl();
@@ -278,6 +285,7 @@ public final class SessionLinkHandler {
     barrier.beginStatement(template);
     session.admitStatement(template, settings, ddlExecuted);
     unconfirmedTemplate = template;
+    startingTemplate = template;
     beginPending = template.sql().startsWith("BEGIN");
     return template;
   }
@@ -360,7 +368,7 @@ public final class SessionLinkHandler {
           }
         }
         case BackendType.DATA_ROW, BackendType.COPY_DATA -> {
-          session.recordReturnedRow();
+          beginRow();
           relayMessage(message);
         }
         case BackendType.ROW_DESCRIPTION,
@@ -371,6 +379,23 @@ public final class SessionLinkHandler {
             relayMessage(message);
         default -> {}
       }
+    }
+    WithheldResult result = withheldResult;
+    if (result != null) {
+      withheldResult = null;
+      session.recordReturnedRow();
+      result.getMessages().forEach(this::relayMessage);
+    }
+  }
+
+  /** At its first row a read holds its table locks, so a vote that starts later waits for it. */
+  private void beginRow() {
+    if (startingTemplate != null && resources.getAdmission().excludesStreaming(startingTemplate)) {
+      withheldResult = new WithheldResult();
+    }
+    startingTemplate = null;
+    if (withheldResult == null) {
+      session.recordReturnedRow();
     }
   }
 
@@ -427,7 +452,10 @@ public final class SessionLinkHandler {
   /** Streams the rows that are too large to buffer, and returns the next other message. */
   private Message readAfterLargeRows(BackendConnection connection) throws IOException {
     while (connection.isLargeRowNext()) {
-      session.recordReturnedRow();
+      beginRow();
+      if (withheldResult != null) {
+        throw WithheldResult.createFailure();
+      }
       try {
         connection.transferMessage(writer);
       } catch (IOException failure) {
@@ -439,6 +467,10 @@ public final class SessionLinkHandler {
   }
 
   private void relayMessage(Message message) {
+    if (withheldResult != null) {
+      withheldResult.addMessage(message);
+      return;
+    }
     writer.writeMessage(message);
     try {
       writer.flushIfFull();

@@ -218,6 +218,11 @@ public final class MoveTargetChange implements ChangeExecution {
   }
 
   @Override
+  public boolean excludesReaders() {
+    return local.excludesReaders();
+  }
+
+  @Override
   public void withdrawVote(TransactionHook hook) throws SQLException, InterruptedException {
     local.withdrawVote(hook.andThen(connection -> state.setVoted(connection, moves, false)));
   }

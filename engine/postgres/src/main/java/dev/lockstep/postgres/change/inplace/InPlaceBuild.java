@@ -20,6 +20,7 @@ import dev.lockstep.postgres.change.copy.BuildFailures.ResumableWork;
 import dev.lockstep.postgres.change.copy.TableHosting;
 import dev.lockstep.postgres.change.plan.ChangeEstimator;
 import dev.lockstep.postgres.change.plan.ChangeEstimator.PartitionSize;
+import dev.lockstep.postgres.change.plan.RelationDefinition;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -51,6 +53,9 @@ final class InPlaceBuild {
         AND coalesce(phase = 'waiting for old snapshots', true)
       """;
 
+  /** The search of one partition for rows that violate a constraint which is not yet added. */
+  private record Scan(long partitionOid, EarlyCheck check) {}
+
   private final InPlacePlanner planner;
   private final ChangeConnections connections;
   private final TemporaryIndexes indexes;
@@ -63,6 +68,9 @@ final class InPlaceBuild {
   private final Semaphore roundRequested = new Semaphore(0);
   private final AtomicBoolean started = new AtomicBoolean();
   private final Thread thread;
+
+  /** The scans that have found no violation. A new plan does not repeat them. */
+  private final Set<Scan> passedScans = ConcurrentHashMap.newKeySet();
 
   private volatile @Nullable InPlacePlan plan;
   private volatile boolean ready;
@@ -147,6 +155,17 @@ final class InPlaceBuild {
     throw new SQLException(
         "the in-place change of table \"%s\" is not ready".formatted(planner.layout().tableName()),
         SqlState.NOT_IN_PREREQUISITE_STATE);
+  }
+
+  /** See {@link SwapBlockerMonitor#awaitOpenTransactions}. */
+  void awaitReaders() throws SQLException, InterruptedException {
+    if (ready && planner.excludesReaders()) {
+      connections.callWithConnection(
+          connection -> {
+            blockers.awaitOpenTransactions(connection, planner.getLockMode());
+            return true;
+          });
+    }
   }
 
   /** Returns the hosting's policy, or one that terminates long transactions if they never cease. */
@@ -283,24 +302,36 @@ final class InPlaceBuild {
     Map<String, Boolean> validity = connections.callWithConnection(indexes::readValidity);
     boolean checksAdded = !earlyObjects.lacksChecks(current);
     Set<String> unvalidatedNames = Set.copyOf(earlyObjects.readUnvalidatedPartitions());
+    Map<String, Long> oids =
+        current.partitions().stream()
+            .collect(Collectors.toMap(RelationDefinition::name, RelationDefinition::oid));
     scheduler.startBuilds(
         current,
         sizes,
         name ->
             Stream.concat(
                     current.checks().stream()
-                        .filter(_ -> !checksAdded || unvalidatedNames.contains(name))
-                        .map(
-                            check ->
-                                new IndexScheduler.Task(
-                                    false,
-                                    (_, _) ->
-                                        earlyObjects.scanPartition(name, check, checksAdded))),
+                        .map(check -> new Scan(requireNonNull(oids.get(name)), check))
+                        .filter(
+                            scan ->
+                                checksAdded
+                                    ? unvalidatedNames.contains(name)
+                                    : !passedScans.contains(scan))
+                        .map(scan -> createScanTask(name, scan, checksAdded)),
                     current.getIndexes(name).stream()
                         .filter(index -> !validity.getOrDefault(index.temporaryName(), false))
                         .map(this::createIndexTask))
                 .toList());
     tasksScheduled = true;
+  }
+
+  private IndexScheduler.Task createScanTask(String partitionName, Scan scan, boolean isAdded) {
+    return new IndexScheduler.Task(
+        false,
+        (_, _) -> {
+          earlyObjects.scanPartition(partitionName, scan.check(), isAdded);
+          passedScans.add(scan);
+        });
   }
 
   private IndexScheduler.Task createIndexTask(PartitionIndex index) {

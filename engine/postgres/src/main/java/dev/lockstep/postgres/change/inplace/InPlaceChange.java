@@ -37,6 +37,7 @@ public final class InPlaceChange implements ChangeExecution {
   private final TableHosting hosting;
   private final WriterLocks locks;
   private final InPlacePlanner planner;
+  private final boolean excludesReaders;
   private final TemporaryIndexes indexes;
   private final MaskPublisher mask;
   private final EarlyObjects earlyObjects;
@@ -50,12 +51,14 @@ public final class InPlaceChange implements ChangeExecution {
       TableLayout layout,
       ChangeConnections connections,
       TableHosting hosting,
-      TableMasks masks) {
+      TableMasks masks)
+      throws SQLException {
     this.layout = layout;
     this.connections = connections;
     this.hosting = hosting;
     this.locks = new WriterLocks(connections);
     this.planner = new InPlacePlanner(layout, intent.plan());
+    this.excludesReaders = planner.excludesReaders();
     this.indexes = new TemporaryIndexes(layout, connections);
     this.mask = new MaskPublisher(intent, layout, masks);
     this.earlyObjects = new EarlyObjects(layout, connections, locks, mask);
@@ -95,9 +98,15 @@ public final class InPlaceChange implements ChangeExecution {
     build.setControls(controls);
   }
 
+  @Override
+  public boolean excludesReaders() {
+    return excludesReaders;
+  }
+
   /** Takes no lock that blocks clients: no write can make the swap statements fail. */
   @Override
   public synchronized void prepare(TransactionHook hook) throws SQLException, InterruptedException {
+    build.awaitReaders();
     locks.runUnlocked(
         hook,
         connection -> {

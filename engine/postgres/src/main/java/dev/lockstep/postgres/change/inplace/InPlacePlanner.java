@@ -37,15 +37,23 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
   /** The number of partitions that can be planned within the timeout of a preflight check. */
   private static final int MAX_PREFLIGHT_GROUP_COUNT = 200;
 
+  private static final String QUERY_LOCK_CAPACITY =
+      """
+      SELECT current_setting('max_locks_per_transaction')::bigint
+        * (current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int)
+      """;
+
   private static final String DROP_COPY = "ROLLBACK TO empty_copy; RELEASE empty_copy";
 
   /** Throws {@link CopyRequiredException} if a partition of the oldest groups is ineligible. */
   void checkPartitions(Connection connection) throws SQLException {
+    PartitionSample sample = readSample(connection);
+    checkLockCapacity(connection, sample.live().getPartitions().size());
     var _ =
         planOnCopy(
             connection,
             PartitionSample.ofAllPartitions(
-                readSample(connection).limitGroups(MAX_PREFLIGHT_GROUP_COUNT).getHierarchy()));
+                sample.limitGroups(MAX_PREFLIGHT_GROUP_COUNT).getHierarchy()));
   }
 
   /** Plans for one new partition, or throws {@link CopyRequiredException}. */
@@ -89,6 +97,17 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
         .map(DdlStatement::kind)
         .anyMatch(
             kind -> kind == DdlStatement.Kind.ALTER_TABLE || kind == DdlStatement.Kind.DROP_INDEX);
+  }
+
+  /** The swap locks each partition, and about two of its objects for each statement. */
+  private void checkLockCapacity(Connection connection, int partitionCount) throws SQLException {
+    long lockCount = partitionCount * (1 + 2L * plan.statements().size());
+    long capacity = Jdbc.queryOne(connection, QUERY_LOCK_CAPACITY, row -> row.getLong(1));
+    if (lockCount > capacity) {
+      throw new CopyRequiredException(
+          "the swap of %d partitions needs about %d locks, and max_locks_per_transaction allows %d"
+              .formatted(partitionCount, lockCount, capacity));
+    }
   }
 
   private PartitionSample readSample(Connection connection) throws SQLException {

@@ -76,6 +76,11 @@ public final class ReplaceableChange implements ChangeExecution {
   }
 
   @Override
+  public boolean excludesReaders() {
+    return active.excludesReaders();
+  }
+
+  @Override
   public void begin(TransactionHook hook) throws SQLException, InterruptedException {
     active.begin(hook);
   }
