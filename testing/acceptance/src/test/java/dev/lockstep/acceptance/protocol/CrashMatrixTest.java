@@ -160,7 +160,7 @@ class CrashMatrixTest {
         changeId, commits ? "int DEFAULT 1" : "int CHECK (day <> 1)", RecoveryPolicy.RESUME);
   }
 
-  void runWithCrash(
+  Change runWithCrash(
       String victimRole,
       Breakpoint.Mode mode,
       Class<?> transition,
@@ -192,5 +192,6 @@ class CrashMatrixTest {
       protocol.restartNode(victim);
     }
     protocol.assertPromises(change);
+    return change;
   }
 }

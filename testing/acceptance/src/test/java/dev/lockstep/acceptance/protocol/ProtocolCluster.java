@@ -238,6 +238,7 @@ final class ProtocolCluster implements AutoCloseable {
                               UNION ALL SELECT nspname FROM pg_namespace WHERE nspname ~ '^lockstep_t[0-9]+_'
                               UNION ALL SELECT relname FROM pg_class WHERE relname ~ '^lockstep_t[0-9]+_'
                               UNION ALL SELECT attname FROM pg_attribute WHERE attname ~ '^lockstep_t[0-9]+_'
+                              UNION ALL SELECT conname FROM pg_constraint WHERE conname ~ '^lockstep_t[0-9]+_'
                               UNION ALL SELECT tgname FROM pg_trigger
                               WHERE tgrelid IN (SELECT oid FROM pg_class WHERE relname LIKE 'events%')
                               """))

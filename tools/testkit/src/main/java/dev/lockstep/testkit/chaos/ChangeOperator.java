@@ -201,9 +201,14 @@ final class ChangeOperator {
             false,
             scenario == Scenario.REWRITE ? rewriteRowsPerSecond.getAsLong() : 0,
             scenario == Scenario.POSTPONED || scenario.losesShard());
+    // A unique index is built in place only on request, and only if the table has no other.
+    boolean requestsInPlace =
+        scenario == Scenario.NO_REWRITE
+            && ChaosTable.createsUniqueIndex(change.number())
+            && !ChaosTable.createsUniqueIndex(committedNumber);
     var options =
         new ChangeOptions(
-            Strategy.AUTO,
+            requestsInPlace ? Strategy.IN_PLACE : Strategy.AUTO,
             RecoveryPolicy.RESUME,
             ChangeOptions.DEFAULT.shardTimeoutMillis(),
             controls);
@@ -244,7 +249,9 @@ final class ChangeOperator {
             ChaosTable.formatChangeSql(change.number(), committedNumber, change.scenario()),
             Map.of(),
             options,
-            shardCount > 1 && random.nextInt(RELOCATION_PERIOD) == 0
+            shardCount > 1
+                    && random.nextInt(RELOCATION_PERIOD) == 0
+                    && options.strategy() != Strategy.IN_PLACE
                 ? Relocation.ALWAYS
                 : Relocation.AUTO),
         () -> {});

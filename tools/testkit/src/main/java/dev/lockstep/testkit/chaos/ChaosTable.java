@@ -1,6 +1,7 @@
 package dev.lockstep.testkit.chaos;
 
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.sql.StatementSplitter;
 import dev.lockstep.testkit.history.ChangeReply;
 import dev.lockstep.testkit.history.Row;
 import dev.lockstep.testkit.history.ShardContents;
@@ -32,6 +33,20 @@ final class ChaosTable {
 
   private static final List<List<Integer>> GROUP_DAYS =
       List.of(List.of(0, 1), List.of(1, 2), List.of(2, 0), List.of(1, 0, 2));
+
+  /** Changes cycle through both lists, whose sizes are coprime. No write violates a rule. */
+  private static final List<String> CONSTANT_DEFINITIONS =
+      List.of(
+          "NOT NULL DEFAULT %d",
+          "DEFAULT %d CHECK (marker + value >= 0)",
+          "DEFAULT %d; ALTER TABLE chaos ALTER marker SET NOT NULL");
+
+  private static final List<String> INDEX_DEFINITIONS =
+      List.of(
+          "CREATE INDEX %s ON chaos (value, marker)",
+          "CREATE INDEX %s ON chaos ((value + marker))",
+          "CREATE INDEX %s ON chaos (value)",
+          "CREATE UNIQUE INDEX %s ON chaos (value, id, day)");
 
   private final int initialPartitionCount;
   private final AtomicInteger partitionCount;
@@ -73,7 +88,8 @@ final class ChaosTable {
   static List<String> formatChangeSql(
       long number, long committedNumber, ChangeReply.Scenario scenario) {
     String generated = "GENERATED ALWAYS AS (" + number + " + 0 * value) STORED";
-    String constant = "NOT NULL DEFAULT " + number;
+    String constant =
+        CONSTANT_DEFINITIONS.get((int) (number % CONSTANT_DEFINITIONS.size())).formatted(number);
     String definition =
         switch (scenario) {
           case REWRITE, POSTPONED -> generated;
@@ -82,12 +98,20 @@ final class ChaosTable {
           case SHARD_LOST, VOTE_LOST -> number % 2 == 0 ? generated : constant;
           case MOVE -> throw new IllegalArgumentException("scenario MOVE has no statements");
         };
-    return List.of(
-        "ALTER TABLE chaos DROP COLUMN marker, ADD COLUMN marker bigint " + definition,
-        "DROP INDEX IF EXISTS " + ShardContents.formatIndexName(committedNumber),
-        "CREATE INDEX "
-            + ShardContents.formatIndexName(number)
-            + (number % 4 < 2 ? " ON chaos (value, marker)" : " ON chaos (value)"));
+    return StatementSplitter.splitStatements(
+        String.join(
+            ";",
+            "ALTER TABLE chaos DROP COLUMN marker, ADD COLUMN marker bigint " + definition,
+            "DROP INDEX IF EXISTS " + ShardContents.formatIndexName(committedNumber),
+            getIndexDefinition(number).formatted(ShardContents.formatIndexName(number))));
+  }
+
+  static boolean createsUniqueIndex(long number) {
+    return getIndexDefinition(number).contains("UNIQUE");
+  }
+
+  private static String getIndexDefinition(long number) {
+    return INDEX_DEFINITIONS.get((int) (number % INDEX_DEFINITIONS.size()));
   }
 
   static List<Row> listInitialRows(int day) {

@@ -38,6 +38,8 @@ record ShardInspector(ClusterConnection cluster, Map<String, Integer> movedOwner
         FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid WHERE relname ~ '^chaos'
       UNION ALL SELECT format('%s indexes on %s', count(*), tablename)
         FROM pg_indexes WHERE tablename ~ '^chaos' GROUP BY tablename HAVING count(*) <> 2
+      UNION ALL SELECT 'column ' || attname FROM pg_attribute WHERE attname ~ '^lockstep_t[0-9]+_'
+      UNION ALL SELECT 'constraint ' || conname FROM pg_constraint WHERE conname ~ '^lockstep_t[0-9]+_'
       UNION ALL SELECT 'marker of ' || change_id FROM lockstep.change_state WHERE marked
       UNION ALL SELECT 'prepared transaction ' || gid FROM pg_prepared_xacts
       """;
