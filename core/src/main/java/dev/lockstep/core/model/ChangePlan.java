@@ -35,6 +35,12 @@ public record ChangePlan(
   /** The constant that names the subpartition key column for which the statements were checked. */
   private static final String SUBPARTITION_COLUMN = "subpartition_column";
 
+  /**
+   * The setting by which an operator states that an adopted table has no direct clients. A plan
+   * records it as a constant.
+   */
+  public static final String GATEWAY_CLIENTS_ONLY = "lockstep.gateway_clients_only";
+
   /** The plan of a tombstone. */
   public static final ChangePlan EMPTY =
       new ChangePlan(List.of(), Map.of(), Strategy.COPY, "", Map.of(), TableSchema.EMPTY);

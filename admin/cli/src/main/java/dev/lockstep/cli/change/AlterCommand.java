@@ -8,6 +8,7 @@ import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.ChangePreview;
 import dev.lockstep.client.ChangeRequest;
 import dev.lockstep.client.DryRunClient;
+import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.InvalidRow;
 import dev.lockstep.core.model.Relocation;
 import dev.lockstep.core.model.Strategy;
@@ -96,6 +97,12 @@ public final class AlterCommand extends SubmitCommand {
       description = "Builds the partitions of busy shards on other shards, which then own them.")
   Relocation relocation = Relocation.AUTO;
 
+  @Option(
+      names = "--gateway-clients-only",
+      description =
+          "States that no client uses the adopted table directly, so more changes run in place.")
+  boolean gatewayClientsOnly;
+
   @Option(names = "--dry-run", description = "Validates and estimates the change; runs nothing.")
   boolean dryRun;
 
@@ -160,7 +167,7 @@ public final class AlterCommand extends SubmitCommand {
     return new ChangeRequest(
         changeId,
         omitTransactionBlocks(statements),
-        Map.of(),
+        gatewayClientsOnly ? Map.of(ChangePlan.GATEWAY_CLIENTS_ONLY, "on") : Map.of(),
         createOptions(strategy),
         relocation,
         invalidRowPolicy == InvalidRowPolicy.WAIT);

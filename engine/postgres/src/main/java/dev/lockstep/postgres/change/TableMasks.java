@@ -13,7 +13,8 @@ public final class TableMasks {
    * A mask for the statements that were routed by {@code schemaVersion} of a table. No two entries
    * have the same {@code revision}.
    */
-  public record Entry(long revision, long tableId, long schemaVersion, TableMask mask) {}
+  public record Entry(
+      long revision, long tableId, long schemaVersion, TableMask mask, boolean isAdopted) {}
 
   /**
    * Waits until PostgreSQL has parsed every statement that was admitted to a table before the call.
@@ -32,10 +33,15 @@ public final class TableMasks {
     return entriesByChangeId.values();
   }
 
-  public void putMask(Intent intent, TableMask mask) {
+  public void putMask(Intent intent, TableMask mask, boolean isAdopted) {
     entriesByChangeId.put(
         intent.changeId(),
-        new Entry(lastRevision.incrementAndGet(), intent.tableId(), intent.sourceVersion(), mask));
+        new Entry(
+            lastRevision.incrementAndGet(),
+            intent.tableId(),
+            intent.sourceVersion(),
+            mask,
+            isAdopted));
   }
 
   public void removeEntry(String changeId) {

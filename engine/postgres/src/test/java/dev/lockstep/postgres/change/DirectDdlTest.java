@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.core.model.ChangeControls;
+import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -105,6 +107,21 @@ class DirectDdlTest {
     String ddl = "CREATE INDEX ON t (n); ALTER TABLE t ALTER v TYPE varchar";
     ChangeExecution change = table.setStrategy(Strategy.IN_PLACE).buildChange(ddl);
     change.prepare(NO_HOOK);
+    table.executeOnBoth(directDdl);
+
+    table.retrySwapAndCompare(change);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE INDEX requires_a_copy ON t (v)", CREATE_PARTITION})
+  void hiddenColumnFollowsDirectDdl(String directDdl) throws Exception {
+    String ddl = "ALTER TABLE t ADD a int DEFAULT 3, ALTER v TYPE varchar; CREATE INDEX ON t (a)";
+    ChangeExecution change =
+        table.beginChange(
+            table
+                .setStrategy(Strategy.IN_PLACE)
+                .planChange(ddl, Map.of(ChangePlan.GATEWAY_CLIENTS_ONLY, "on")));
+    table.prepareChange(change);
     table.executeOnBoth(directDdl);
 
     table.retrySwapAndCompare(change);

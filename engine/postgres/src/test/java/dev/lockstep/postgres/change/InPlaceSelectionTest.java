@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.change;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.common.Json;
@@ -10,6 +11,7 @@ import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +21,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Which DDL runs in place, and that its result equals that of plain PostgreSQL. */
 class InPlaceSelectionTest {
   @RegisterExtension static final TemporaryPostgres POSTGRES = new TemporaryPostgres();
+
+  private static final Map<String, String> GATEWAY_CLIENTS_ONLY =
+      Map.of(ChangePlan.GATEWAY_CLIENTS_ONLY, "on");
 
   private static final String QUERY_FILE_NODES =
       "SELECT relfilenode FROM pg_class WHERE relkind IN ('r', 'i') AND relnamespace ="
@@ -114,6 +119,40 @@ class InPlaceSelectionTest {
 
       assertThat(plan.strategy()).isEqualTo(Strategy.COPY);
       assertThat(plan.strategyReason()).contains("direct clients");
+
+      table.setStrategy(Strategy.IN_PLACE);
+      table.commitAndCompare(table.beginChange(table.planChange(ddl, GATEWAY_CLIENTS_ONLY)));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "CREATE TRIGGER audit BEFORE UPDATE ON p1 FOR EACH ROW EXECUTE FUNCTION"
+            + " suppress_redundant_updates_trigger() | trigger audit",
+        "CREATE PUBLICATION feed FOR TABLE t | publication feed",
+        "CREATE VIEW documents AS SELECT to_jsonb(t) FROM t | view",
+        "CREATE POLICY complete ON t USING (t IS NOT NULL) | policy complete",
+        "CREATE FUNCTION list_rows() RETURNS SETOF t LANGUAGE sql AS 'TABLE t' | list_rows",
+        "CREATE SCHEMA other; ALTER TABLE p1 SET SCHEMA other | partition p1",
+        "CREATE VIEW all_columns AS TABLE t | "
+      })
+  void hiddenColumnOfAnAdoptedTableRequiresThatNoObjectSeesIt(String setup, String expectedName)
+      throws Exception {
+    try (TableFixture table =
+        TableFixture.createAdoptedTable(POSTGRES, 0).setStrategy(Strategy.IN_PLACE)) {
+      table.executeIn(table.getLiveNamespace(), setup);
+      ThrowingCallable planning =
+          () ->
+              table.planChange(
+                  "ALTER TABLE t ADD a int; CREATE INDEX ON t (a)", GATEWAY_CLIENTS_ONLY);
+
+      if (expectedName == null) {
+        assertThatCode(planning).doesNotThrowAnyException();
+      } else {
+        assertThatThrownBy(planning).hasMessageContainingAll(expectedName, "prevents hiding");
+      }
     }
   }
 

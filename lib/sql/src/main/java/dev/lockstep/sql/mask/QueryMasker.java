@@ -218,7 +218,7 @@ final class QueryMasker {
   private void maskType(Node type) {
     List<String> names = type.getNames();
     String schema = names.size() > 1 ? names.get(names.size() - 2) : null;
-    if (mask.matchesName(schema, type.getName())
+    if (mask.matchesTypeName(schema, type.getName())
         && (schema != null || !mask.builtInTypeNames().contains(type.getName()))) {
       editor.replaceTokens(type.getTokens().slice(0, 2 * names.size() - 1), " " + mask.rowType());
     }

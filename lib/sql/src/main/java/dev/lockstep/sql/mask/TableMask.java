@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * The committed shape of a table on a shard where an in-place change has already added columns or
  * unique indexes. A masked statement has the same result whether or not those objects exist.
  *
+ * @param hiddenNamePrefix starts the name of every uncommitted object
+ * @param matchesUnqualifiedNames whether a relation name without a schema denotes this table
  * @param relationNames the table and its local partitions
  * @param builtInTypeNames those relation names that, as a type, denote one of pg_catalog
  * @param columns the visible columns, which precede the hidden ones
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record TableMask(
     String namespace,
+    String hiddenNamePrefix,
+    boolean matchesUnqualifiedNames,
     Set<String> relationNames,
     Set<String> builtInTypeNames,
     List<String> columns,
@@ -53,7 +57,7 @@ public record TableMask(
       return sql;
     }
     for (Token token : tokens.asList()) {
-      if (token.isIdentifier() && token.value().startsWith(namespace + "_w")) {
+      if (token.isIdentifier() && token.value().startsWith(hiddenNamePrefix)) {
         throw new SqlException(
             SqlState.UNDEFINED_COLUMN, "column \"" + token.value() + "\" does not exist", null);
       }
@@ -84,8 +88,19 @@ public record TableMask(
   }
 
   public TableMask withRelationNames(Set<String> names) {
+    return withNames(names, matchesUnqualifiedNames);
+  }
+
+  /** Returns the mask for a statement whose search path leads to another schema. */
+  public TableMask withoutUnqualifiedNames() {
+    return withNames(relationNames, false);
+  }
+
+  private TableMask withNames(Set<String> names, boolean matchesUnqualified) {
     return new TableMask(
         namespace,
+        hiddenNamePrefix,
+        matchesUnqualified,
         Set.copyOf(names),
         builtInTypeNames,
         columns,
@@ -105,7 +120,11 @@ public record TableMask(
         null);
   }
 
-  boolean matchesName(@Nullable String schema, String name) {
+  public boolean matchesName(@Nullable String schema, String name) {
+    return (schema != null || matchesUnqualifiedNames) && matchesTypeName(schema, name);
+  }
+
+  boolean matchesTypeName(@Nullable String schema, String name) {
     return relationNames.contains(name) && (schema == null || schema.equals(namespace));
   }
 

@@ -1,6 +1,7 @@
 package dev.lockstep.gateway.session;
 
 import dev.lockstep.core.ClientLogin;
+import dev.lockstep.core.model.ChangePlan;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
@@ -115,7 +116,13 @@ public final class SessionSettings {
   public Map<String, String> getDdlValues() {
     Map<String, String> ddlValues = new HashMap<>();
     for (String name :
-        List.of("TimeZone", "DateStyle", "IntervalStyle", "extra_float_digits", "bytea_output")) {
+        List.of(
+            "TimeZone",
+            "DateStyle",
+            "IntervalStyle",
+            "extra_float_digits",
+            "bytea_output",
+            ChangePlan.GATEWAY_CLIENTS_ONLY)) {
       ddlValues.compute(name, (_, _) -> values.get(name.toLowerCase(Locale.ROOT)));
     }
     ddlValues.putIfAbsent("TimeZone", "UTC");

@@ -24,8 +24,9 @@ public final class StatementMasker {
       Pattern.compile("\"lockstep_refusal (0A000|42\\w{3}|54001) (.*)\"$", Pattern.DOTALL);
 
   private static final char DETAIL_FIELD = 'D';
+  private static final char TABLE_FIELD = 't';
 
-  private record CacheKey(long maskRevision, String sql) {}
+  private record CacheKey(long maskRevision, boolean usesOtherSchema, String sql) {}
 
   private final TableMasks masks;
   private final Cache<CacheKey, String> statements =
@@ -51,9 +52,18 @@ public final class StatementMasker {
               table ->
                   table.tableId() == entry.tableId()
                       && table.schemaVersion() != entry.schemaVersion())) {
+        // The gateway declares an adopted table if the client's search path leads to it.
+        boolean usesOtherSchema =
+            entry.isAdopted()
+                && template.versions().tables().stream()
+                    .noneMatch(table -> table.tableId() == entry.tableId());
         sql =
             statements.get(
-                new CacheKey(entry.revision(), sql), key -> applyMask(entry.mask(), key.sql()));
+                new CacheKey(entry.revision(), usesOtherSchema, sql),
+                key ->
+                    applyMask(
+                        usesOtherSchema ? entry.mask().withoutUnqualifiedNames() : entry.mask(),
+                        key.sql()));
       }
     }
     return new StatementTemplate(
@@ -80,11 +90,13 @@ public final class StatementMasker {
     PostgresException error = PostgresException.decode(response);
     Matcher refusal = REFUSAL.matcher(String.valueOf(error.getMessage()));
     String detail = error.getField(DETAIL_FIELD);
+    String table = error.getField(TABLE_FIELD);
     for (TableMasks.Entry entry : masks.getEntries()) {
       if (refusal.find()) {
         return new PostgresException(refusal.group(1), refusal.group(2)).toMessage(response.type());
       } else if (detail != null
-          && entry.mask().namespace().equals(error.getField(PostgresException.SCHEMA_FIELD))) {
+          && table != null
+          && entry.mask().matchesName(error.getField(PostgresException.SCHEMA_FIELD), table)) {
         return error
             .withField(DETAIL_FIELD, entry.mask().maskErrorDetail(detail))
             .toMessage(response.type());

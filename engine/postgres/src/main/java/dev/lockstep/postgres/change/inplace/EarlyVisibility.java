@@ -1,30 +1,90 @@
 package dev.lockstep.postgres.change.inplace;
 
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.inplace.StatementEffect.NewColumn;
 import dev.lockstep.postgres.change.plan.CheckConstraint;
 import dev.lockstep.postgres.change.plan.HierarchyDefinition;
 import dev.lockstep.postgres.change.plan.IndexDefinition;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.mask.TableMask;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Refuses a plan whose early objects the {@link TableMask} could not hide. */
 final class EarlyVisibility {
+  private static final String DIRECT_CLIENT_HINT =
+      "; if there are none, use --gateway-clients-only";
+
+  /**
+   * Finds an object that can see whole rows of the table, or a partition outside the mask's
+   * namespace. A view has expanded its wildcards when it was created.
+   */
+  private static final String QUERY_OBSERVER =
+      """
+      WITH member AS MATERIALIZED (
+        SELECT oid, reltype, relname, relnamespace FROM pg_class
+        WHERE oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass))))
+      SELECT pg_describe_object(classid, objid, 0) FROM pg_depend
+      WHERE refclassid = 'pg_class'::regclass AND refobjid = ANY (ARRAY(SELECT oid FROM member)) AND CASE classid
+        WHEN 'pg_trigger'::regclass THEN (SELECT NOT tgisinternal AND tgname !~ ? FROM pg_trigger WHERE oid = objid)
+        WHEN 'pg_rewrite'::regclass THEN (SELECT concat(ev_qual, ev_action) ~ ':varattno 0 ' FROM pg_rewrite WHERE oid = objid)
+        WHEN 'pg_policy'::regclass THEN (SELECT concat(polqual, polwithcheck) ~ ':varattno 0 ' FROM pg_policy WHERE oid = objid)
+        ELSE classid = 'pg_proc'::regclass END
+      UNION ALL SELECT pg_describe_object(classid, objid, objsubid) FROM pg_depend
+      WHERE refclassid = 'pg_type'::regclass AND deptype = 'n' AND refobjid = ANY (ARRAY(
+        SELECT unnest(ARRAY[reltype, typarray]) FROM member JOIN pg_type t ON t.oid = reltype))
+      UNION ALL SELECT format('publication %I', pubname) FROM pg_publication_tables
+      WHERE schemaname = ? AND tablename IN (SELECT relname FROM member)
+      UNION ALL SELECT format('partition %I in another schema', relname) FROM member
+      WHERE relnamespace <> quote_ident(?)::regnamespace
+      LIMIT 1
+      """;
+
   private EarlyVisibility() {}
 
-  static void checkPlan(HierarchyDefinition live, InPlacePlan plan, List<NewColumn> earlyColumns)
+  /** Refuses to hide a column of an adopted table from objects that bypass the mask. */
+  static void checkObservers(Connection connection, TableLayout layout, InPlacePlan plan)
+      throws SQLException {
+    if (layout.sharesNamespace() && (!plan.earlyColumns().isEmpty() || plan.hasUniqueIndex())) {
+      Optional<String> observer =
+          Jdbc.queryOptional(
+              connection,
+              QUERY_OBSERVER,
+              row -> row.getString(1),
+              layout.getLiveTable(),
+              TableLayout.TEMPORARY_NAME_PATTERN,
+              layout.liveNamespace(),
+              layout.liveNamespace());
+      if (observer.isPresent()) {
+        throw new CopyRequiredException(
+            "%s prevents hiding a new column or unique index until the change commits"
+                .formatted(observer.get()));
+      }
+    }
+  }
+
+  static void checkPlan(
+      HierarchyDefinition live,
+      InPlacePlan plan,
+      List<NewColumn> earlyColumns,
+      boolean hasDirectClients)
       throws CopyRequiredException {
-    if (live.layout().sharesNamespace() && !plan.enforcedRules().isEmpty()) {
+    if (hasDirectClients && !plan.enforcedRules().isEmpty()) {
       throw new CopyRequiredException(
           plan.enforcedRules().getFirst()
-              + " could reject the writes of direct clients before the change commits");
+              + " could reject the writes of direct clients before the change commits"
+              + DIRECT_CLIENT_HINT);
     }
     for (NewColumn column : earlyColumns) {
       String name = column.definition().name();
-      if (live.layout().sharesNamespace()) {
+      if (hasDirectClients) {
         throw new CopyRequiredException(
-            "direct clients would see column \"%s\" before the change commits".formatted(name));
+            "direct clients would see column \"%s\" before the change commits".formatted(name)
+                + DIRECT_CLIENT_HINT);
       } else if (column.containsSeparator()) {
         throw new CopyRequiredException(
             "the default of column \"%s\" contains \"%s\", so it could not be removed from error details"

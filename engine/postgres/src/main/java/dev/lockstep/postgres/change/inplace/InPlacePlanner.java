@@ -50,7 +50,7 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
     PartitionSample sample = readSample(connection);
     checkLockCapacity(connection, sample.live().getPartitions().size());
     var _ =
-        planOnCopy(
+        planUnobserved(
             connection,
             PartitionSample.ofAllPartitions(
                 sample.limitGroups(MAX_PREFLIGHT_GROUP_COUNT).getHierarchy()));
@@ -58,7 +58,7 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
 
   /** Plans for one new partition, or throws {@link CopyRequiredException}. */
   InPlacePlan planNewPartition(Connection connection) throws SQLException {
-    return planOnCopy(
+    return planUnobserved(
         connection,
         PartitionSample.ofAllPartitions(
             HierarchyDefinition.readHierarchy(connection, layout).withoutPartitions()));
@@ -67,7 +67,7 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
   /** Plans for the current partitions, or throws {@link CopyRequiredException}. */
   InPlacePlan planPartitions(Connection connection) throws SQLException {
     SwapObstacles.checkStatements(connection, layout, plan.statements());
-    return planDespiteDependents(connection);
+    return planUnobserved(connection, readSample(connection));
   }
 
   /** Plans without regard to objects such as views, which can make the statements fail. */
@@ -118,6 +118,13 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
         .forEach(token -> identifiers.add(token.value()));
     return PartitionSample.groupPartitions(
         HierarchyDefinition.readHierarchy(connection, layout), identifiers);
+  }
+
+  private InPlacePlan planUnobserved(Connection connection, PartitionSample sample)
+      throws SQLException {
+    InPlacePlan result = planOnCopy(connection, sample);
+    EarlyVisibility.checkObservers(connection, layout, result);
+    return result;
   }
 
   private InPlacePlan planOnCopy(Connection connection, PartitionSample sample)
@@ -182,7 +189,11 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
             effects.stream().flatMap(effect -> effect.checks().stream()).toList(),
             probe.getEnforcedRules(),
             swapStatements);
-    EarlyVisibility.checkPlan(hierarchy, result, earlyColumns);
+    EarlyVisibility.checkPlan(
+        hierarchy,
+        result,
+        earlyColumns,
+        layout.sharesNamespace() && !plan.constants().containsKey(ChangePlan.GATEWAY_CLIENTS_ONLY));
     if (effects.stream().anyMatch(effect -> effect.requiresRehearsal(addsColumnsEarly))
         || !result.enforcedRules().isEmpty()) {
       List<RelationDescription> expected =

@@ -113,7 +113,7 @@ final class MaskPublisher {
 
   private void publishMask() {
     if (mask != null) {
-      masks.putMask(intent, mask.withRelationNames(relationNames));
+      masks.putMask(intent, mask.withRelationNames(relationNames), layout.sharesNamespace());
     }
   }
 
@@ -123,6 +123,8 @@ final class MaskPublisher {
     relationNames.addAll(VerbatimSql.getStrings(row, "names"));
     return new TableMask(
         layout.liveNamespace(),
+        layout.getTemporaryName(""),
+        true,
         Set.of(),
         Set.copyOf(VerbatimSql.getStrings(row, "built_in_types")),
         ColumnDefinition.selectNames(columns, _ -> true),

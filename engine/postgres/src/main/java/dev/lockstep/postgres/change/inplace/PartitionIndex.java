@@ -3,8 +3,8 @@ package dev.lockstep.postgres.change.inplace;
 import static dev.lockstep.core.Sql.qualifyName;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
-import dev.lockstep.postgres.change.plan.RelationDefinition;
 import dev.lockstep.postgres.change.PartitionNamespaces;
+import dev.lockstep.postgres.change.plan.RelationDefinition;
 
 /**
  * An index that is built on a live partition before the swap.

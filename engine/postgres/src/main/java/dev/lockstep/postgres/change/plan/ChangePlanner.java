@@ -17,6 +17,7 @@ import dev.lockstep.postgres.definition.PartitionKeys;
 import dev.lockstep.sql.query.NameResolver;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -103,12 +104,18 @@ public final class ChangePlanner {
               });
       checkNoStandaloneSequence(connection, scratch);
 
+      Map<String, String> literals = new HashMap<>(constants.getLiterals());
+      if (clientSettings
+          .getOrDefault(ChangePlan.GATEWAY_CLIENTS_ONLY, "")
+          .matches("(?i)on|true|yes|1")) {
+        literals.put(ChangePlan.GATEWAY_CLIENTS_ONLY, "true");
+      }
       return new ChangePlan(
           statements.stream().map(DdlStatement::text).toList(),
           settings.values(),
           Strategy.COPY,
           "copy-and-swap was requested",
-          NewDependencies.addTo(reservedNames.addTo(constants.getLiterals()), connection, scratch),
+          NewDependencies.addTo(reservedNames.addTo(literals), connection, scratch),
           readSchema(connection, scratch.getShadowTable()));
     }
   }
