@@ -11,7 +11,7 @@ import dev.lockstep.postgres.change.plan.ChangePlanner;
 import dev.lockstep.postgres.change.plan.ForeignKey;
 import dev.lockstep.postgres.change.plan.RelativeTimeCheck;
 import dev.lockstep.postgres.change.plan.ReservedNames;
-import dev.lockstep.postgres.change.plan.SwapObstacles;
+import dev.lockstep.postgres.change.plan.SwapPreconditions;
 import dev.lockstep.postgres.change.plan.TableDependencies;
 import dev.lockstep.postgres.definition.PartitionKeys;
 import dev.lockstep.sql.Statement;
@@ -76,7 +76,7 @@ public final class TableValidator {
                 return names;
               });
 
-      SwapObstacles.checkTable(
+      SwapPreconditions.checkTable(
           connection, new TableLayout(scratch, name, scratch, scratch, scratch));
       checkSelfContained(connection, ddl);
       return new ValidTable(

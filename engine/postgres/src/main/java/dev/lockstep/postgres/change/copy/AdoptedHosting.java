@@ -11,7 +11,7 @@ import dev.lockstep.postgres.change.SwapBlockerMonitor;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.plan.ForeignKey;
-import dev.lockstep.postgres.change.plan.SwapObstacles;
+import dev.lockstep.postgres.change.plan.SwapPreconditions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -64,7 +64,7 @@ public final class AdoptedHosting implements TableHosting {
   @Override
   public void checkDependents(Connection connection) throws SQLException {
     Jdbc.execute(connection, WriterLocks.SET_LONG_LOCK_TIMEOUT);
-    SwapObstacles.checkBeforeVote(connection, layout, statements);
+    SwapPreconditions.checkBeforeVote(connection, layout, statements);
   }
 
   @Override

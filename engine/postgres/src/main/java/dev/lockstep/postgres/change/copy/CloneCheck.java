@@ -64,8 +64,9 @@ final class CloneCheck {
   }
 
   /**
-   * The swap moves serial sequences, and SwapObstacles refuses each dependent object and foreign
-   * key that it cannot move. An invalid index of a partition is left by a failed concurrent build.
+   * The swap moves serial sequences, and SwapPreconditions refuses each dependent object and
+   * foreign key that it cannot move. An invalid index of a partition is left by a failed concurrent
+   * build.
    */
   private static boolean isOmitted(CatalogObject object) {
     String definition = object.definition();

@@ -23,7 +23,7 @@ import dev.lockstep.postgres.change.plan.RelationDefinition;
 import dev.lockstep.postgres.change.plan.ReservedNames;
 import dev.lockstep.postgres.change.plan.RowMapping;
 import dev.lockstep.postgres.change.plan.ShadowDdl;
-import dev.lockstep.postgres.change.plan.SwapObstacles;
+import dev.lockstep.postgres.change.plan.SwapPreconditions;
 import dev.lockstep.sql.key.BoundCodec;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -66,7 +66,7 @@ final class ShadowHierarchy {
   /** Creates the empty shadow with the DDL of {@code plan} applied, and the first checkpoints. */
   void createShadow(Connection connection, ChangePlan plan, ShardEnvironment environment)
       throws SQLException {
-    SwapObstacles.checkRunningCopy(connection, layout);
+    SwapPreconditions.checkRunningCopy(connection, layout);
     HierarchyDefinition live =
         HierarchyDefinition.readHierarchy(connection, layout)
             .withoutPartitions(omittedNames.call(connection));
@@ -98,7 +98,7 @@ final class ShadowHierarchy {
             PlanConstants.readFromPlan(plan),
             ReservedNames.readFrom(plan.constants()));
 
-    SwapObstacles.checkNames(connection, layout);
+    SwapPreconditions.checkNames(connection, layout);
     List<String> swapStatements = new ArrayList<>(sequences.planTransfer(connection, environment));
     swapStatements.addAll(result.swapStatements());
     // Existing rows may violate a NOT VALID constraint, so the shadow receives it only at the swap.
@@ -263,10 +263,11 @@ final class ShadowHierarchy {
   }
 
   /**
-   * Returns up to ten tables modified since Begin. If there is none, throws for a swap obstacle.
+   * Returns up to ten tables modified since Begin. If there is none, checks the swap's
+   * preconditions.
    */
   List<String> findModifiedTables(Connection connection) throws SQLException {
-    SwapObstacles.checkNames(connection, layout);
+    SwapPreconditions.checkNames(connection, layout);
     Map<String, String> expected = readStoredFingerprints(connection);
     // A partition whose capture was interrupted matches no stored fingerprint.
     CaptureTriggers.findModifiedCaptures(connection, layout).forEach(expected::remove);
@@ -281,7 +282,7 @@ final class ShadowHierarchy {
             .toList();
     // Only a current shadow shows what the change does to the columns of a dependent object.
     if (modified.isEmpty()) {
-      SwapObstacles.checkRunningCopy(connection, layout);
+      SwapPreconditions.checkRunningCopy(connection, layout);
     }
     return modified;
   }

@@ -13,7 +13,7 @@ import dev.lockstep.postgres.change.plan.HierarchyDefinition;
 import dev.lockstep.postgres.change.plan.PlanConstants;
 import dev.lockstep.postgres.change.plan.RelationDefinition;
 import dev.lockstep.postgres.change.plan.ReservedNames;
-import dev.lockstep.postgres.change.plan.SwapObstacles;
+import dev.lockstep.postgres.change.plan.SwapPreconditions;
 import dev.lockstep.postgres.definition.PartitionKeys;
 import dev.lockstep.postgres.definition.RelationDescription;
 import dev.lockstep.sql.Lexer;
@@ -66,18 +66,18 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
 
   /** Plans for the current partitions, or throws {@link CopyRequiredException}. */
   InPlacePlan planPartitions(Connection connection) throws SQLException {
-    SwapObstacles.checkStatements(connection, layout, plan.statements());
+    SwapPreconditions.checkStatements(connection, layout, plan.statements());
     return planUnobserved(connection, readSample(connection));
   }
 
   /** Plans without regard to objects such as views, which can make the statements fail. */
-  InPlacePlan planDespiteDependents(Connection connection) throws SQLException {
+  InPlacePlan planWithoutDependencyCheck(Connection connection) throws SQLException {
     return planOnCopy(connection, readSample(connection));
   }
 
   /** Returns whether the live definitions are those for which {@code inPlacePlan} was derived. */
   boolean isCurrent(Connection connection, InPlacePlan inPlacePlan) throws SQLException {
-    return SwapObstacles.permitsStatements(connection, layout, plan.statements())
+    return SwapPreconditions.permitsStatements(connection, layout, plan.statements())
         && hasSameDefinitions(connection, inPlacePlan);
   }
 

@@ -49,7 +49,7 @@ record PlanRefresher(InPlacePlanner planner, ChangeConnections connections) {
     TableLayout layout = planner.layout();
     new TemporaryIndexes(layout, connections).releaseAttachedIndexes();
     InPlacePlan plan =
-        connections.callInTransaction(Durability.ASYNCHRONOUS, planner::planDespiteDependents);
+        connections.callInTransaction(Durability.ASYNCHRONOUS, planner::planWithoutDependencyCheck);
     List<String> statements =
         new ArrayList<>(
             connections.callInTransaction(

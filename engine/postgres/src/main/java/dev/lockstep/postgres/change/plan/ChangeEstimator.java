@@ -139,9 +139,10 @@ public final class ChangeEstimator {
       throws SQLException {
     Jdbc.execute(connection, "SET jit = off");
     if (plan.strategy() == Strategy.COPY) {
-      SwapObstacles.checkBeforeVote(connection, layout.withScratchNamespace(), plan.statements());
+      SwapPreconditions.checkBeforeVote(
+          connection, layout.withScratchNamespace(), plan.statements());
     } else {
-      SwapObstacles.checkStatements(connection, layout, plan.statements());
+      SwapPreconditions.checkStatements(connection, layout, plan.statements());
     }
   }
 

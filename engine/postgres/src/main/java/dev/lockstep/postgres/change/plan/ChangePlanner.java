@@ -75,7 +75,7 @@ public final class ChangePlanner {
           "SET LOCAL jit = off; SET LOCAL lock_timeout = '5s'; SET LOCAL statement_timeout ="
               + " '20s'");
       HierarchyDefinition hierarchy = HierarchyDefinition.readHierarchy(connection, scratch);
-      SwapObstacles.checkStatements(connection, scratch, scripts);
+      SwapPreconditions.checkStatements(connection, scratch, scripts);
       hierarchy.withoutPartitions().createShadow(connection);
       String probe = scratch.qualifyShadow(PROBE_PARTITION);
       PartitionKeys.createUnboundedPartition(connection, scratch.getShadowTable(), probe);

@@ -15,7 +15,7 @@ import java.util.Optional;
 /**
  * Finds the objects and properties of a table that a swap would lose or leave on the retired copy.
  */
-public final class SwapObstacles {
+public final class SwapPreconditions {
   private static final String QUERY =
       """
       WITH member AS MATERIALIZED (
@@ -79,7 +79,7 @@ public final class SwapObstacles {
           + " role is a member of its owner, and a foreign key to another table if that role has"
           + " REFERENCES on it";
 
-  private SwapObstacles() {}
+  private SwapPreconditions() {}
 
   /**
    * Throws 42P07 if the shadow has a name that another table's relation has in the namespace to
@@ -102,7 +102,7 @@ public final class SwapObstacles {
     }
   }
 
-  private static List<String> findObstacles(
+  private static List<String> findViolations(
       Connection connection, TableLayout layout, List<String> carried) throws SQLException {
     return Jdbc.queryList(
         connection,
@@ -115,7 +115,7 @@ public final class SwapObstacles {
 
   /** Throws 0A000 if the live table has any dependent object. */
   public static void checkTable(Connection connection, TableLayout layout) throws SQLException {
-    refuseObstacles(layout, findObstacles(connection, layout, List.of()));
+    refuseViolations(layout, findViolations(connection, layout, List.of()));
   }
 
   /** Throws 0A000 if dependent objects prevent {@code statements} under either strategy. */
@@ -180,17 +180,17 @@ public final class SwapObstacles {
     DependentObject.readObjects(connection, layout)
         .forEach(dependent -> carried.add(dependent.description()));
     keys.forEach(key -> carried.add(key.description()));
-    refuseObstacles(layout, findObstacles(connection, layout, carried));
+    refuseViolations(layout, findViolations(connection, layout, carried));
   }
 
-  private static void refuseObstacles(TableLayout layout, List<String> obstacles)
+  private static void refuseViolations(TableLayout layout, List<String> violations)
       throws SQLException {
-    if (!obstacles.isEmpty()) {
+    if (!violations.isEmpty()) {
       throw SqlFailures.createRefusal(
           "a copy of table \"%s\" cannot preserve: %s%s"
               .formatted(
                   layout.tableName(),
-                  String.join(", ", obstacles),
+                  String.join(", ", violations),
                   layout.sharesNamespace()
                       ? WORKAROUND
                       : ". Only an adopted table can have such objects; drop them on the shard's"
