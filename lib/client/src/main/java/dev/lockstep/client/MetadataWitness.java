@@ -3,7 +3,6 @@ package dev.lockstep.client;
 import dev.lockstep.common.DurableFiles;
 import dev.lockstep.common.Json;
 import dev.lockstep.common.NodeRole;
-import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.metadata.ShardView;
 import dev.lockstep.core.model.ChangePhase;
@@ -43,7 +42,7 @@ public final class MetadataWitness {
   private static final int FORMAT_VERSION = 1;
   private static final String FILE_NAME = "metadata-witness.json";
 
-  private record StoredPosition(int formatVersion, long position, @OptionalField long term) {}
+  private record StoredPosition(int formatVersion, long position, long term) {}
 
   /** The parts of a view on which a shard acts. Lease renewals modify none of them. */
   private record Fingerprint(

@@ -27,7 +27,7 @@ public record ClusterConfig(
     String clusterId,
     int shardCount,
     List<NodeConfig> nodes,
-    @OptionalField boolean externalShards,
+    boolean externalShards,
     @OptionalField Membership membership) {
   public static final int FORMAT_VERSION = 1;
 

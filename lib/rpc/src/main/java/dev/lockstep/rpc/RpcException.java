@@ -1,7 +1,5 @@
 package dev.lockstep.rpc;
 
-import io.grpc.Status;
-
 /** A call that produced no response. */
 public final class RpcException extends RuntimeException {
   /** What the caller knows about the effect of the call. */
@@ -28,10 +26,5 @@ public final class RpcException extends RuntimeException {
 
   public Kind getKind() {
     return kind;
-  }
-
-  /** Returns whether the node answered that it has no such method. */
-  public boolean isMethodUnknown() {
-    return Status.fromThrowable(this).getCode() == Status.Code.UNIMPLEMENTED;
   }
 }
