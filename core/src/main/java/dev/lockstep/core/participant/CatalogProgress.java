@@ -4,13 +4,10 @@ import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.SchemaRevision;
 import dev.lockstep.core.model.Table;
-import java.sql.SQLException;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +31,7 @@ public final class CatalogProgress {
       long changedVersion,
       long servableVersion,
       long appliedVersion,
-      @Nullable SQLException creationFailure) {}
+      @Nullable Exception creationFailure) {}
 
   /**
    * A partition that moves to the shard and is dropped before the shard reads either catalog leaves
@@ -45,7 +42,10 @@ public final class CatalogProgress {
   public record Layout(List<Partition> partitions, long lastMoveVersion) {}
 
   private final int shardId;
-  private final Map<Long, TableProgress> tables = new ConcurrentHashMap<>();
+
+  /** Copied on write. */
+  private volatile Map<Long, TableProgress> tables = new HashMap<>();
+
   private volatile long observedVersion;
 
   /**
@@ -66,7 +66,7 @@ public final class CatalogProgress {
     return observedVersion;
   }
 
-  /** Returns a live view of the tables of the newest catalog, by table id. */
+  /** Returns a snapshot of the tables of the newest catalog, by table id. */
   public Map<Long, TableProgress> getTables() {
     return Collections.unmodifiableMap(tables);
   }
@@ -87,41 +87,44 @@ public final class CatalogProgress {
     if (version <= observedVersion) {
       return;
     }
-    Set<Long> tableIds = new HashSet<>();
+    Map<Long, TableProgress> updated = new HashMap<>();
     for (Table table : catalog.tables()) {
-      tableIds.add(table.tableId());
       Layout layout = getLayout(table);
       TableProgress previous =
           tables.getOrDefault(table.tableId(), new TableProgress(layout, version, 0, 0, null));
       long changedVersion = previous.layout().equals(layout) ? previous.changedVersion() : version;
-      putProgress(
+      updated.put(
           table.tableId(),
-          new TableProgress(
-              layout,
-              changedVersion,
-              previous.servableVersion(),
-              previous.appliedVersion(),
-              previous.creationFailure()),
-          version);
+          extendProgress(
+              new TableProgress(
+                  layout,
+                  changedVersion,
+                  previous.servableVersion(),
+                  previous.appliedVersion(),
+                  previous.creationFailure()),
+              version));
     }
-    tables.keySet().retainAll(tableIds);
+    tables = updated;
     observedVersion = version;
   }
 
   /** Records an attempt to apply {@code version} to a table, which may then be served. */
   public synchronized void markServable(
-      long tableId, long version, boolean applied, @Nullable SQLException creationFailure) {
+      long tableId, long version, boolean applied, @Nullable Exception creationFailure) {
     TableProgress previous = tables.get(tableId);
     if (previous != null) {
-      putProgress(
+      Map<Long, TableProgress> updated = new HashMap<>(tables);
+      updated.put(
           tableId,
-          new TableProgress(
-              previous.layout(),
-              previous.changedVersion(),
-              Math.max(version, previous.servableVersion()),
-              Math.max(applied ? version : 0, previous.appliedVersion()),
-              creationFailure),
-          observedVersion);
+          extendProgress(
+              new TableProgress(
+                  previous.layout(),
+                  previous.changedVersion(),
+                  Math.max(version, previous.servableVersion()),
+                  Math.max(applied ? version : 0, previous.appliedVersion()),
+                  creationFailure),
+              observedVersion));
+      tables = updated;
     }
   }
 
@@ -136,16 +139,14 @@ public final class CatalogProgress {
   }
 
   /** Progress that has reached the table's last change also holds for {@code newestVersion}. */
-  private void putProgress(long tableId, TableProgress progress, long newestVersion) {
+  private static TableProgress extendProgress(TableProgress progress, long newestVersion) {
     LongUnaryOperator extension =
         version -> version >= progress.changedVersion() ? newestVersion : version;
-    tables.put(
-        tableId,
-        new TableProgress(
-            progress.layout(),
-            progress.changedVersion(),
-            extension.applyAsLong(progress.servableVersion()),
-            extension.applyAsLong(progress.appliedVersion()),
-            progress.creationFailure()));
+    return new TableProgress(
+        progress.layout(),
+        progress.changedVersion(),
+        extension.applyAsLong(progress.servableVersion()),
+        extension.applyAsLong(progress.appliedVersion()),
+        progress.creationFailure());
   }
 }

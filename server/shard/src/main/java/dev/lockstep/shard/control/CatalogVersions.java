@@ -156,6 +156,7 @@ final class CatalogVersions {
     return streamProgress(request)
         .map(TableProgress::creationFailure)
         .filter(Objects::nonNull)
+        .map(SQLException.class::cast)
         .findFirst();
   }
 
