@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.server.TemporaryPostgres;
@@ -35,6 +36,9 @@ class IrregularPartitionTest {
       WITH moved AS (DELETE FROM other WHERE day = 5 RETURNING *) INSERT INTO p5 TABLE moved;
       ALTER TABLE t ATTACH PARTITION p5 FOR VALUES FROM (5) TO (6)
       """;
+
+  private static final String SPLIT_AND_DROP =
+      SPLIT_DEFAULT + "; DROP TABLE p1; INSERT INTO t VALUES (1, 1)";
 
   private TableFixture table;
 
@@ -75,16 +79,31 @@ class IrregularPartitionTest {
   void copyFollowsPartitionDdlThatChangesTheKeysOfTheDefaultPartition() throws Exception {
     table.buildChange(DDL).close();
     // The log of the DEFAULT partition is not replayed before the agent sees the new partition.
-    executeOnBoth(SPLIT_DEFAULT + "; DROP TABLE p1; INSERT INTO t VALUES (1, 1)");
+    executeOnBoth(SPLIT_AND_DROP);
     ChangeExecution change = table.reopenChange();
     drainAndCommit(change);
   }
 
   @Test
+  void runningCopyFollowsASplitOfTheDefaultPartition() throws Exception {
+    ChangeExecution change = table.startThrottledChange(DDL, 500);
+    table.executeIn(table.getControlNamespace(), SPLIT_AND_DROP);
+    // The script locks the parent after a partition, so it can deadlock with any other session.
+    await()
+        .atMost(TableFixture.TIMEOUT)
+        .pollInSameThread()
+        .ignoreExceptionsMatching(
+            failure ->
+                failure instanceof SQLException error
+                    && SqlState.DEADLOCK_DETECTED.equals(error.getSQLState()))
+        .untilAsserted(() -> table.executeIn(table.getLiveNamespace(), SPLIT_AND_DROP));
+    drainAndCommit(change);
+  }
+
+  @Test
   void unfinishedCopyFollowsASplitOfTheDefaultPartition() throws Exception {
-    // A running build could deadlock with a transaction that locks the parent after a partition.
     table.startThrottledChange(DDL, 500).close();
-    executeOnBoth(SPLIT_DEFAULT + "; DROP TABLE p1; INSERT INTO t VALUES (1, 1)");
+    executeOnBoth(SPLIT_AND_DROP);
     drainAndCommit(table.reopenChange());
   }
 
