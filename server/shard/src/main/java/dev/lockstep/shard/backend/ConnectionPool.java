@@ -61,6 +61,11 @@ public final class ConnectionPool implements AutoCloseable {
     return capacity;
   }
 
+  /** Does not block. */
+  public int[] listBackendPids() {
+    return connections.stream().mapToInt(BackendConnection::getBackendPid).toArray();
+  }
+
   PostgresLogin getDefaultLogin() {
     return defaultLogin;
   }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Excludes client statements from a table during its swap. A reader holds the gate until it has
@@ -29,6 +30,7 @@ public final class TableGate {
 
   private final Map<Long, TableState> tables = new HashMap<>();
   private final StatementMasker masker;
+  private final AtomicInteger totalCloseCount = new AtomicInteger();
   private long swapCount;
 
   public TableGate(TableMasks masks) {
@@ -73,6 +75,11 @@ public final class TableGate {
     return getState(tableId).closeCount > 0;
   }
 
+  /** Does not block. */
+  public boolean hasClosedTable() {
+    return totalCloseCount.get() > 0;
+  }
+
   public synchronized void exitTables(ConnectionLease holder, Collection<Long> tableIds) {
     for (long tableId : tableIds) {
       TableState state = getState(tableId);
@@ -98,6 +105,7 @@ public final class TableGate {
   public synchronized void closeTable(long tableId, Duration grace) throws InterruptedException {
     TableState state = getState(tableId);
     state.closeCount++;
+    totalCloseCount.incrementAndGet();
     try {
       abortAfterGrace(state.holders, grace);
     } catch (InterruptedException interruption) {
@@ -140,6 +148,7 @@ public final class TableGate {
   public synchronized void reopenTable(long tableId) {
     TableState state = getState(tableId);
     state.closeCount--;
+    totalCloseCount.decrementAndGet();
     state.lastSwapNumber = ++swapCount;
     notifyAll();
   }

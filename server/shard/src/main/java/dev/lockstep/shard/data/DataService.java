@@ -89,7 +89,7 @@ public final class DataService implements AutoCloseable {
         new PeriodicTask(
             "shard=" + primary.shardId() + " stall detection",
             StallDetector.INTERVAL,
-            new StallDetector(primary, batcher)::checkProgress);
+            new StallDetector(primary, resources, batcher)::checkProgress);
     stallDetection.start();
   }
 

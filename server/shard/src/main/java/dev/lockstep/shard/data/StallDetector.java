@@ -1,12 +1,18 @@
 package dev.lockstep.shard.data;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sun.management.HotSpotDiagnosticMXBean;
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.shard.batch.WriteBatcher;
 import dev.lockstep.shard.primary.PrimaryContext;
+import dev.lockstep.shard.resources.ShardResources;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,43 +28,73 @@ final class StallDetector {
   private static final Logger LOG = LoggerFactory.getLogger(StallDetector.class);
 
   /**
-   * Above every timeout of a batch, and below the time for which a gateway holds a client. It
-   * counts checks, so that a pause of this process is no stall.
+   * Below the time for which a gateway holds a client. It counts checks, so that a pause of this
+   * process is no stall.
    */
-  private static final int MAX_STALLED_CHECK_COUNT = 15;
+  static final int MAX_STALLED_CHECK_COUNT = 15;
+
+  /** The interval is above a batch's statement timeout, and below the duration of a stall. */
+  private static final String QUERY_HAS_RECENT_STATEMENT =
+      """
+      SELECT EXISTS (
+        SELECT FROM pg_stat_activity WHERE pid = ANY (?) AND query_start > now() - interval '10 s')
+      """;
 
   private final PrimaryContext primary;
+  private final ShardResources resources;
   private final WriteBatcher batcher;
   private long lastEndedCount;
   private int stalledCheckCount;
 
-  StallDetector(PrimaryContext primary, WriteBatcher batcher) {
+  StallDetector(PrimaryContext primary, ShardResources resources, WriteBatcher batcher) {
     this.primary = primary;
+    this.resources = resources;
     this.batcher = batcher;
   }
 
   /** Must be called once per {@link #INTERVAL}. */
-  void checkProgress() throws IOException {
+  void checkProgress() throws IOException, SQLException {
     Path dataDirectory = primary.dataDirectory();
-    long endedCount = batcher.getEndedCount();
-    boolean stalled =
-        endedCount == lastEndedCount
-            && batcher.getAcceptedCount() > endedCount
-            && dataDirectory != null
-            && primary.replication().confirmReplication(INTERVAL);
-    lastEndedCount = endedCount;
-    stalledCheckCount = stalled ? stalledCheckCount + 1 : 0;
-    if (stalledCheckCount == MAX_STALLED_CHECK_COUNT && dataDirectory != null) {
-      String reason = "no batch of writes has ended for " + stalledCheckCount + " s";
-      try {
-        Path dumpFile = dataDirectory.resolveSibling("stalled-threads.txt").toAbsolutePath();
-        LOG.error("shard={} {}; writing a thread dump to {}", primary.shardId(), reason, dumpFile);
-        Files.deleteIfExists(dumpFile);
-        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-            .dumpThreads(dumpFile.toString(), HotSpotDiagnosticMXBean.ThreadDumpFormat.TEXT_PLAIN);
-      } finally {
-        primary.replication().requestFailover(reason);
-      }
+    if (dataDirectory == null) {
+      return;
+    }
+    stalledCheckCount = pollStalled() ? stalledCheckCount + 1 : 0;
+    if (stalledCheckCount >= MAX_STALLED_CHECK_COUNT && !hasRecentStatement()) {
+      stalledCheckCount = 0;
+      requestFailover(dataDirectory.resolveSibling("stalled-threads.txt").toAbsolutePath());
+    }
+  }
+
+  /** Writes that wait for a swap are no stall, because the next primary would repeat the swap. */
+  private boolean pollStalled() {
+    long previousEndedCount = lastEndedCount;
+    lastEndedCount = batcher.getEndedCount();
+    return lastEndedCount == previousEndedCount
+        && batcher.getAcceptedCount() > lastEndedCount
+        && !resources.getGate().hasClosedTable()
+        && primary.replication().confirmReplication(INTERVAL);
+  }
+
+  /** A batch of slow statements returns no result until the last one has ended. */
+  private boolean hasRecentStatement() throws SQLException {
+    try (Connection connection = requireNonNull(primary.superuserLogin()).openConnection()) {
+      return Jdbc.queryOne(
+          connection,
+          QUERY_HAS_RECENT_STATEMENT,
+          row -> row.getBoolean(1),
+          (Object) resources.getBatchPool().listBackendPids());
+    }
+  }
+
+  private void requestFailover(Path dumpFile) throws IOException {
+    String reason = "no batch of writes has ended for " + MAX_STALLED_CHECK_COUNT + " s";
+    try {
+      LOG.error("shard={} {}; writing a thread dump to {}", primary.shardId(), reason, dumpFile);
+      Files.deleteIfExists(dumpFile);
+      ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+          .dumpThreads(dumpFile.toString(), HotSpotDiagnosticMXBean.ThreadDumpFormat.TEXT_PLAIN);
+    } finally {
+      primary.replication().requestFailover(reason);
     }
   }
 }

@@ -82,6 +82,7 @@ final class DataPathFixture
   private DataService service;
   private volatile long schemaVersion = 1;
   volatile boolean handingOff;
+  volatile boolean failoverRequested;
   volatile boolean replicating = true;
   volatile List<StoredState.StoredTable> tables = List.of();
   final Semaphore handoffChecks = new Semaphore(0);
@@ -118,6 +119,7 @@ final class DataPathFixture
       service.close();
       link.close();
     }
+    failoverRequested = false;
     PrimaryContext primary =
         new PrimaryContext(
             0,
@@ -322,6 +324,11 @@ final class DataPathFixture
   @Override
   public boolean confirmReplication(Duration timeout) {
     return replicating;
+  }
+
+  @Override
+  public void requestFailover(String reason) {
+    failoverRequested = true;
   }
 
   @Override

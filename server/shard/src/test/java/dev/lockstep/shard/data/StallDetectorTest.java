@@ -1,0 +1,46 @@
+package dev.lockstep.shard.data;
+
+import static dev.lockstep.shard.data.DataPathFixture.runConcurrently;
+import static dev.lockstep.shard.data.DataPathFixture.startTask;
+import static dev.lockstep.wire.link.Access.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lockstep.postgres.change.SwapGate;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A working primary is not replaced, although no batch ends for longer than the stall limit. */
+@Timeout(180)
+class StallDetectorTest {
+  @RegisterExtension static final DataPathFixture SHARD = new DataPathFixture();
+
+  @Test
+  void requestsNoFailoverWhileAWriteWaitsAtAClosedGate() throws Exception {
+    SwapGate gate = SHARD.getSwapGate();
+    SHARD.handingOff = true;
+    gate.closeGate();
+    Future<String> write =
+        startTask(() -> SHARD.executeWrite(WRITE, "UPDATE items SET value = 1 WHERE id = 1"));
+
+    Thread.sleep(StallDetector.INTERVAL.multipliedBy(StallDetector.MAX_STALLED_CHECK_COUNT + 3));
+
+    assertThat(write).isNotDone();
+    SHARD.handingOff = false;
+    gate.reopenGate();
+    assertThat(write.get()).isEqualTo("UPDATE 1");
+    assertThat(SHARD.failoverRequested).isFalse();
+  }
+
+  /** The writes have one row hash, so those that wait for the first batch form the second. */
+  @Test
+  void requestsNoFailoverDuringABatchOfSlowStatements() throws Exception {
+    String sql = "UPDATE items SET value = value + 1 FROM pg_sleep(0.3) WHERE id = 1";
+
+    assertThat(runConcurrently(64, _ -> SHARD.executeWrite(WRITE, sql)))
+        .isSubsetOf("UPDATE 1", "REQUIRES_SESSION");
+
+    assertThat(SHARD.failoverRequested).isFalse();
+  }
+}
