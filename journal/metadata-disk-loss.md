@@ -64,3 +64,8 @@ Reading a stopped replica exposed a second bug. A shard stored its catalog only 
 applied, but served new partitions while a drop waited for a reader. A recovered catalog would have
 omitted such a partition, and the shard would have dropped it with its rows. The catalog is now stored
 before it is served.
+
+A recovery restarts each shard at term 1, so it can reuse a term. In one test run the previous coordinator,
+which had not yet noticed the loss of its lease, told the replicas of the primary of the old term 2 just as
+the new one opened an election for term 2. No replica voted, and no shard served again. An election now
+moves to the next term if a replica already knows a primary of the current one.

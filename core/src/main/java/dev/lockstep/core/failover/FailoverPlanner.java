@@ -186,7 +186,7 @@ public final class FailoverPlanner {
     }
     long highestTerm =
         statuses.values().stream()
-            .mapToLong(FailoverPlanner::getHighestTerm)
+            .mapToLong(status -> getHighestTerm(status, placement))
             .reduce(placement.term(), Math::max);
     String primary = placement.primary();
     String reason = null;
@@ -202,7 +202,14 @@ public final class FailoverPlanner {
   }
 
   /** Returns the lowest current term that is consistent with {@code status}. */
-  private static long getHighestTerm(ReplicaStatus status) {
+  private static long getHighestTerm(ReplicaStatus status, ShardPlacement placement) {
+    // Recovered metadata can reuse a term. A replica that knows its lost primary would never vote.
+    if (placement.primary() == null
+        && status.term() == placement.term()
+        && status.state() != ReplicaState.STARTING
+        && status.state() != ReplicaState.DETACHED) {
+      return status.term() + 1;
+    }
     return status.state() == ReplicaState.DETACHED && status.position() != null
         ? Math.max(status.term(), status.position().term() + 1)
         : status.term();

@@ -25,6 +25,7 @@ class FailoverPlannerTest {
   private final Map<String, Long> latencyMillis = new HashMap<>();
   private final Map<FailoverPlanner.ProbeTask, Long> sentAtMillis = new HashMap<>();
   private long walSilenceMillis = UNREACHABLE;
+  private ShardPlacement stalePlacement;
   private long nowMillis;
   private long logIndex;
 
@@ -111,6 +112,16 @@ class FailoverPlannerTest {
     assertThat(getPlacement().term()).isEqualTo(1);
   }
 
+  @Test
+  void skipsATermWhoseElectionEndedBeforeAMetadataRecovery() {
+    stalePlacement = getPlacement().withElection(2).withPrimary("a", POSITION);
+    var start = new PlacementCommand.ElectionStart(0, 1, 2, "test");
+    metadata.apply(++logIndex, new PlacementCommand.StartElections(0, 0, List.of(start)));
+    advanceClock(2_000);
+    assertThat(getPlacement().primary()).isEqualTo("a");
+    assertThat(getPlacement().term()).isGreaterThan(2);
+  }
+
   private void advanceClock(long durationMillis) {
     for (long endMillis = nowMillis + durationMillis;
         nowMillis < endMillis;
@@ -129,6 +140,9 @@ class FailoverPlannerTest {
 
   private ReplicaProbe.Response answerProbe(FailoverPlanner.ProbeTask task) {
     ShardPlacement placement = task.request().placements().getFirst();
+    if (stalePlacement != null && stalePlacement.isNewerThan(placement)) {
+      placement = stalePlacement;
+    }
     ReplicaState state =
         placement.primary() == null ? ReplicaState.DETACHED : ReplicaState.STREAMING;
     if (task.nodeName().equals(placement.primary())) {
