@@ -28,6 +28,7 @@ CREATE TABLE days_2 (k int) -- unsupported
 CREATE UNIQUE INDEX ON days (day, n) -- error
 ALTER TABLE days ALTER k TYPE bigint USING k + 1 -- error
 ALTER TABLE days DROP k -- unsupported
+ALTER TABLE days DROP k, ADD PRIMARY KEY (day, n) -- error
 ALTER TABLE days RENAME k TO id -- unsupported
 ALTER TABLE days_2 ADD x int -- unsupported
 SELECT * FROM days_2 -- unsupported
