@@ -31,6 +31,7 @@
     <module>tools/testkit</module>
     <module>testing/simulator</module>
     <module>testing/acceptance</module>
+    <module>testing/audit</module>
   </modules>
 
   <properties>
