@@ -53,7 +53,13 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--partitions", paramLabel = "N", description = "Daily partitions.")
   int partitionCount = 51;
 
-  @Option(names = "--rows", paramLabel = "N", description = "Initial rows per partition.")
+  @Option(
+      names = "--leaves",
+      paramLabel = "N",
+      description = "Spreads each of the two newest days over N hash partitions.")
+  int leafCount = 1;
+
+  @Option(names = "--rows", paramLabel = "N", description = "Initial rows per day.")
   int rowsPerPartition = 50_000;
 
   @Mixin LoadOptions load = new LoadOptions();
@@ -121,7 +127,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    EventTable table = new EventTable(tableName, partitionCount, rowsPerPartition);
+    EventTable table = new EventTable(tableName, partitionCount, rowsPerPartition, leafCount);
     if (loadHostIndex != null) {
       try (ClusterConnection connection = cluster.openConnection()) {
         LoadHosts.sendShare(

@@ -43,6 +43,12 @@ public final class BenchWritesCommand implements Callable<Integer> {
   @Option(names = "--partitions", paramLabel = "N", description = "Daily partitions.")
   int partitionCount = 51;
 
+  @Option(
+      names = "--leaves",
+      paramLabel = "N",
+      description = "Spreads each of the two newest days over N hash partitions.")
+  int leafCount = 1;
+
   @Option(names = "--connections", paramLabel = "N", description = "Client connections.")
   int connectionCount = 1000;
 
@@ -73,7 +79,8 @@ public final class BenchWritesCommand implements Callable<Integer> {
   private Report measureRate(ClusterConnection connection, int rate) throws Exception {
     var settings = new LoadGenerator.Settings(rate, connectionCount, rowsPerInsert);
     var table =
-        new EventTable("bench_" + System.currentTimeMillis(), partitionCount, ROWS_PER_PARTITION);
+        new EventTable(
+            "bench_" + System.currentTimeMillis(), partitionCount, ROWS_PER_PARTITION, leafCount);
     table.createAndLoad(connection.getOperatorEndpoints());
     Duration half = Duration.ofSeconds(durationSeconds).dividedBy(2);
     try (var traffic = new LoadGenerator(table, settings, connection.getApplicationEndpoints());

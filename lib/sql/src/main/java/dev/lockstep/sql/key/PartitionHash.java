@@ -10,7 +10,7 @@ import java.util.UUID;
  * The row hash of a one-column hash key on a little-endian PostgreSQL server: a seeded variant of
  * Bob Jenkins's lookup3 with a 64-bit result. It is part of PostgreSQL's on-disk format.
  */
-final class PartitionHash {
+public final class PartitionHash {
   /** The second argument of the type's extended hash function. */
   static final long SEED = 0x7a5b22367996dcfdL;
 
@@ -25,7 +25,7 @@ final class PartitionHash {
   private PartitionHash() {}
 
   /** All integer types hash equal values equally. */
-  static KeyValue hashInteger(long value) {
+  public static KeyValue hashInteger(long value) {
     return new KeyValue(Long.toString(value), computeHash(value));
   }
 

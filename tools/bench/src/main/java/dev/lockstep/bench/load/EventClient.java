@@ -31,6 +31,7 @@ final class EventClient {
   private final PreparedStatement upsert;
   private final PreparedStatement pointRead;
   private final PreparedStatement historyRead;
+  private Event lastWrittenEvent = new Event(0, 0);
 
   EventClient(
       Connection connection,
@@ -66,6 +67,11 @@ final class EventClient {
                 + ")");
   }
 
+  /** Returns the first row of the last write, even if that failed. */
+  Event getLastWrittenEvent() {
+    return lastWrittenEvent;
+  }
+
   /** Inserts new events of one day in one statement. */
   void insertEvents(int age) throws SQLException {
     List<Event> events = new ArrayList<>(rowsPerInsert);
@@ -73,6 +79,7 @@ final class EventClient {
       events.add(ledger.allocateEvent(age));
       events.getLast().bindRow(insert, index * Event.COLUMN_COUNT);
     }
+    lastWrittenEvent = events.getFirst();
     executeWrite(
         insert,
         rowsPerInsert,
@@ -127,6 +134,7 @@ final class EventClient {
 
   private void incrementRevision(PreparedStatement statement, Event event) throws SQLException {
     RevisionBounds bounds = ledger.getBounds(event);
+    lastWrittenEvent = event;
     bounds.beginIncrement();
     executeWrite(statement, 1, bounds::endIncrement);
   }

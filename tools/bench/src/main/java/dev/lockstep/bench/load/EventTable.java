@@ -29,8 +29,12 @@ import org.postgresql.copy.PGCopyOutputStream;
  * {@code rowsPerPartition}.
  *
  * @param name a lower-case identifier
+ * @param leafCount the hash partitions of each of the two newest days; 1 leaves them whole
  */
-public record EventTable(String name, int partitionCount, int rowsPerPartition) {
+public record EventTable(String name, int partitionCount, int rowsPerPartition, int leafCount) {
+  /** The days before and after midnight. */
+  private static final int SPREAD_DAY_COUNT = 2;
+
   private static final int LOADER_COUNT = 24;
 
   private static final int ROWS_PER_STATEMENT = 50_000;
@@ -50,11 +54,22 @@ public record EventTable(String name, int partitionCount, int rowsPerPartition) 
       """;
 
   public EventTable {
-    if (!name.matches("[a-z][a-z0-9_]{0,39}") || partitionCount < 1 || rowsPerPartition < 0) {
+    if (!name.matches("[a-z][a-z0-9_]{0,39}")
+        || partitionCount < 1
+        || rowsPerPartition < 0
+        || leafCount < 1) {
       throw new IllegalArgumentException(
-          "invalid table: name=%s, partitionCount=%d, rowsPerPartition=%d"
-              .formatted(name, partitionCount, rowsPerPartition));
+          "invalid table: name=%s, partitionCount=%d, rowsPerPartition=%d, leafCount=%d"
+              .formatted(name, partitionCount, rowsPerPartition, leafCount));
     }
+  }
+
+  public EventTable(String name, int partitionCount, int rowsPerPartition) {
+    this(name, partitionCount, rowsPerPartition, 1);
+  }
+
+  private boolean isSpread(int age) {
+    return leafCount > 1 && age < Math.min(SPREAD_DAY_COUNT, partitionCount);
   }
 
   /** Creates the table and its partitions, and loads the initial rows. */
@@ -82,6 +97,11 @@ public record EventTable(String name, int partitionCount, int rowsPerPartition) 
   public void createAndGenerate(ClusterConnection cluster)
       throws SQLException, IOException, InterruptedException {
     createPartitions(cluster.getOperatorEndpoints().getFirst());
+    try (Connection gateway = cluster.getOperatorEndpoints().getFirst().openConnection()) {
+      for (int age = 0; isSpread(age); age++) {
+        loadPartition(gateway, age);
+      }
+    }
     Table table = cluster.metadata().query(new Query.GetCatalog()).findTable(name).orElseThrow();
     Parallel.forEach(
         table.partitions().stream().map(Partition::shardId).distinct().toList(),
@@ -89,22 +109,28 @@ public record EventTable(String name, int partitionCount, int rowsPerPartition) 
           try (Connection connection = cluster.connectToPrimary(shardId)) {
             for (Partition partition : table.getPartitionsOnShard(shardId)) {
               String relation = Sql.qualifyName(table.getNamespace(), partition.name());
-              LocalDate date =
-                  LocalDate.parse(
-                      partition.name().substring(name.length() + 1),
-                      DateTimeFormatter.BASIC_ISO_DATE);
-              for (long first = 1; first <= rowsPerPartition; first += ROWS_PER_STATEMENT) {
-                Jdbc.update(
-                    connection,
-                    "INSERT INTO " + relation + " (" + Event.COLUMNS + ") " + Event.GENERATOR_QUERY,
-                    date,
-                    first,
-                    Math.min(rowsPerPartition, first + ROWS_PER_STATEMENT - 1));
+              if (partition.parent() == null) {
+                generateRows(connection, partition, relation);
               }
               Jdbc.execute(connection, "VACUUM (FREEZE, ANALYZE) " + relation);
             }
           }
         });
+  }
+
+  private void generateRows(Connection connection, Partition partition, String relation)
+      throws SQLException {
+    LocalDate date =
+        LocalDate.parse(
+            partition.name().substring(name.length() + 1), DateTimeFormatter.BASIC_ISO_DATE);
+    for (long first = 1; first <= rowsPerPartition; first += ROWS_PER_STATEMENT) {
+      Jdbc.update(
+          connection,
+          "INSERT INTO " + relation + " (" + Event.COLUMNS + ") " + Event.GENERATOR_QUERY,
+          date,
+          first,
+          Math.min(rowsPerPartition, first + ROWS_PER_STATEMENT - 1));
+    }
   }
 
   private void createPartitions(ConnectionSource server) throws SQLException {
@@ -120,8 +146,20 @@ public record EventTable(String name, int partitionCount, int rowsPerPartition) 
   }
 
   private String buildCreatePartition(int age) {
-    return "CREATE TABLE %1$s_%2$tY%2$tm%2$td PARTITION OF %1$s FOR VALUES FROM ('%2$s') TO ('%3$s')"
-        .formatted(name, Event.getDate(age), Event.getDate(age - 1));
+    String dayName = name + "_" + Event.getDate(age).format(DateTimeFormatter.BASIC_ISO_DATE);
+    StringBuilder script =
+        new StringBuilder(
+            "CREATE TABLE %s PARTITION OF %s FOR VALUES FROM ('%s') TO ('%s')"
+                .formatted(dayName, name, Event.getDate(age), Event.getDate(age - 1)));
+    if (isSpread(age)) {
+      script.append(" PARTITION BY HASH (shipment_id)");
+      for (int remainder = 0; remainder < leafCount; remainder++) {
+        script.append(
+            ";CREATE TABLE %1$s_%3$d PARTITION OF %1$s FOR VALUES WITH (MODULUS %2$d, REMAINDER %3$d)"
+                .formatted(dayName, leafCount, remainder));
+      }
+    }
+    return script.toString();
   }
 
   private void loadPartition(Connection connection, int age) throws SQLException, IOException {

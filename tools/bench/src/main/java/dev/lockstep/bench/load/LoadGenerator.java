@@ -171,7 +171,9 @@ public final class LoadGenerator implements Traffic {
         long endNanos = System.nanoTime();
         record.getWriteLatencies().recordLatency(scheduledNanos, endNanos);
         if (owners != null) {
-          record.getShardLog(owners.getShardId(age)).recordLatency(scheduledNanos, endNanos);
+          record
+              .getShardLog(owners.getShardId(client.getLastWrittenEvent()))
+              .recordLatency(scheduledNanos, endNanos);
         }
         record.getSendDelays().recordLatency(scheduledNanos, sendNanos);
       }

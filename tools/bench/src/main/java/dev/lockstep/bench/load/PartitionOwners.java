@@ -4,6 +4,8 @@ import dev.lockstep.client.CatalogCache;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.sql.key.PartitionHash;
 import java.time.Duration;
 import java.util.List;
 
@@ -14,26 +16,34 @@ final class PartitionOwners implements AutoCloseable {
   private final CatalogCache cache;
   private final String tableName;
   private final PeriodicTask poller;
-  private volatile List<Partition> partitionsByAge;
+  private final List<Long> rangeKeysByAge;
+  private volatile Table catalogTable;
 
   PartitionOwners(ClusterConnection cluster, EventTable table) {
     cache = new CatalogCache(cluster.metadata());
     tableName = table.name();
-    partitionsByAge = readPartitions();
+    catalogTable = readTable();
+    rangeKeysByAge =
+        catalogTable.partitions().reversed().stream()
+            .map(Partition::lowerBound)
+            .distinct()
+            .toList();
     poller =
         new PeriodicTask(
-            "reading the partition owners",
-            POLL_INTERVAL,
-            () -> partitionsByAge = readPartitions());
+            "reading the partition owners", POLL_INTERVAL, () -> catalogTable = readTable());
     poller.start();
   }
 
-  int getShardId(int age) {
-    return partitionsByAge.get(age).shardId();
+  int getShardId(Event event) {
+    return catalogTable
+        .findPartition(
+            rangeKeysByAge.get(event.age()), PartitionHash.hashInteger(event.getShipmentId()))
+        .orElseThrow()
+        .shardId();
   }
 
-  private List<Partition> readPartitions() {
-    return cache.refreshCatalog().findTable(tableName).orElseThrow().partitions().reversed();
+  private Table readTable() {
+    return cache.refreshCatalog().findTable(tableName).orElseThrow();
   }
 
   @Override
