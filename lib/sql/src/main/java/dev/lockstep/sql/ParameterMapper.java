@@ -3,7 +3,7 @@ package dev.lockstep.sql;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.sql.Token.Kind;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -17,7 +17,7 @@ public final class ParameterMapper {
 
   private final List<Parameter> sourceParameters;
   private final List<Parameter> usedParameters = new ArrayList<>();
-  private final Map<Integer, Integer> numbers = new HashMap<>();
+  private final Map<Integer, Integer> numbers = new LinkedHashMap<>();
 
   public ParameterMapper(List<Parameter> sourceParameters) {
     this.sourceParameters = sourceParameters;
@@ -59,6 +59,11 @@ public final class ParameterMapper {
   private int addParameter(int sourceNumber) {
     usedParameters.add(sourceParameters.get(sourceNumber - 1));
     return usedParameters.size();
+  }
+
+  /** Returns the index in the source parameters of each of {@link #getParameters}. */
+  public List<Integer> getSourceIndexes() {
+    return numbers.keySet().stream().map(number -> number - 1).toList();
   }
 
   public List<Parameter> getParameters() {

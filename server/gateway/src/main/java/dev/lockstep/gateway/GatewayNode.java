@@ -12,6 +12,7 @@ import dev.lockstep.gateway.session.ContendedRows;
 import dev.lockstep.gateway.session.EmptyCopyCache;
 import dev.lockstep.gateway.session.GatewayServices;
 import dev.lockstep.gateway.session.MemoryBudget;
+import dev.lockstep.gateway.session.MultiShardBatcher;
 import dev.lockstep.gateway.session.RequestMetrics;
 import dev.lockstep.gateway.session.SettingValidator;
 import dev.lockstep.gateway.session.TypeOids;
@@ -40,6 +41,7 @@ public final class GatewayNode implements AutoCloseable {
             new CrossShardExecutor(),
             new EmptyCopyCache(),
             new ContendedRows(),
+            new MultiShardBatcher(shards),
             new SettingValidator(),
             new TypeOids(),
             new RequestMetrics(context.metrics()),

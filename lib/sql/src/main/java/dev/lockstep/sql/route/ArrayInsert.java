@@ -136,7 +136,7 @@ public final class ArrayInsert {
     for (int columnIndex = 0; columnIndex < typeOids.size(); columnIndex++) {
       parameters.add(encodeColumn(values, columnIndex));
     }
-    return new ShardStatement(shardRows.getFirst().shardId(), sql, parameters);
+    return new ShardStatement(shardRows.getFirst().getShardId(), sql, parameters);
   }
 
   private Parameter encodeColumn(List<List<byte @Nullable []>> rows, int columnIndex) {

@@ -40,6 +40,7 @@ final class FilterResolver implements RouteResolver {
         List.of(),
         query.syntax().tokens().containsKeywords("where", "current", "of")
             ? null
-            : new FilteredWrite(query, parameters));
+            : new FilteredWrite(query, parameters),
+        null);
   }
 }

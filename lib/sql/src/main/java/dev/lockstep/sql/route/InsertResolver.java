@@ -11,15 +11,22 @@ import dev.lockstep.sql.query.InsertStatement;
 import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Routes {@code INSERT ... VALUES} by the key of each row. A key that is not a constant, such as
  * {@code nextval(...)}, is evaluated once and replaced by its value.
  */
 final class InsertResolver implements RouteResolver {
+  /** The single-row statement that all rows share, and each row's indexes into the parameters. */
+  private record RowTemplate(String sql, List<List<Integer>> parameterIndexes) {}
 
   private final ResolvedQuery query;
   private final InsertTarget target;
@@ -33,6 +40,7 @@ final class InsertResolver implements RouteResolver {
   private final List<List<KeyExpression>> keys;
 
   private final boolean keysConstant;
+  private volatile @Nullable RowTemplate rowTemplate;
 
   InsertResolver(ResolvedQuery query, InsertTarget target) {
     this.query = query;
@@ -70,27 +78,71 @@ final class InsertResolver implements RouteResolver {
     BitSet shardIds = filters.combineShards(filters.findShards(evaluator, context));
     List<RoutedRow> rows = RoutedRow.routeKeys(target, evaluator, keys, context);
     for (RoutedRow row : rows) {
-      shardIds.set(row.shardId());
+      shardIds.set(row.getShardId());
     }
     if (shardIds.cardinality() == 1) {
       return new Route.SingleShard(
           keysConstant
-              ? new ShardStatement(rows.getFirst().shardId(), sql, parameters)
-              : renderStatement(rows, parameters));
+              ? new ShardStatement(rows.getFirst().getShardId(), sql, parameters)
+              : renderStatement(rows, new ParameterMapper(parameters)));
     }
     SplitWriteChecker.checkWrite(query, shardIds.cardinality());
-    return RoutedRow.splitRows(insert, rows, shardRows -> renderStatement(shardRows, parameters));
+    Route.MultiShardWrite write =
+        RoutedRow.splitRows(
+            insert, rows, shardRows -> renderStatement(shardRows, new ParameterMapper(parameters)));
+    if (!insert.getSuffix().isEmpty()) {
+      return write;
+    }
+    return new Route.MultiShardWrite(
+        write.statements(),
+        write.rowIndexes(),
+        null,
+        new SplitInsert(
+            rows.stream().map(row -> row.partition().lowerBound()).collect(Collectors.toSet()),
+            () ->
+                findRowTemplate(rows, parameters)
+                    .map(template -> bindRows(template, rows, parameters))
+                    .orElse(write.statements())));
   }
 
-  private ShardStatement renderStatement(List<RoutedRow> rows, List<Parameter> parameters) {
-    ParameterMapper mapper = new ParameterMapper(parameters);
+  private Optional<RowTemplate> findRowTemplate(List<RoutedRow> rows, List<Parameter> parameters) {
+    if (rowTemplate == null && keysConstant) {
+      String rowSql = renderStatement(rows.subList(0, 1), new ParameterMapper(parameters)).sql();
+      List<List<Integer>> indexes = new ArrayList<>(Collections.nCopies(rows.size(), List.of()));
+      for (RoutedRow row : rows) {
+        ParameterMapper mapper = new ParameterMapper(parameters);
+        if (!renderStatement(List.of(row), mapper).sql().equals(rowSql)) {
+          return Optional.empty();
+        }
+        indexes.set(row.index(), mapper.getSourceIndexes());
+      }
+      rowTemplate = new RowTemplate(rowSql, indexes);
+    }
+    return Optional.ofNullable(rowTemplate);
+  }
+
+  private static List<ShardStatement> bindRows(
+      RowTemplate template, List<RoutedRow> rows, List<Parameter> parameters) {
+    List<ShardStatement> statements = new ArrayList<>(rows.size());
+    for (RoutedRow row : rows) {
+      List<Parameter> values = new ArrayList<>();
+      template
+          .parameterIndexes()
+          .get(row.index())
+          .forEach(index -> values.add(parameters.get(index)));
+      statements.add(new ShardStatement(row.getShardId(), template.sql(), values));
+    }
+    return statements;
+  }
+
+  private ShardStatement renderStatement(List<RoutedRow> rows, ParameterMapper mapper) {
     TokenRange tokens = query.syntax().tokens();
     String prefix = mapper.renderText(tokens.sliceBefore(insert.query().getTokens()));
     StringJoiner text = new StringJoiner(", ", prefix + " VALUES ", " ");
     rows.forEach(row -> text.add(renderRow(row, mapper)));
     String suffix = mapper.renderText(tokens.sliceAfter(insert.query().getTokens()));
     return new ShardStatement(
-        rows.getFirst().shardId(), (text + suffix).stripTrailing(), mapper.getParameters());
+        rows.getFirst().getShardId(), (text + suffix).stripTrailing(), mapper.getParameters());
   }
 
   private String renderRow(RoutedRow row, ParameterMapper mapper) {

@@ -45,14 +45,14 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
    *
    * @throws SqlException 23514, as PostgreSQL does, if no partition contains it
    */
-  public int findShard(RowKey key, RoutingContext context) {
+  public Partition findPartition(RowKey key, RoutingContext context) {
     Optional<Partition> partition = key.findPartition(getTable());
     if (partition.isPresent()) {
       if (!getTable().rejectedPartitions().isEmpty()
           && insert.getSuffix().matchesWords(0, "on", "conflict")) {
         SourceFilters.checkNoOverlap(getTable(), partition.get(), context);
       }
-      return partition.get().shardId();
+      return partition.get();
     }
     if (key.rangeKey().isPresent() && !context.confirmPartitions(getTable())) {
       throw new SqlException(

@@ -26,11 +26,13 @@ public sealed interface Route {
    *
    * @param rowIndexes for each VALUES row of the statements, its index in the client's statement
    * @param filteredWrite null for an INSERT, and for a write through a cursor
+   * @param splitInsert null for any other write
    */
   record MultiShardWrite(
       List<ShardStatement> statements,
       List<Integer> rowIndexes,
-      @Nullable FilteredWrite filteredWrite)
+      @Nullable FilteredWrite filteredWrite,
+      @Nullable SplitInsert splitInsert)
       implements Route {
     /** After a shard has found no partition for a row, throws 0A000 if another shard has it. */
     public void checkKeyAssignment(RoutingContext context) {

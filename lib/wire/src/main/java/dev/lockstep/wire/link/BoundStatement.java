@@ -27,6 +27,11 @@ public record BoundStatement(StatementTemplate template, byte[] bindings) {
         encodeBindings(parameters, resultFormats));
   }
 
+  /** Returns the size of the text and the bindings. */
+  public int getByteCount() {
+    return template.sql().length() + bindings.length;
+  }
+
   public static List<Integer> getTypes(List<Parameter> parameters) {
     List<Integer> types = new ArrayList<>(parameters.size());
     for (Parameter parameter : parameters) {

@@ -35,12 +35,15 @@ final class SessionLinkPool implements AutoCloseable {
   private final AtomicInteger capacity = new AtomicInteger(DEFAULT_CAPACITY);
   private final Semaphore admissions = new Semaphore(DEFAULT_CAPACITY, true);
   private final ConnectLimiter connectLimiter = new ConnectLimiter();
+  private final LoadShedder shedder;
   private volatile boolean closed;
 
   SessionLinkPool(ShardLink link, SessionLinkBudget budget, Heartbeat heartbeat) {
     this.link = link;
     this.budget = budget;
     this.heartbeat = heartbeat;
+    this.shedder =
+        new LoadShedder("the gateway's queue for the sessions of shard " + link.getShardId());
     budget.addPool(this);
   }
 
@@ -61,6 +64,9 @@ final class SessionLinkPool implements AutoCloseable {
   }
 
   private void awaitAdmission() {
+    if (!shedder.tryAcceptRequest(System.nanoTime())) {
+      throw shedder.createRefusal();
+    }
     try {
       if (!admissions.tryAcquire(ADMISSION_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
         throw new LinkException(
@@ -71,6 +77,8 @@ final class SessionLinkPool implements AutoCloseable {
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
       throw new LinkException(LinkException.Kind.OVERLOADED, "the gateway is stopping");
+    } finally {
+      shedder.recordDepartures(1, System.nanoTime());
     }
   }
 

@@ -24,6 +24,10 @@ public record TypeTranslator(SessionOwner owner, int shardId) {
     return isUserDefined(oid) ? owner.translateTypeOid(oid, shardId, 0) : oid;
   }
 
+  public BoundStatement translateStatement(BoundStatement statement) {
+    return new BoundStatement(translateTemplate(statement.template()), statement.bindings());
+  }
+
   public StatementTemplate translateTemplate(StatementTemplate template) {
     for (int oid : template.parameterTypes()) {
       if (isUserDefined(oid)) {

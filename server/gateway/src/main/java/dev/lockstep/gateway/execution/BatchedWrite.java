@@ -31,8 +31,7 @@ record BatchedWrite(
     long startNanos = System.nanoTime();
     ContendedRows contendedRows = session.getServices().contendedRows();
     TypeTranslator types = new TypeTranslator(session, row.shardId());
-    BoundStatement translated =
-        new BoundStatement(types.translateTemplate(statement.template()), statement.bindings());
+    BoundStatement translated = types.translateStatement(statement);
     while (true) {
       try {
         return BufferedResult.decodeReply(

@@ -122,7 +122,7 @@ final class MultiShardWriter {
     Map<Integer, Integer> pendingBytes = new HashMap<>();
     for (ShardStatement target : Route.getWriteStatements(route)) {
       BoundStatement statement = execution.bindStatement(query, target);
-      int size = target.sql().length() + statement.bindings().length;
+      int size = statement.getByteCount();
       // Writes that lock existing rows run one by one, so that equal statements do not deadlock.
       if (query.access() == Access.WRITE
           || pendingBytes.getOrDefault(target.shardId(), -size) + size

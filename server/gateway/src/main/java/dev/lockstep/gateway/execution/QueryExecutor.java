@@ -166,7 +166,8 @@ final class QueryExecutor {
           switch (route) {
             case Route.SingleShard single -> executeOnShard(execution, query, single.statement());
             case Route.CrossShard read -> openCursor(execution, read, context);
-            case Route.MultiShardWrite _, Route.InsertSelect _ ->
+            case Route.MultiShardWrite write -> executeOnShards(execution, query, write, context);
+            case Route.InsertSelect _ ->
                 new MultiShardWriter(session, execution, query).executeRoute(route, context);
           };
     } catch (PostgresException error) {
@@ -263,20 +264,31 @@ final class QueryExecutor {
     }
   }
 
+  private Result executeOnShards(
+      Execution execution,
+      PlannedQuery query,
+      Route.MultiShardWrite write,
+      StatementContext context) {
+    Map<String, String> batchSettings = findBatchSettings(execution, query);
+    Result result =
+        batchSettings == null
+            ? null
+            : new BatchedInsert(session, execution, query, batchSettings).tryExecuteWrite(write);
+    return result != null
+        ? result
+        : new MultiShardWriter(session, execution, query).executeRoute(write, context);
+  }
+
   private @Nullable Result executeOnShard(
       Execution execution, PlannedQuery query, ShardStatement target) {
     BoundStatement statement = execution.bindStatement(query, target);
     int shardId = target.shardId();
-    Transaction transaction = session.getTransaction();
-    Participants participants = transaction.getParticipants();
+    Participants participants = session.getTransaction().getParticipants();
     StatementTraits traits = execution.getTraits();
-    Map<String, String> batchSettings = session.getSessionSettings().getBatchValues();
-    if (transaction.isSingleStatement()
-        && participants.isEmpty()
-        && batchSettings != null
+    Map<String, String> batchSettings = findBatchSettings(execution, query);
+    if (batchSettings != null
         && query.batchKey() != null
-        && query.batchKey().acceptsParameters(execution.parameters())
-        && isBatchable(execution, query, statement)) {
+        && statement.getByteCount() <= MAX_BATCHED_WRITE_BYTES) {
       int rowHash = query.batchKey().computeHash(execution.parameters());
       return new BatchedWrite(
               session, statement, new ContendedRows.RowKey(shardId, rowHash), batchSettings)
@@ -320,20 +332,21 @@ final class QueryExecutor {
         () -> new SettingExecutor(session).adoptSetConfigCalls(execution, shardSession));
   }
 
-  private static boolean isBatchable(
-      Execution execution, PlannedQuery query, BoundStatement statement) {
+  /** Returns null if the statement needs a transaction of its own. */
+  private @Nullable Map<String, String> findBatchSettings(Execution execution, PlannedQuery query) {
     // A batched write commits before its result columns can be compared with the client's.
     boolean hasKnownColumns =
         execution.describedCatalogVersion() == Execution.NOT_DESCRIBED
             || execution.describedCatalogVersion() == query.versions().catalogVersion();
-    return hasKnownColumns
-        && !execution.getTraits().callsUnknownFunction()
-        && !execution.getTraits().castsToUnknownType()
-        && getSize(statement) <= MAX_BATCHED_WRITE_BYTES;
-  }
-
-  private static int getSize(BoundStatement statement) {
-    return statement.template().sql().length() + statement.bindings().length;
+    boolean batchable =
+        session.getTransaction().isSingleStatement()
+            && session.getTransaction().getParticipants().isEmpty()
+            && query.batchKey() != null
+            && query.batchKey().acceptsParameters(execution.parameters())
+            && hasKnownColumns
+            && !execution.getTraits().callsUnknownFunction()
+            && !execution.getTraits().castsToUnknownType();
+    return batchable ? session.getSessionSettings().getBatchValues() : null;
   }
 
   private void deferWrite(int shardId, BoundStatement statement) {
@@ -341,16 +354,18 @@ final class QueryExecutor {
     // Row locks are taken in the client's order, on which its deadlock avoidance may depend.
     boolean reordersLocks =
         shardId != lastDeferredShardId && statement.template().access() == Access.WRITE;
-    if (reordersLocks || deferredBytes + getSize(statement) > ShardSession.MAX_PIPELINED_BYTES) {
+    if (reordersLocks
+        || deferredBytes + statement.getByteCount() > ShardSession.MAX_PIPELINED_BYTES) {
       participants.completeDeferredWrites();
     }
     deferredBytes =
-        getSize(statement) + (session.getChannel().getDeferredCount() == 0 ? 0 : deferredBytes);
+        statement.getByteCount()
+            + (session.getChannel().getDeferredCount() == 0 ? 0 : deferredBytes);
     lastDeferredShardId = shardId;
     session
         .getChannel()
         .deferCompletion(participants.getWriteSession(shardId).executeStatement(statement));
-    if (deferredBytes % PIPELINE_FLUSH_BYTES < getSize(statement)) {
+    if (deferredBytes % PIPELINE_FLUSH_BYTES < statement.getByteCount()) {
       participants.flushSessions();
     }
   }

@@ -151,7 +151,7 @@ public record SharedObjectExecutor(Session session) {
       for (Statement statement : statements) {
         createDdl(shards).executeStatement(parseShared(statement).orElseThrow());
       }
-      new AtomicCommit(session).commitSessions(shards);
+      new AtomicCommit(session::openShardSession).commitSessions(shards);
     } finally {
       shards.forEach(ShardSession::close);
     }

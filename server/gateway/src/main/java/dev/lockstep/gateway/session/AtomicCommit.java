@@ -10,14 +10,17 @@ import dev.lockstep.wire.link.TransactionAction;
 import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.IntFunction;
 
 /**
  * Commits the written shards of a transaction. One shard commits directly. With more, all but the
  * first prepare; the first then commits its rows together with the decision record, and that commit
  * is the outcome. A missing record means abort. Shards resolve what a failed gateway leaves
  * prepared, so the gateway stores nothing.
+ *
+ * @param sessionOpener opens another session on a shard whose link has failed
  */
-public record AtomicCommit(Session session) {
+public record AtomicCommit(IntFunction<ShardSession> sessionOpener) {
 
   public void commitSessions(List<ShardSession> writers) {
     if (writers.size() == 1) {
@@ -33,7 +36,8 @@ public record AtomicCommit(Session session) {
   private void commitInTwoPhases(ShardSession decider, List<ShardSession> others, BitSet shardIds) {
     String commitToken = UUID.randomUUID().toString();
     GlobalTransactionId globalId = GlobalTransactionId.fromToken(decider.getShardId(), commitToken);
-    PreparedWrites prepared = new PreparedWrites(session, others, globalId.toString(), shardIds);
+    PreparedWrites prepared =
+        new PreparedWrites(sessionOpener, others, globalId.toString(), shardIds);
     prepared.prepareParts();
     try {
       awaitDecision(

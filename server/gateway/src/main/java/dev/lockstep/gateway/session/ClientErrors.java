@@ -53,7 +53,10 @@ public final class ClientErrors {
           new PostgresException(error.getSqlState(), message)
               .withField(PostgresException.HINT_FIELD, error.getHint());
       case LinkException error when error.getKind() == LinkException.Kind.OVERLOADED ->
-          new PostgresException(SqlState.TOO_MANY_CONNECTIONS, message);
+          new PostgresException(SqlState.TOO_MANY_CONNECTIONS, message)
+              .withField(
+                  PostgresException.HINT_FIELD,
+                  "The statement had no effect. Retry after a delay.");
       case LinkException _, MetadataUnavailableException _, RpcException _ ->
           new PostgresException(
                   SqlState.SERIALIZATION_FAILURE, "the transaction was rolled back: " + message)

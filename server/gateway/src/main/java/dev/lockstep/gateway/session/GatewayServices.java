@@ -17,6 +17,7 @@ public record GatewayServices(
     CrossShardExecutor crossShard,
     EmptyCopyCache emptyCopies,
     ContendedRows contendedRows,
+    MultiShardBatcher multiShardBatcher,
     SettingValidator settingValidator,
     TypeOids typeOids,
     RequestMetrics metrics,

@@ -315,7 +315,7 @@ public final class Participants {
       restoreAccessMode(writers.getFirst().session);
     }
     commitSequenceUse(writers);
-    new AtomicCommit(session).commitSessions(getWrittenSessions());
+    new AtomicCommit(session::openShardSession).commitSessions(getWrittenSessions());
     writers.forEach(participant -> participant.inTransaction = false);
     releaseParticipants(List.copyOf(participants.values()), TransactionAction.COMMIT);
   }
@@ -344,7 +344,8 @@ public final class Participants {
     List<ShardSession> sessions = getWrittenSessions();
     commitSequenceUse(writers);
     PreparedWrites prepared =
-        new PreparedWrites(session, sessions, globalId, ShardSession.collectShardIds(sessions));
+        new PreparedWrites(
+            session::openShardSession, sessions, globalId, ShardSession.collectShardIds(sessions));
     prepared.prepareParts();
     for (Participant writer : writers) {
       writer.written = false;

@@ -8,6 +8,7 @@ import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.TransactionAction;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,7 +18,10 @@ import org.slf4j.LoggerFactory;
  * @param shardIds all shards that the transaction has written
  */
 public record PreparedWrites(
-    Session session, List<ShardSession> sessions, String globalId, BitSet shardIds) {
+    IntFunction<ShardSession> sessionOpener,
+    List<ShardSession> sessions,
+    String globalId,
+    BitSet shardIds) {
   private static final Logger LOG = LoggerFactory.getLogger(PreparedWrites.class);
 
   /** Prepares every part, or rolls all of them back. */
@@ -65,7 +69,7 @@ public record PreparedWrites(
 
   private void retryCommit(int shardId, Backoff backoff) {
     do {
-      try (ShardSession shardSession = session.openShardSession(shardId)) {
+      try (ShardSession shardSession = sessionOpener.apply(shardId)) {
         shardSession.endTransaction(TransactionAction.COMMIT_PREPARED, globalId).awaitCompletion();
         return;
       } catch (LinkException failure) {

@@ -300,8 +300,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
   private void awaitRetry(Backoff backoff, LinkException failure, long catalogVersion) {
     cancellation.checkNotRequested();
     if (failure.getKind() == LinkException.Kind.OVERLOADED) {
-      throw new PostgresException(
-          SqlState.TOO_MANY_CONNECTIONS, String.valueOf(failure.getMessage()));
+      throw ClientErrors.translateFailure(failure);
     } else if (!backoff.awaitRetry()) {
       throw new PostgresException(
           SqlState.SERIALIZATION_FAILURE,

@@ -297,7 +297,8 @@ public final class Transaction {
   public PostgresException translateFailure(RuntimeException failure) {
     PostgresException error = ClientErrors.translateFailure(failure);
     return ddlApplied
-            && error.getSqlState().startsWith("40")
+            && (error.getSqlState().startsWith("40")
+                || error.getSqlState().equals(SqlState.TOO_MANY_CONNECTIONS))
             && !ClientErrors.isUnknownOutcome(error)
         ? new PostgresException(
                 SqlState.STATEMENT_COMPLETION_UNKNOWN,

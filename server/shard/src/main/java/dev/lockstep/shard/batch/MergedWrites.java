@@ -2,6 +2,7 @@ package dev.lockstep.shard.batch;
 
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.InsertMerger;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,7 +41,11 @@ final class MergedWrites {
       }
       int writeCount = merger.selectWriteCount(availableCount);
       if (writeCount > 1) {
-        return new Group(merger.mergeWrites(writes.subList(0, writeCount)), writeCount, merger);
+        return new Group(
+            merger.mergeWrites(
+                writes.subList(0, writeCount).stream().map(WriteRequest::statement).toList()),
+            writeCount,
+            merger);
       }
     }
     return new Group(writes.getFirst().statement(), 1, null);

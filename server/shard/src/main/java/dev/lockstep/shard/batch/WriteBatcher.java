@@ -4,8 +4,10 @@ import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.shard.backend.ConnectionPool;
 import dev.lockstep.shard.resources.ShardResources;
 import dev.lockstep.wire.Message;
-import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.InsertMerger;
+import dev.lockstep.wire.link.InsertMergerCache;
 import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.LoadShedder;
 import dev.lockstep.wire.link.SharedWriter;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
@@ -15,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -34,12 +35,11 @@ public final class WriteBatcher {
   /** How long after a row lock timeout inserts have a queue of their own. */
   private static final Duration SEPARATION_PERIOD = Duration.ofMinutes(1);
 
-  private static final int MAX_MERGER_COUNT = 64;
-
   private final ShardResources resources;
   private final ConnectionPool pool;
   private final WriteLatencyMonitor latencyMonitor;
-  private final Map<StatementTemplate, InsertMerger> mergers = new ConcurrentHashMap<>();
+  private final InsertMergerCache mergers = new InsertMergerCache();
+  private final LoadShedder shedder;
 
   private final WriteQueue sharedQueue = new WriteQueue();
   private final WriteQueue insertQueue = new WriteQueue();
@@ -53,6 +53,7 @@ public final class WriteBatcher {
       ShardResources resources, ConnectionPool pool, WriteLatencyMonitor latencyMonitor) {
     this.resources = resources;
     this.pool = pool;
+    this.shedder = new LoadShedder("the write queue of shard " + resources.getShardId());
     this.latencyMonitor = latencyMonitor;
   }
 
@@ -70,24 +71,26 @@ public final class WriteBatcher {
     return sharedQueue.isIdle() && insertQueue.isIdle();
   }
 
-  /** Returns the same instance for equal templates, so that different gateways' writes merge. */
   @Nullable InsertMerger findMerger(StatementTemplate template) {
-    if (template.access() != Access.APPEND || !template.reusable()) {
-      return null;
-    }
-    if (mergers.size() >= MAX_MERGER_COUNT) {
-      mergers.clear();
-    }
-    return mergers.computeIfAbsent(template, InsertMerger::analyzeTemplate);
+    return mergers.findMerger(template);
   }
 
-  /** Queues a write; it runs after the next call of {@link #startBatches}. */
+  /** Refuses a write, or queues it for the next call of {@link #startBatches}. */
   void enqueueWrite(WriteRequest request) {
+    if (shedder.tryAcceptRequest(request.arrivalNanos())) {
+      offerWrite(request);
+    } else {
+      rejectWrites(List.of(request), shedder.createRefusal());
+    }
+  }
+
+  private void offerWrite(WriteRequest request) {
     boolean separated =
         !request.locksExistingRows() && request.arrivalNanos() - separationEndNanos < 0;
     acceptedCount.increment();
     if (!(separated ? insertQueue : sharedQueue).offerWrite(request)) {
       acceptedCount.decrement();
+      shedder.recordDepartures(1, System.nanoTime());
       rejectWrites(
           List.of(request),
           new LinkException(
@@ -139,6 +142,7 @@ public final class WriteBatcher {
     } finally {
       queue.endBatch(requests);
       endedCount.add(requests.size());
+      shedder.recordDepartures(requests.size(), System.nanoTime());
       startBatches();
     }
     flushReplies(requests);
@@ -163,7 +167,10 @@ public final class WriteBatcher {
     LinkException failure;
     try {
       resources.getAdmission().awaitVersions(versions);
-      removeDeferredWrites(versions).forEach(this::enqueueWrite);
+      for (WriteRequest request : removeDeferredWrites(versions)) {
+        shedder.acceptRequest();
+        offerWrite(request);
+      }
       startBatches();
       return;
     } catch (LinkException refusal) {

@@ -4,6 +4,7 @@ import dev.lockstep.wire.Message;
 import dev.lockstep.wire.MessageReader;
 import dev.lockstep.wire.PayloadReader;
 import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.InsertMerger;
 import dev.lockstep.wire.link.LinkProtocol;
 import dev.lockstep.wire.link.SharedWriter;
 import dev.lockstep.wire.link.StatementTemplate;

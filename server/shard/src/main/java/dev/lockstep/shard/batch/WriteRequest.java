@@ -3,6 +3,7 @@ package dev.lockstep.shard.batch;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.InsertMerger;
 import dev.lockstep.wire.link.LinkProtocol;
 import dev.lockstep.wire.link.SharedWriter;
 import dev.lockstep.wire.link.Versions;
@@ -25,7 +26,7 @@ record WriteRequest(
 
   /** Returns an upper estimate of the bytes that are sent to PostgreSQL. */
   int getByteCount() {
-    return statement.bindings().length + statement.template().sql().length();
+    return statement.getByteCount();
   }
 
   boolean locksExistingRows() {

@@ -5,6 +5,7 @@ import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.lockstep.common.Parallel;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.testkit.CommandOutput;
@@ -18,11 +19,13 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -191,6 +194,63 @@ class CrossShardCommitTest {
           }
           return null;
         });
+  }
+
+  @Test
+  void insertsShareACommitButNeitherAnErrorNorALockWait() throws Exception {
+    String insert = "INSERT INTO spread VALUES (1, ?), (2, ?), (3, ?)";
+    try (Connection holder = GATEWAY.openConnection(0);
+        Connection blocked = GATEWAY.openConnection(0);
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      Jdbc.execute(
+          holder,
+          """
+          CREATE TABLE spread (id int, write_id bigint, at timestamptz DEFAULT now(), PRIMARY KEY (id, write_id))
+            PARTITION BY HASH (id);
+          CREATE TABLE spread_0 PARTITION OF spread FOR VALUES WITH (MODULUS 3, REMAINDER 0);
+          CREATE TABLE spread_1 PARTITION OF spread FOR VALUES WITH (MODULUS 3, REMAINDER 1);
+          CREATE TABLE spread_2 PARTITION OF spread FOR VALUES WITH (MODULUS 3, REMAINDER 2);
+          """);
+      Jdbc.update(holder, insert, 0L, 0L, 0L);
+      Jdbc.execute(holder, "BEGIN; INSERT INTO spread VALUES (2, -1)");
+      Future<Long> blockedRowCount =
+          executor.submit(() -> Jdbc.update(blocked, insert, -1L, -1L, -1L));
+      try {
+        Parallel.forEach(
+            IntStream.range(0, 24).boxed().toList(),
+            _ -> {
+              try (Connection client = GATEWAY.openConnection(0)) {
+                for (int index = 0; index < 30; index++) {
+                  long writeId = lastWriteId.incrementAndGet();
+                  if (writeId % 10 == 0) {
+                    assertSqlState(
+                        "23505", () -> Jdbc.update(client, insert, writeId, writeId, 0L));
+                  } else {
+                    assertThat(Jdbc.update(client, insert, writeId, writeId, writeId)).isEqualTo(3);
+                    acknowledgedIds.add(writeId);
+                  }
+                }
+              }
+            });
+        assertThat(blockedRowCount).isNotDone();
+      } finally {
+        Jdbc.execute(holder, "ROLLBACK");
+      }
+
+      assertThat(blockedRowCount.get()).isEqualTo(3);
+      assertThat(
+              Jdbc.queryList(
+                  holder,
+                  "SELECT write_id FROM spread WHERE write_id > 0 ORDER BY 1",
+                  row -> row.getLong(1)))
+          .isEqualTo(
+              acknowledgedIds.stream().sorted().flatMap(id -> Stream.of(id, id, id)).toList());
+      assertThat(
+              Set.copyOf(
+                  Jdbc.queryList(
+                      holder, "SELECT xmin FROM spread WHERE id = 1", row -> row.getString(1))))
+          .hasSizeLessThan(acknowledgedIds.size());
+    }
   }
 
   private void runWithWriters(String table, Callable<Void> fault) throws Exception {

@@ -29,6 +29,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -180,6 +181,40 @@ class DataPathLimitsTest {
     await()
         .atMost(Duration.ofSeconds(30))
         .untilAsserted(() -> assertThat(countGatewayDescriptors() - initialCount).isLessThan(170));
+  }
+
+  /** The shard's 150 sessions complete at most 500 of these transactions per second. */
+  @Test
+  void refusesNewTransactionsUnderOverloadAndStoresOnlyTheOthers() throws Exception {
+    int clientCount = 1000;
+    Queue<String> refusals = new ConcurrentLinkedQueue<>();
+    AtomicInteger commitCount = new AtomicInteger();
+    CyclicBarrier allConnected = new CyclicBarrier(clientCount);
+    String script =
+        "BEGIN; INSERT INTO overloaded VALUES (%d, '', 1) ON CONFLICT (id) DO UPDATE SET amount ="
+            + " overloaded.amount + 1 RETURNING pg_sleep(0.3); COMMIT";
+    try (Connection connection = GATEWAY.createTable("overloaded")) {
+      Parallel.forEach(
+          IntStream.range(0, clientCount).boxed().toList(),
+          index -> {
+            try (Connection client =
+                GATEWAY.getEndpoint(0).openConnection(Map.of("sslmode", "disable"))) {
+              allConnected.await();
+              while (refusals.isEmpty()) {
+                Jdbc.execute(client, script.formatted(2000 + index));
+                commitCount.incrementAndGet();
+              }
+            } catch (SQLException error) {
+              refusals.add(error.getSQLState() + " " + error.getMessage());
+            }
+          });
+
+      assertThat(refusals)
+          .allMatch(refusal -> refusal.startsWith("53300"))
+          .anyMatch(refusal -> refusal.contains("is overloaded"));
+      assertThat(queryText(connection, "SELECT sum(amount) FROM overloaded"))
+          .isEqualTo(commitCount.toString());
+    }
   }
 
   private static long countGatewayDescriptors() throws IOException {

@@ -1,4 +1,4 @@
-package dev.lockstep.shard.batch;
+package dev.lockstep.wire.link;
 
 import dev.lockstep.sql.ParameterMapper;
 import dev.lockstep.sql.SqlEditor;
@@ -8,8 +8,6 @@ import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.query.InsertStatement;
 import dev.lockstep.wire.BackendType;
 import dev.lockstep.wire.Message;
-import dev.lockstep.wire.link.BoundStatement;
-import dev.lockstep.wire.link.StatementTemplate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Combines executions of one {@code INSERT ... VALUES} statement into a multi-row INSERT, so that
  * PostgreSQL starts its executor and opens the partition and its indexes once. Thread-safe.
  */
-final class InsertMerger {
+public final class InsertMerger {
   private static final int MAX_MERGED_ROWS = 64;
   private static final int MAX_MERGED_VALUES_LENGTH = 8 << 10;
 
@@ -59,18 +57,18 @@ final class InsertMerger {
   }
 
   /** Returns how many writes to merge: a power of two, so that few statements are prepared. */
-  int selectWriteCount(int availableCount) {
+  public int selectWriteCount(int availableCount) {
     return Integer.highestOneBit(Math.clamp(maxWriteCount, 1, availableCount));
   }
 
-  BoundStatement mergeWrites(List<WriteRequest> writes) {
+  public BoundStatement mergeWrites(List<BoundStatement> writes) {
     return new BoundStatement(
         mergedTemplates.computeIfAbsent(writes.size(), this::buildTemplate),
-        BoundStatement.concatenateBindings(writes.stream().map(WriteRequest::statement).toList()));
+        BoundStatement.concatenateBindings(writes));
   }
 
   /** Returns each write's result, or null if a trigger skipped a row or raised a notice. */
-  @Nullable List<List<Message>> splitResult(List<Message> result, int writeCount) {
+  public @Nullable List<List<Message>> splitResult(List<Message> result, int writeCount) {
     String expectedTag = formatCommandTag(writeCount * insert.rows().size());
     return result.size() == 1 && result.getFirst().openPayload().readString().equals(expectedTag)
         ? Collections.nCopies(writeCount, singleResult)
