@@ -157,11 +157,20 @@ final class CatalogHandler {
       return new Rejected(RejectionCode.INVALID_STATE, "the topology is not initialized");
     }
     Set<String> names = collectRelationNames();
+    // Only a partition that already exists on its server is requested with a shard.
+    boolean repeatsNames =
+        table.allowsRepeatedPartitionNames()
+            && requests.stream().allMatch(request -> request.shardId() != null);
+    if (repeatsNames) {
+      table.partitions().forEach(partition -> names.remove(partition.name()));
+    }
     PartitionLayout layout = createLayout(table);
     long lastId = state.lastId;
     for (NewPartition request : requests) {
       Rejected rejection =
-          names.add(request.name())
+          (repeatsNames
+                  ? !names.contains(request.name()) && !layout.hasNameOnShard(request)
+                  : names.add(request.name()))
               ? layout.validatePartition(request)
               : rejectDuplicateName(request.name());
       if (rejection != null) {

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -98,6 +99,14 @@ final class PartitionLayout {
     return new Rejected(
         RejectionCode.INVALID_PARTITION_BOUNDS,
         "partition \"%s\" would overlap partition \"%s\"".formatted(request.name(), otherName));
+  }
+
+  boolean hasNameOnShard(NewPartition request) {
+    return getPartitions().stream()
+        .anyMatch(
+            partition ->
+                partition.name().equals(request.name())
+                    && Objects.equals(partition.shardId(), request.shardId()));
   }
 
   void addPartition(long partitionId, NewPartition request) {

@@ -17,7 +17,9 @@ public final class PartitionSet {
                   partition.discreteBound() instanceof DiscreteBound.Hash hash
                       ? hash.remainder()
                       : 0)
-          .thenComparing(partition -> partition.discreteBound() == null ? "" : partition.name());
+          .thenComparing(partition -> partition.discreteBound() == null ? "" : partition.name())
+          .thenComparingInt(
+              partition -> partition.discreteBound() == null ? 0 : partition.shardId());
 
   private final NavigableSet<Partition> partitions = new TreeSet<>(ORDER);
 

@@ -145,6 +145,11 @@ public record Table(
         .collect(Collectors.toSet());
   }
 
+  /** Returns whether partitions on different shards can have the same name. */
+  public boolean allowsRepeatedPartitionNames() {
+    return isAdopted() && definition.getKey().isDiscrete();
+  }
+
   public Optional<Partition> findPartitionByName(String name) {
     return partitions.stream().filter(partition -> partition.name().equals(name)).findFirst();
   }

@@ -357,10 +357,12 @@ final class SnapshotRebuilder {
             .sorted(Comparator.comparingLong(Partition::partitionId).reversed())
             .toList();
     PartitionSet merged = new PartitionSet();
-    Set<String> names = new HashSet<>();
-    stored.partitionedRanges().forEach(range -> names.add(range.name()));
+    Set<Map.Entry<String, Integer>> scopedNames = new HashSet<>();
+    stored.partitionedRanges().forEach(range -> scopedNames.add(Map.entry(range.name(), 0)));
     for (Partition partition : newestFirst) {
-      if (merged.findOverlap(partition).isEmpty() && names.add(partition.name())) {
+      int scopeId = stored.allowsRepeatedPartitionNames() ? partition.shardId() : 0;
+      if (merged.findOverlap(partition).isEmpty()
+          && scopedNames.add(Map.entry(partition.name(), scopeId))) {
         merged.addPartition(partition);
       }
     }

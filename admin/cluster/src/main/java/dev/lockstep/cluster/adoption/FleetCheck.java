@@ -186,12 +186,14 @@ public record FleetCheck(List<TableSurvey> surveys, List<String> problems, List<
     PartitionSet disjoint = new PartitionSet();
     for (NewPartition request : sortPartitions(surveys)) {
       Partition partition = request.toPartition(0, requireNonNull(request.shardId()));
-      Partition duplicate = partitionsByName.putIfAbsent(partition.name(), partition);
+      // The partitions of a HASH or LIST table are in the order of their shards.
+      Partition duplicate = partitionsByName.put(partition.name(), partition);
       Partition overlap = disjoint.findOverlap(partition).orElse(null);
       if (overlap != null) {
         problems.add(describePartition(partition) + " overlaps " + describePartition(overlap));
         continue;
-      } else if (duplicate != null) {
+      } else if (duplicate != null
+          && (partition.discreteBound() == null || duplicate.shardId() == partition.shardId())) {
         problems.add(
             describePartition(partition) + " has the name of " + describePartition(duplicate));
       }

@@ -80,11 +80,13 @@ final class ComputedNames {
       Map<String, String> inputs = new HashMap<>();
       inputs.put(table.name(), Sql.qualifyName(table.getNamespace(), table.name()));
       for (Partition partition : table.partitions()) {
-        inputs.put(
+        // A name of several partitions becomes an input that fails and states the cause.
+        inputs.merge(
             partition.name(),
             partition.shardId() == localShardId
                 ? Sql.qualifyName(table.getNamespace(), partition.name())
-                : Long.toString(RemoteRelations.getVirtualOid(partition)));
+                : Long.toString(RemoteRelations.getVirtualOid(partition)),
+            (_, _) -> Sql.quoteIdentifier("ambiguous partition " + partition.name()));
       }
       for (String prefix :
           schema.equals("public") ? List.of("", "public.") : List.of(schema + ".")) {

@@ -33,6 +33,7 @@ public final class NameResolver {
 
   private final Map<String, ManagedRelation> relations = new HashMap<>();
   private final Map<String, RangeRelation> ranges = new HashMap<>();
+  private final Set<String> repeatedNames = new HashSet<>();
   private final Set<String> indexNames = new HashSet<>();
 
   public NameResolver(Catalog catalog) {
@@ -45,7 +46,9 @@ public final class NameResolver {
           .partitionedRanges()
           .forEach(range -> ranges.put(range.name(), new RangeRelation(table, range)));
       for (Partition partition : table.partitions()) {
-        relations.put(partition.name(), new ManagedRelation(table, partition));
+        if (relations.put(partition.name(), new ManagedRelation(table, partition)) != null) {
+          repeatedNames.add(partition.name());
+        }
       }
     }
   }
@@ -71,10 +74,19 @@ public final class NameResolver {
     }
   }
 
-  /** Throws 0A000 for a partitioned range, which exists on no shard. */
+  /** Throws 0A000 for a partitioned range, which exists on no shard, and for a repeated name. */
   public @Nullable ManagedRelation findRelation(String name) {
     checkNoRange(ranges.get(name));
+    checkNotRepeated(name);
     return relations.get(name);
+  }
+
+  private void checkNotRepeated(String name) {
+    if (repeatedNames.contains(name)) {
+      throw SqlException.createUnsupported(
+          "several servers have a partition named \"%s\"".formatted(name),
+          "Use its table with a condition on the key, or a direct connection.");
+    }
   }
 
   private static void checkNoRange(@Nullable RangeRelation relation) {
@@ -92,13 +104,14 @@ public final class NameResolver {
     return relation != null && name.isInSchemaOf(relation.table()) ? relation : null;
   }
 
-  /** Throws 0A000 for a partitioned range, which exists on no shard. */
+  /** Throws 0A000 for a partitioned range, which exists on no shard, and for a repeated name. */
   public @Nullable ManagedRelation findRelation(QualifiedName name) {
     checkNoRange(findRange(name));
     ManagedRelation relation = relations.get(name.name());
     if (relation == null || !name.isInSchemaOf(relation.table())) {
       return null;
     }
+    checkNotRepeated(name.name());
     checkConverged(relation.table());
     return relation;
   }
@@ -119,6 +132,7 @@ public final class NameResolver {
     for (int end = name.length(); end > 0; end = isIndexName ? name.lastIndexOf('_', end - 1) : 0) {
       ManagedRelation relation = relations.get(name.substring(0, end));
       if (relation != null) {
+        checkNotRepeated(name.substring(0, end));
         return relation.partition();
       }
     }

@@ -1,6 +1,7 @@
 package dev.lockstep.acceptance.adoption;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.postgres.Jdbc;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,7 +24,7 @@ class AdoptedDiscreteKeyTest {
       """
       SET ROLE events_owner; SET search_path = public;
       CREATE TABLE accounts (id int PRIMARY KEY, amount int) PARTITION BY HASH (id);
-      CREATE TABLE accounts_{n} PARTITION OF accounts FOR VALUES WITH (MODULUS 2, REMAINDER {n});
+      CREATE TABLE accounts_local PARTITION OF accounts FOR VALUES WITH (MODULUS 2, REMAINDER {n});
       INSERT INTO accounts SELECT id, 1 FROM generate_series(1, 100) id WHERE satisfies_hash_partition('accounts'::regclass, 2, {n}, id);
       CREATE TABLE tenants (name text PRIMARY KEY) PARTITION BY LIST (name);
       CREATE TABLE tenants_{n} PARTITION OF tenants FOR VALUES IN (E'it''s \\\\{n}', 'shared');
@@ -52,13 +54,29 @@ class AdoptedDiscreteKeyTest {
           assertThat(queryText(gateway, "SELECT count(*) FROM accounts WHERE id = " + id))
               .isEqualTo("1");
         }
+        assertThat(Jdbc.update(gateway, "UPDATE accounts SET amount = 2")).isEqualTo(200);
+        Jdbc.execute(gateway, "CREATE INDEX ON accounts (amount)");
+        assertThat(
+                queryText(
+                    gateway,
+                    "SELECT count(*) FROM pg_inherits WHERE inhparent = 'accounts'::regclass"))
+            .isEqualTo("2");
+        for (String sql :
+            List.of(
+                "TABLE accounts_local",
+                "DROP TABLE accounts_local",
+                "TRUNCATE accounts_local",
+                "SELECT oid FROM pg_class WHERE relname = 'accounts_local'")) {
+          assertThatThrownBy(() -> Jdbc.execute(gateway, sql))
+              .hasMessageContaining("several servers have a partition named");
+        }
 
         assertThat(cluster.runCli("adopt", shardFile.toString(), "tenants").toString())
             .contains("overlaps");
         second.executeAsAdmin("DROP TABLE public.tenants_1");
         assertSuccess(cluster.runCli("adopt", shardFile.toString(), "tenants"));
         second.executeAsAdmin(
-            "SET ROLE events_owner; CREATE TABLE public.tenants_1 PARTITION OF public.tenants FOR"
+            "SET ROLE events_owner; CREATE TABLE public.tenants_0 PARTITION OF public.tenants FOR"
                 + " VALUES IN ('direct'); INSERT INTO public.tenants VALUES ('direct')");
         assertThat(queryText(gateway, "SELECT count(*) FROM tenants WHERE name = 'direct'"))
             .isEqualTo("1");
