@@ -190,9 +190,6 @@ class DataPathLimitsTest {
     Queue<String> refusals = new ConcurrentLinkedQueue<>();
     AtomicInteger commitCount = new AtomicInteger();
     CyclicBarrier allConnected = new CyclicBarrier(clientCount);
-    String script =
-        "BEGIN; INSERT INTO overloaded VALUES (%d, '', 1) ON CONFLICT (id) DO UPDATE SET amount ="
-            + " overloaded.amount + 1 RETURNING pg_sleep(0.3); COMMIT";
     try (Connection connection = GATEWAY.createTable("overloaded")) {
       Parallel.forEach(
           IntStream.range(0, clientCount).boxed().toList(),
@@ -201,7 +198,12 @@ class DataPathLimitsTest {
                 GATEWAY.getEndpoint(0).openConnection(Map.of("sslmode", "disable"))) {
               allConnected.await();
               while (refusals.isEmpty()) {
-                Jdbc.execute(client, script.formatted(2000 + index));
+                Jdbc.execute(
+                    client,
+                    "BEGIN; INSERT INTO overloaded VALUES ("
+                        + (2000 + index)
+                        + ", '', 1) ON CONFLICT (id) DO UPDATE SET amount = overloaded.amount + 1"
+                        + " RETURNING pg_sleep(0.3); COMMIT");
                 commitCount.incrementAndGet();
               }
             } catch (SQLException error) {
