@@ -28,6 +28,8 @@ public final class FailoverPlanner {
   static final long REBALANCE_DELAY_MILLIS = 10_000;
   private static final long PROBE_INTERVAL_PER_NODE_MILLIS = 2;
   private static final long ELECTION_PROBE_INTERVAL_MILLIS = 50;
+  private static final long SWITCHOVER_PROBE_INTERVAL_PER_SHARD_MILLIS = 5;
+  private static final long SWITCHOVER_DURATION_MILLIS = 1_000;
 
   private static final long MAX_WAL_SILENCE_MILLIS = 1_400;
   private static final long ISOLATION_TIMEOUT_MILLIS = 5_000;
@@ -63,6 +65,9 @@ public final class FailoverPlanner {
   private final ConditionTimer readyToRebalance = new ConditionTimer();
   private final Map<Integer, Long> resigningTerms = new HashMap<>();
 
+  /** The last time at which each recently resigning shard was asked to resign. */
+  private final Map<Integer, Long> switchoverMillis = new HashMap<>();
+
   private List<ShardPlacement> placements = List.of();
   private boolean rebalanceAllowed;
 
@@ -84,9 +89,15 @@ public final class FailoverPlanner {
     rebalanceAllowed = allowed;
   }
 
+  /** Returns whether a planned switchover is in progress, whose clients wait for each step. */
+  public boolean hasSwitchover() {
+    return !switchoverMillis.isEmpty();
+  }
+
   /** Returns the probes that are due, at most one outstanding per node. */
   public List<ProbeTask> planProbes(long nowMillis) {
     detector.updateTimeout(nowMillis);
+    switchoverMillis.values().removeIf(millis -> nowMillis - millis > SWITCHOVER_DURATION_MILLIS);
     List<ProbeTask> tasks = new ArrayList<>();
     nodes.forEach(
         (nodeName, node) -> {
@@ -280,6 +291,7 @@ public final class FailoverPlanner {
     if (readyToRebalance.measureAge(placement.shardId(), ready, nowMillis) >= REBALANCE_DELAY_MILLIS
         || drains) {
       resigningTerms.put(placement.shardId(), placement.term());
+      switchoverMillis.put(placement.shardId(), nowMillis);
     } else {
       resigningTerms.remove(placement.shardId());
     }
@@ -302,7 +314,11 @@ public final class FailoverPlanner {
 
   private long getProbeInterval(Node node) {
     for (ShardPlacement placement : node.placements) {
-      if (node.response != null && (placement.primary() == null || isResigning(placement))) {
+      if (node.response != null && switchoverMillis.containsKey(placement.shardId())) {
+        return Math.min(
+            ELECTION_PROBE_INTERVAL_MILLIS,
+            SWITCHOVER_PROBE_INTERVAL_PER_SHARD_MILLIS * switchoverMillis.size());
+      } else if (node.response != null && placement.primary() == null) {
         return ELECTION_PROBE_INTERVAL_MILLIS;
       }
     }

@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class FailoverDriver implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FailoverDriver.class);
   private static final long TICK_MILLIS = 25;
+  private static final long SWITCHOVER_TICK_MILLIS = 2;
   private static final long REFRESH_INTERVAL_MILLIS = 1_000;
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
 
@@ -73,7 +74,7 @@ public final class FailoverDriver implements AutoCloseable {
         if (!metadataCallPending) {
           startMetadataCall(nowMillis);
         }
-        Thread.sleep(TICK_MILLIS);
+        Thread.sleep(planner.hasSwitchover() ? SWITCHOVER_TICK_MILLIS : TICK_MILLIS);
       }
     } catch (InterruptedException interrupt) {
       Thread.currentThread().interrupt();
