@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 record BatchedInsert(
     Session session, Execution execution, PlannedQuery query, Map<String, String> settings) {
   /** A swap costs two attempts. Later ones must not fail for a shard that only others write. */
-  private static final int MAX_ATTEMPT_COUNT = Integer.getInteger("batchAttempts", 3);
+  private static final int MAX_ATTEMPT_COUNT = 3;
 
   /** Returns null, without an effect, if {@code write} needs a transaction of its own. */
   @Nullable Result tryExecuteWrite(Route.MultiShardWrite write) {

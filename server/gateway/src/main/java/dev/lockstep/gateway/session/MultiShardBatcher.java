@@ -25,7 +25,7 @@ public final class MultiShardBatcher {
    */
   public static final int MAX_BATCH_BYTES = 96 << 10;
 
-  private static final int BASE_CONCURRENCY = Integer.getInteger("baseConcurrency", 2);
+  private static final int BASE_CONCURRENCY = 2;
 
   /** Applies while the queued inserts fill a batch. */
   private static final int MAX_CONCURRENCY = 8;

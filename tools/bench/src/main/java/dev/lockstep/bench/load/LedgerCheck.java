@@ -36,8 +36,11 @@ final class LedgerCheck {
         Parallel.map(
             cluster.config().listMemberIds(),
             shardId -> cluster.readFromPrimary(shardId, primary -> readShard(primary, relation)))) {
-      addEntries(summaries, rows.summaries());
-      addEntries(revisions, rows.revisions());
+      rows.summaries()
+          .forEach(
+              entry ->
+                  summaries.merge(entry.getKey(), entry.getValue(), PartitionSummary::addRows));
+      addRevisions(rows.revisions());
     }
     for (int age = 0; age < partitionCount; age++) {
       PartitionSummary actual = summaries.getOrDefault(age, new PartitionSummary(0, 0));
@@ -80,10 +83,10 @@ final class LedgerCheck {
             Event.TODAY));
   }
 
-  private <K, V> void addEntries(Map<K, V> target, List<Map.Entry<K, V>> entries) {
-    for (Map.Entry<K, V> entry : entries) {
-      if (target.put(entry.getKey(), entry.getValue()) != null) {
-        violations.add("the row or partition " + entry.getKey() + " exists twice");
+  private void addRevisions(List<Map.Entry<Event, Long>> entries) {
+    for (Map.Entry<Event, Long> entry : entries) {
+      if (revisions.put(entry.getKey(), entry.getValue()) != null) {
+        violations.add("the row " + entry.getKey() + " exists twice");
       }
     }
   }

@@ -40,7 +40,11 @@ final class WriteLedger {
   }
 
   /** The rows of a partition that have a positive event id and a known outcome. */
-  record PartitionSummary(long rowCount, long checksum) {}
+  record PartitionSummary(long rowCount, long checksum) {
+    PartitionSummary addRows(PartitionSummary other) {
+      return new PartitionSummary(rowCount + other.rowCount, checksum + other.checksum);
+    }
+  }
 
   /** The effect of one host's writes, as tuples of integers. */
   record Export(List<long[]> inserts, List<long[]> increments, List<Long> unknownEventIds) {}
