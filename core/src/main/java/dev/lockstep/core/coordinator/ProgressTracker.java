@@ -156,7 +156,7 @@ final class ProgressTracker {
     }
     String detail =
         shardIds.stream()
-            .map(reports::get)
+            .map(shardId -> reports.get(ChangeObservations.findIndex(reports, shardId)))
             .filter(report -> report.waitingFor() != null)
             .findFirst()
             .map(report -> " (shard " + report.shardId() + ": " + report.waitingFor() + ")")
