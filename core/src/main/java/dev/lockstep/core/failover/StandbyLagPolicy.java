@@ -36,21 +36,26 @@ public final class StandbyLagPolicy {
     private long progressMillis;
     private long windowStartMillis;
     private long windowPeakLagBytes;
+    private boolean lagging;
     private boolean exempt;
 
     History(Sample sample, long nowMillis) {
       rateSample = sample;
       rateSampleMillis = nowMillis;
       progressMillis = nowMillis;
-      startWindow(sample, nowMillis, false);
     }
 
     boolean requiresDelay(Sample sample, long nowMillis) {
       updateRate(sample, nowMillis);
       if (sample.lagBytes() <= Math.max(MIN_LAG_LIMIT_BYTES, bytesPerMilli * MAX_REPLAY_MILLIS)) {
         progressMillis = nowMillis;
-        startWindow(sample, nowMillis, false);
+        lagging = false;
         return false;
+      }
+      // The previous sample can be from an earlier change, so the window starts with this one.
+      if (!lagging) {
+        lagging = true;
+        startWindow(sample, nowMillis, false);
       }
       // A running index build adds lag after the delay has started.
       windowPeakLagBytes = Math.max(windowPeakLagBytes, sample.lagBytes());

@@ -39,6 +39,15 @@ class StandbyLagPolicyTest {
         .isEqualTo(5 * CONVERGENCE_WINDOW_MILLIS);
   }
 
+  @Test
+  void delaysForALagThatAroseBetweenTwoChanges() {
+    assertThat(measureDelayMillis(1_000, 0, 0)).isZero();
+    nowMillis += 2 * CONVERGENCE_WINDOW_MILLIS;
+    replayedLsn = MEGABYTE;
+    primaryLsn = 1_000 * MEGABYTE;
+    assertThat(measureDelayMillis(120_000, 0, 0)).isEqualTo(STALL_TIMEOUT_MILLIS);
+  }
+
   private long measureDelayMillis(
       long durationMillis, long writtenMegabytesPerSecond, long replayedMegabytesPerSecond) {
     long delayMillis = 0;
