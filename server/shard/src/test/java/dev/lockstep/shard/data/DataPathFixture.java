@@ -127,7 +127,7 @@ final class DataPathFixture
             postgres.getAgentLogin(),
             ClientRoles.getLogins(postgres.getApplicationLogin()),
             postgres.getAdminLogin(),
-            directory,
+            directory.resolve("data"),
             this);
     service = server.startService(primary, this, new WriteLatencyMonitor());
     link = createLink(new SessionLinkBudget(100 << 20));

@@ -4,14 +4,16 @@ import static dev.lockstep.shard.data.DataPathFixture.runConcurrently;
 import static dev.lockstep.shard.data.DataPathFixture.startTask;
 import static dev.lockstep.wire.link.Access.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.postgres.change.SwapGate;
+import java.time.Duration;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A working primary is not replaced, although no batch ends for longer than the stall limit. */
+/** In each test, no batch ends for longer than the stall limit. */
 @Timeout(180)
 class StallDetectorTest {
   @RegisterExtension static final DataPathFixture SHARD = new DataPathFixture();
@@ -31,6 +33,27 @@ class StallDetectorTest {
     gate.reopenGate();
     assertThat(write.get()).isEqualTo("UPDATE 1");
     assertThat(SHARD.failoverRequested).isFalse();
+  }
+
+  @Test
+  void requestsAFailoverIfTheBackendOfABatchHangs() throws Exception {
+    String sql = "UPDATE items SET value = 1 WHERE id = 1 RETURNING pg_backend_pid()";
+    int pid = Integer.parseInt(SHARD.executeWrite(WRITE, sql));
+    sendSignal("STOP", pid);
+    try {
+      Future<String> write = startTask(() -> SHARD.executeWrite(WRITE, sql));
+
+      await().atMost(Duration.ofMinutes(2)).until(() -> SHARD.failoverRequested);
+
+      assertThat(write).isNotDone();
+    } finally {
+      sendSignal("CONT", pid);
+    }
+  }
+
+  private static void sendSignal(String signalName, int pid) throws Exception {
+    String command = "kill -s %s %d".formatted(signalName, pid);
+    assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
   }
 
   /** The writes have one row hash, so those that wait for the first batch form the second. */
