@@ -2,16 +2,20 @@ package dev.lockstep.cluster;
 
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Parallel;
+import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.common.Polling;
 import dev.lockstep.core.metadata.Query;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** Starts and stops the nodes of a cluster that runs on this machine. */
 public record LocalCluster(ClusterConnection connection) {
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(4);
 
   public List<LocalNode> getNodes() {
     return connection.config().nodes().stream()
@@ -21,12 +25,39 @@ public record LocalCluster(ClusterConnection connection) {
 
   /** Starts every node that is not running, and returns when every shard serves. */
   public void start() throws IOException, InterruptedException {
-    startNodes(getNodes());
-    waitUntilServing();
+    start(_ -> {});
+  }
+
+  /**
+   * Like {@link #start()}, and periodically sends the progress to {@code log} from another thread.
+   */
+  public void start(Consumer<String> log) throws IOException, InterruptedException {
+    List<LocalNode> nodes = getNodes();
+    int shardCount = connection.config().listMemberIds().size();
+    AtomicInteger answeringCount = new AtomicInteger();
+    AtomicInteger servingCount = new AtomicInteger();
+    try (PeriodicTask progress =
+        new PeriodicTask(
+            "startup progress",
+            PROGRESS_INTERVAL,
+            () ->
+                log.accept(
+                    "%d of %d nodes answer, %d of %d shards serve"
+                        .formatted(
+                            answeringCount.get(), nodes.size(), servingCount.get(), shardCount)))) {
+      progress.start();
+      startNodes(nodes, answeringCount::incrementAndGet);
+      waitUntilServing(servingCount::incrementAndGet);
+    }
   }
 
   /** Starts {@code nodes}, and returns when each answers. */
   public void startNodes(List<LocalNode> nodes) throws IOException, InterruptedException {
+    startNodes(nodes, () -> {});
+  }
+
+  private void startNodes(List<LocalNode> nodes, Runnable onNodeAnswered)
+      throws IOException, InterruptedException {
     long deadline = System.nanoTime() + STARTUP_TIMEOUT.toNanos();
     Parallel.forEach(
         nodes,
@@ -44,11 +75,16 @@ public record LocalCluster(ClusterConnection connection) {
             }
             Thread.sleep(200);
           }
+          onNodeAnswered.run();
         });
   }
 
   /** Returns when every shard has a primary that serves. */
   public void waitUntilServing() throws IOException, InterruptedException {
+    waitUntilServing(() -> {});
+  }
+
+  private void waitUntilServing(Runnable onShardServing) throws IOException, InterruptedException {
     if (connection.config().externalShards()
         && connection
             .metadata()
@@ -67,6 +103,7 @@ public record LocalCluster(ClusterConnection connection) {
                 "shard %d does not serve after %d s; see %s/logs"
                     .formatted(shardId, STARTUP_TIMEOUT.toSeconds(), connection.directory()));
           }
+          onShardServing.run();
         });
   }
 

@@ -30,7 +30,7 @@ final class BenchmarkConsole {
                   layout.replicaCount(),
                   layout.metadataHosts().size(),
                   cluster.directory()));
-      temporary.getCluster().start();
+      temporary.getCluster().start(this::printLine);
       printLine(
           "dashboard: %s (for the operator's password: lockstep cluster status --show-credentials --cluster %s)"
               .formatted(cluster.getDashboardUrls().getFirst(), cluster.directory()));

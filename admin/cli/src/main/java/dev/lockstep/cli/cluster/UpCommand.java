@@ -46,7 +46,7 @@ final class UpCommand implements Callable<Integer> {
         throw new IllegalArgumentException(
             "--shards is " + shape.shardCount + ", but the existing cluster has " + shardCount);
       }
-      new LocalCluster(connection).start();
+      new LocalCluster(connection).start(System.err::println);
       connection.getOperatorEndpoints().forEach(System.out::println);
     }
     return 0;
