@@ -1,7 +1,6 @@
 package dev.lockstep.cluster;
 
 import dev.lockstep.common.Parallel;
-import dev.lockstep.common.Polling;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
@@ -150,8 +149,7 @@ public final class TableVerifier {
   private ShardResult verifyPrimary(int shardId, Connection primary)
       throws SQLException, InterruptedException {
     String subject = "shard " + shardId;
-    Polling.waitUntil(
-        CLEANUP_TIMEOUT, Duration.ofMillis(250), () -> findOrphanedObjects(primary).isEmpty());
+    TableInspector.awaitCleanup(primary, table.tableId(), location, CLEANUP_TIMEOUT);
     long storedVersion =
         Jdbc.queryOptional(
                 primary,

@@ -3,7 +3,6 @@ package dev.lockstep.cluster.membership;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.backup.SequencePositions;
 import dev.lockstep.common.Parallel;
-import dev.lockstep.common.Polling;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Table;
@@ -65,10 +64,7 @@ record SchemaCopier(ClusterConnection cluster, SequenceAllocator sequences, Cata
   }
 
   private String dumpTables() throws IOException, InterruptedException, SQLException {
-    if (!Polling.waitUntil(
-        MembershipEditor.STEP_TIMEOUT,
-        MembershipEditor.POLL_INTERVAL,
-        () -> cluster.readFromPrimary(0, this::isCleanedUp))) {
+    if (!cluster.readFromPrimary(0, this::awaitCleanup)) {
       throw new IOException("shard 0 has not cleaned up after a change: see cluster status");
     }
     Path scriptFile = Files.createTempFile("lockstep-schema-", ".sql");
@@ -93,9 +89,10 @@ record SchemaCopier(ClusterConnection cluster, SequenceAllocator sequences, Cata
     }
   }
 
-  private boolean isCleanedUp(Connection shard) throws SQLException {
+  private boolean awaitCleanup(Connection shard) throws SQLException, InterruptedException {
     for (Table table : catalog.tables()) {
-      if (!TableInspector.findOrphanedObjects(shard, table.tableId(), getDdl(table)).isEmpty()) {
+      if (!TableInspector.awaitCleanup(
+          shard, table.tableId(), getDdl(table), MembershipEditor.STEP_TIMEOUT)) {
         return false;
       }
     }

@@ -125,11 +125,17 @@ public final class ChangeConnections implements AutoCloseable {
   /** Closes the idle connections, except for the {@code retainedCount} most recently used. */
   public void closeIdleConnections(int retainedCount) {
     while (idleConnections.size() > retainedCount) {
-      Connection connection = idleConnections.pollLast();
-      if (connection != null) {
-        closeConnection(connection);
-      }
+      closeIdleConnection();
     }
+  }
+
+  /** Closes the least recently used idle connection. Returns false if there is none. */
+  public boolean closeIdleConnection() {
+    Connection connection = idleConnections.pollLast();
+    if (connection != null) {
+      closeConnection(connection);
+    }
+    return connection != null;
   }
 
   @Override

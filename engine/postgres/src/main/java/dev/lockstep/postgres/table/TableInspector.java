@@ -1,11 +1,13 @@
 package dev.lockstep.postgres.table;
 
+import dev.lockstep.common.Polling;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.definition.RelationDescription;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 
 /** Reads what a shard's PostgreSQL holds of a partitioned table, ignoring the agent's records. */
@@ -63,5 +65,35 @@ public final class TableInspector {
         TableLayout.TEMPORARY_NAME_PATTERN,
         table.getTable(),
         tableId);
+  }
+
+  /**
+   * Waits until the table has no orphaned objects. Returns false once no relation has been dropped
+   * for {@code progressTimeout}.
+   */
+  public static boolean awaitCleanup(
+      Connection connection, long tableId, TableDdl table, Duration progressTimeout)
+      throws SQLException, InterruptedException {
+    long previousCount;
+    do {
+      previousCount = countOrphanedRelations(connection, tableId);
+      if (Polling.waitUntil(
+          progressTimeout,
+          Duration.ofMillis(250),
+          () -> findOrphanedObjects(connection, tableId, table).isEmpty())) {
+        return true;
+      }
+    } while (countOrphanedRelations(connection, tableId) < previousCount);
+    return false;
+  }
+
+  private static long countOrphanedRelations(Connection connection, long tableId)
+      throws SQLException {
+    return Jdbc.queryOne(
+        connection,
+        "SELECT count(*) FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE"
+            + " starts_with(nspname, ?)",
+        row -> row.getLong(1),
+        Namespaces.getLive(tableId) + "_");
   }
 }

@@ -51,6 +51,17 @@ final class ChangeCleanup {
   private static final long LARGE_PARTITION_BYTES = 16L << 20;
   private static final long DROP_BYTES_PER_SECOND = 1L << 30;
 
+  /**
+   * Freeing blocks can delay every WAL flush of the disk, and the hosts of a move's target have no
+   * capacity for the resulting backlog: see journal/cleanup-pacing.md.
+   */
+  private static final int PAUSE_TO_DROP_RATIO = 100;
+
+  /** A target needs all its processors for the writes that waited during the handoff. */
+  static final Duration HANDOFF_RECOVERY_TIME = Duration.ofSeconds(3);
+
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(10);
+
   private record LargePartition(String table, long totalBytes) {}
 
   private record TriggerRemoval(String script, String table) {}
@@ -65,8 +76,13 @@ final class ChangeCleanup {
     this.checkpoints = checkpoints;
   }
 
-  /** Runs {@code afterDrop} in the transaction that drops the work namespace. */
-  void dropObjects(TransactionHook afterDrop) throws SQLException, InterruptedException {
+  /**
+   * Runs {@code afterDrop} in the transaction that drops the work namespace.
+   *
+   * @param followsMoves whether the change has moved partitions between any shards
+   */
+  void dropObjects(boolean followsMoves, TransactionHook afterDrop)
+      throws SQLException, InterruptedException {
     if (connections.callWithConnection(checkpoints::findStage).isEmpty()) {
       return;
     }
@@ -76,7 +92,7 @@ final class ChangeCleanup {
     // The copy goes first, because it holds the disk space and no reader delays it.
     dropNamespace(layout.shadowNamespace(), _ -> {});
     if (stage == Stage.SWAPPED) {
-      dropRetiredPartitions();
+      dropRetiredPartitions(followsMoves);
       dropNamespace(layout.retiredNamespace(), _ -> {});
       dropLocatorIndexes();
       new ForeignKeyValidation(layout, connections).validateKeys();
@@ -126,19 +142,25 @@ final class ChangeCleanup {
    * Drops each large retired partition in its own transaction, because a commit frees all of its
    * files at once, on the primary and in the replay of each standby.
    */
-  private void dropRetiredPartitions() throws SQLException, InterruptedException {
+  private void dropRetiredPartitions(boolean followsMoves)
+      throws SQLException, InterruptedException {
+    long pauseNanos = HANDOFF_RECOVERY_TIME.toNanos();
     String namespace = quoteIdentifier(layout.retiredNamespace());
     for (String table :
         connections.callWithConnection(
             connection ->
                 Jdbc.queryList(connection, QUERY_TABLES, row -> row.getString(1), namespace))) {
       for (LargePartition partition : listDroppablePartitions(table)) {
+        Thread.sleep(Duration.ofNanos(followsMoves ? pauseNanos : 0));
+        long startNanos = System.nanoTime();
         connections.runInTransaction(
             Durability.LOCAL,
             connection ->
                 VerbatimSql.executeAll(
                     connection,
                     List.of(WriterLocks.SET_LONG_LOCK_TIMEOUT, "DROP TABLE " + partition.table())));
+        pauseNanos =
+            Math.min((System.nanoTime() - startNanos) * PAUSE_TO_DROP_RATIO, MAX_PAUSE.toNanos());
         Thread.sleep(Duration.ofSeconds(partition.totalBytes()).dividedBy(DROP_BYTES_PER_SECOND));
       }
     }

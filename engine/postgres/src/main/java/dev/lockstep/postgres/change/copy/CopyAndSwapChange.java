@@ -339,7 +339,8 @@ public final class CopyAndSwapChange implements ChangeExecution {
 
   @Override
   public synchronized void cleanUp() throws SQLException, InterruptedException {
-    new ChangeCleanup(layout, connections, checkpoints).dropObjects(_ -> {});
+    new ChangeCleanup(layout, connections, checkpoints)
+        .dropObjects(!intent.plan().moves().isEmpty(), _ -> {});
   }
 
   @Override
@@ -369,7 +370,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
     if (stage != Stage.BUILDING
         || !connections.callWithConnection(hierarchy::findModifiedTables).isEmpty()) {
       abort(_ -> {});
-      new ChangeCleanup(layout, connections, checkpoints).dropObjects(this::createShadow);
+      new ChangeCleanup(layout, connections, checkpoints).dropObjects(false, this::createShadow);
     } else {
       failure = build.getFailures().getPermanentFailure();
     }

@@ -39,6 +39,8 @@ public final class MoveTargetChange implements ChangeExecution {
   private static final Map<String, String> SOURCE_TIMEOUTS =
       Map.of("idle_in_transaction_session_timeout", "20s", "tcp_user_timeout", "20s");
 
+  private static final Duration CONNECTION_CLOSE_INTERVAL = Duration.ofMillis(100);
+
   private record RunningBuild(IncomingBuild build, Thread thread) {}
 
   private final ChangeExecution local;
@@ -257,6 +259,11 @@ public final class MoveTargetChange implements ChangeExecution {
   public void cleanUp() throws SQLException, InterruptedException {
     stopBuilds();
     sourceConnections.values().forEach(ChangeConnections::close);
+    Thread.sleep(ChangeCleanup.HANDOFF_RECOVERY_TIME);
+    // An exiting backend unmaps the shared buffers that it has used.
+    while (connections.closeIdleConnection()) {
+      Thread.sleep(CONNECTION_CLOSE_INTERVAL);
+    }
     new ChangeCleanup(layout, connections, new Checkpoints(layout))
         .dropNamespace(state.layout().shadowNamespace(), _ -> {});
     local.cleanUp();
