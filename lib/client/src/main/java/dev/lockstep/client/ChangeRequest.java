@@ -100,6 +100,7 @@ public record ChangeRequest(
           tables.add(getTable(catalog, alter.table()));
         }
         case Statement.CreateIndex create -> tables.add(getTable(catalog, create.table()));
+        case Statement.TriggerDdl trigger -> tables.add(getTable(catalog, trigger.table()));
         case Statement.AlterIndex alter -> indexes.add(alter.index());
         case Statement.DropIndex drop -> indexes.addAll(drop.indexes());
         case Statement.Utility utility
@@ -109,7 +110,7 @@ public record ChangeRequest(
             throw SqlException.createUnsupported(
                 "statement \"%.60s\" cannot be part of a schema change".formatted(sql),
                 "A change consists of ALTER TABLE, COMMENT, CREATE INDEX, ALTER INDEX, DROP INDEX"
-                    + " and sequence DDL.");
+                    + " and DDL on sequences and row-level triggers.");
       }
     }
     // An unknown index may be created by an earlier statement; PostgreSQL checks that.
@@ -151,6 +152,15 @@ public record ChangeRequest(
               .formatted(action.slice(0, 2).getText()),
           "Transfer the rows with COPY, and use DROP TABLE or CREATE TABLE ... PARTITION OF, which"
               + " also work during a change.");
+    } else if (action.containsKeywords("row", "level", "security")) {
+      throw SqlException.createUnsupported(
+          "row-level security is not supported in a change",
+          "Add the condition to the statements, or alter an adopted table directly on every"
+              + " server.");
+    } else if ((action.matchesWords(0, "enable") || action.matchesWords(0, "disable"))
+        && action.containsKeywords("trigger")) {
+      throw SqlException.createUnsupported(
+          "a change cannot enable or disable a trigger", "Use DROP TRIGGER and CREATE TRIGGER.");
     } else if ((action.matchesWords(0, "set") || action.matchesWords(0, "reset"))
         && action.get(1).isSymbol("(")) {
       throw SqlException.createUnsupported(

@@ -3,7 +3,7 @@ package dev.lockstep.sql;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Analyzes table and index DDL. Every other statement is a {@link Statement.Utility}. */
+/** Analyzes table, index and trigger DDL. Every other statement is a {@link Statement.Utility}. */
 final class DdlAnalyzer {
   private DdlAnalyzer() {}
 
@@ -32,6 +32,10 @@ final class DdlAnalyzer {
       return analyzeComment(sql, tokens, cursor);
     } else if (cursor.acceptWords("truncate")) {
       return analyzeTruncate(sql, cursor);
+    } else if (cursor.acceptWords("create", "trigger")
+        || cursor.acceptWords("create", "or", "replace", "trigger")
+        || cursor.acceptWords("drop", "trigger")) {
+      return analyzeTrigger(sql, tokens, cursor);
     } else if (cursor.acceptWords("create")) {
       checkCreateModifiers(sql, tokens, cursor);
     } else if (cursor.acceptWords("alter", "role") || cursor.acceptWords("alter", "user")) {
@@ -152,6 +156,22 @@ final class DdlAnalyzer {
       }
     }
     return new Statement.Utility(sql, tokens);
+  }
+
+  private static Statement analyzeTrigger(String sql, TokenRange tokens, TokenCursor cursor) {
+    boolean drops = tokens.get(0).isWord("drop");
+    if (!drops
+        && !tokens.containsKeywords("for", "each", "row")
+        && !tokens.containsKeywords("for", "row")) {
+      return new Statement.Utility(sql, tokens);
+    }
+    cursor.acceptWords("if", "exists");
+    String triggerName = cursor.readIdentifier();
+    TokenCursor target = new TokenCursor(tokens.sliceFrom(tokens.findKeywords("on") + 1));
+    QualifiedName table = target.readName();
+    TokenRange clauses = target.getRemainder();
+    return new Statement.TriggerDdl(
+        sql, triggerName, table, clauses.sliceFrom(clauses.findKeywords("execute")).getText());
   }
 
   private static Statement analyzeTruncate(String sql, TokenCursor cursor) {

@@ -152,6 +152,14 @@ public sealed interface Statement {
    */
   record Comment(String sql, QualifiedName relation, boolean onIndex) implements Statement {}
 
+  /** CREATE TRIGGER ... FOR EACH ROW, or DROP TRIGGER, whose {@code executeClause} is empty. */
+  record TriggerDdl(String sql, String triggerName, QualifiedName table, String executeClause)
+      implements Statement {
+    public boolean drops() {
+      return executeClause.isEmpty();
+    }
+  }
+
   /** DROP INDEX. */
   record DropIndex(
       String sql,

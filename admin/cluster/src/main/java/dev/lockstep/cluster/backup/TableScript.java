@@ -22,7 +22,8 @@ import java.util.stream.Stream;
  * @param createStatement defines the columns and the primary key
  * @param serialSequences the names and types to give the sequences that it generates
  * @param changeStatements add everything else that must exist before the rows are loaded
- * @param finalStatements add the NOT VALID constraints, which loaded rows need not satisfy
+ * @param finalStatements add the triggers and NOT VALID constraints, which do not apply to loaded
+ *     rows
  * @param description what the statements must reproduce on every shard
  */
 public record TableScript(

@@ -4,9 +4,11 @@ import dev.lockstep.cluster.backup.TableScript.SerialSequence;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.CheckConstraint;
 import dev.lockstep.postgres.change.plan.ColumnDefinition;
 import dev.lockstep.postgres.change.plan.IndexDefinition;
+import dev.lockstep.postgres.change.plan.RowTrigger;
 import dev.lockstep.postgres.change.plan.TableProperty;
 import dev.lockstep.postgres.definition.RelationDescription;
 import dev.lockstep.postgres.table.TableDdl;
@@ -104,6 +106,11 @@ final class TableScriptReader {
       }
     }
     addProperties(finalStatements);
+    TableLayout layout =
+        TableLayout.ofManagedTable(table.tableId(), table.name(), table.schemaVersion());
+    for (RowTrigger trigger : RowTrigger.readLiveTriggers(shard, layout)) {
+      finalStatements.add(trigger.createStatement().redirectTo("public"));
+    }
     return new TableScript(
         "CREATE TABLE %s (%s) PARTITION BY %s"
             .formatted(

@@ -128,7 +128,7 @@ final class DescriptionQuery {
   private static final String DEPENDENTS =
       """
       SELECT DISTINCT 'DEPENDENT', pg_describe_object(classid, objid, 0), coalesce(CASE classid
-          WHEN 'pg_trigger'::regclass THEN pg_get_triggerdef(objid)
+          WHEN 'pg_trigger'::regclass THEN pg_get_triggerdef(objid, true)
           WHEN 'pg_statistic_ext'::regclass THEN pg_get_statisticsobjdef(objid) END, ''), 0, '{}'::jsonb
       FROM pg_depend
       WHERE refclassid = c.tableoid AND refobjid = c.oid

@@ -12,6 +12,7 @@ import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.plan.TableDependencies;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -71,6 +72,30 @@ class InPlaceChangeTest {
         table.openSession(POSTGRES.getAdminLogin()),
         "CREATE EXTENSION amcheck; SELECT bt_index_check(relid, true) FROM"
             + " pg_partition_tree('t_v_n_idx') WHERE isleaf");
+  }
+
+  @Test
+  void voteRetainsTheFunctionOfANewTrigger() throws Exception {
+    Connection admin = table.openSession(POSTGRES.getAdminLogin());
+    Jdbc.execute(
+        admin,
+        "CREATE FUNCTION public.skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL;"
+            + " END'");
+    ChangeExecution change =
+        table.beginChange(
+            "CREATE TRIGGER skip BEFORE DELETE ON t FOR EACH ROW EXECUTE FUNCTION"
+                + " public.skip_row('a')");
+    table.prepareChange(change);
+
+    assertThatThrownBy(() -> Jdbc.execute(admin, "DROP FUNCTION public.skip_row"))
+        .hasFieldOrPropertyWithValue("SQLState", "2BP01");
+    assertThat(
+            table.queryValues(
+                "BEGIN;" + TableDependencies.buildScript(List.of(), true) + ";COMMIT"))
+        .anyMatch(line -> line.startsWith("function public.skip_row()"));
+    replacePartition(change, 0, 3);
+
+    table.swapAndCompare(change);
   }
 
   @Test

@@ -84,6 +84,7 @@ record CatalogFunctions(String remoteRelations) {
                       renderLookup(first, "index_columns"),
                       arguments.get(1),
                       renderPrettyFlag(arguments, 2));
+      case "pg_get_triggerdef" -> CatalogTables.renameNamespaces(call.toString());
       case "pg_get_constraintdef" ->
           renderConstraintCall(call, first, "'pretty ' || " + renderPrettyFlag(arguments, 1));
       case "obj_description" ->

@@ -12,10 +12,9 @@ import java.util.stream.Stream;
  */
 enum DependentKind {
   VIEW("Put its query in a subquery or a WITH clause of the statement."),
-  TRIGGER(
-      "Use a default, a generated column or a CHECK constraint, or write both rows in one"
-          + " transaction."),
+  TRIGGER("Use FOR EACH ROW instead of a statement-level or constraint trigger."),
   POLICY("Add its condition to the statements, or use the login reader to prevent writes."),
+  PUBLICATION("Export the rows with COPY ... TO."),
   STATISTICS("Use ALTER TABLE ... ALTER COLUMN ... SET STATISTICS, or an index on the expression.");
 
   private static final Set<String> MODIFIERS =

@@ -198,6 +198,7 @@ public final class StatementExecutor {
           Statement.AlterIndex _,
           Statement.DropIndex _,
           Statement.Comment _,
+          Statement.TriggerDdl _,
           Statement.DropTable _ ->
           true;
       default -> false;

@@ -52,6 +52,9 @@ public record SchemaExecutor(Session session) {
               comment.onIndex()
                   ? isManagedIndex(comment.relation())
                   : isManagedRelation(comment.relation());
+          case Statement.TriggerDdl trigger ->
+              !session.getServices().shards().hasExternalShards()
+                  && isManagedRelation(trigger.table());
           case Statement.AlterIndex alter -> isManagedIndex(alter.index());
           case Statement.DropIndex drop ->
               areAllManaged(drop.indexes(), this::isManagedIndex, drop.ifExists());
@@ -84,6 +87,7 @@ public record SchemaExecutor(Session session) {
       case Statement.AlterIndex _ -> "ALTER INDEX";
       case Statement.DropIndex _ -> "DROP INDEX";
       case Statement.Comment _ -> "COMMENT";
+      case Statement.TriggerDdl trigger -> trigger.drops() ? "DROP TRIGGER" : "CREATE TRIGGER";
       case Statement.DropTable _ -> "DROP TABLE";
       case Statement.Utility utility ->
           utility.tokens().get(0).isWord("drop") ? "DROP SEQUENCE" : "ALTER SEQUENCE";
@@ -147,6 +151,7 @@ public record SchemaExecutor(Session session) {
               ? findIndexedTableName(comment.relation())
               : Stream.of(comment.relation().name());
       case Statement.CreateIndex create -> Stream.of(create.table().name());
+      case Statement.TriggerDdl trigger -> Stream.of(trigger.table().name());
       case Statement.AlterIndex alter -> findIndexedTableName(alter.index());
       case Statement.DropIndex drop -> drop.indexes().stream().flatMap(this::findIndexedTableName);
       case Statement.DropTable drop ->

@@ -23,7 +23,7 @@ public record DependencyGuard(
   /** Returns null if none of {@code tables} depends on a user-defined object. */
   public static @Nullable DependencyGuard createGuard(ConnectionPool pool, List<String> tables)
       throws IOException, InterruptedException {
-    String script = TableDependencies.buildScript(tables);
+    String script = TableDependencies.buildScript(tables, true);
     List<String> definitions = readCommitted(pool, script);
     return definitions.isEmpty() ? null : new DependencyGuard(pool, script, definitions);
   }

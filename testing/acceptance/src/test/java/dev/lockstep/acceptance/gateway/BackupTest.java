@@ -78,6 +78,12 @@ class BackupTest {
               .replace("note text", "stage stage, label citext, units quantity"),
           "INSERT INTO typed VALUES (1, 'new', 'A', 1), (1001, 'done', 'a', 2), (2001, 'new', 'a',"
               + " 3)",
+          """
+          CREATE FUNCTION add_unit() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN NEW.units := NEW.units + 1; RETURN NEW; END';
+          CREATE TRIGGER add_unit BEFORE INSERT ON typed FOR EACH ROW WHEN (NEW.stage = 'new')
+            EXECUTE FUNCTION add_unit()
+          """,
           "SET TimeZone = 'Asia/Tokyo'",
           """
           CREATE TABLE "Odd ""name" (
@@ -177,6 +183,9 @@ class BackupTest {
             .isEqualTo(Jdbc.queryList(source, query, row -> row.getString(1)));
       }
       assertSequencesAndConstraintsRestored(restored);
+      assertThat(
+              queryText(restored, "INSERT INTO typed VALUES (1002, 'new', 'b', 1) RETURNING units"))
+          .isEqualTo("2");
       assertRefusal("requires an empty cluster", target.runCli("restore", directory.toString()));
     }
   }

@@ -69,9 +69,9 @@ class SchemaStatementTest {
             "WITH clause",
             "CREATE MATERIALIZED VIEW base_ids AS SELECT id FROM base",
             "WITH clause",
-            "CREATE TRIGGER skip BEFORE UPDATE ON base FOR EACH ROW EXECUTE FUNCTION"
+            "CREATE TRIGGER skip BEFORE UPDATE ON base FOR EACH STATEMENT EXECUTE FUNCTION"
                 + " suppress_redundant_updates_trigger()",
-            "generated column",
+            "FOR EACH ROW",
             "CREATE POLICY positive ON base USING (id > 0)",
             "login reader",
             "ALTER TABLE base ENABLE ROW LEVEL SECURITY",

@@ -9,6 +9,7 @@ import dev.lockstep.postgres.change.plan.AlterAction;
 import dev.lockstep.postgres.change.plan.ColumnDefinition;
 import dev.lockstep.postgres.change.plan.DdlStatement;
 import dev.lockstep.postgres.change.plan.IndexDefinition;
+import dev.lockstep.postgres.change.plan.RowTrigger;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -92,6 +93,15 @@ public final class SchemaComparison {
             index.name() + (index.unique() ? " UNIQUE " : " ") + index.portableMethod();
         objects.put("index " + index.name(), new SchemaObject("index", definition, null));
       }
+    }
+    for (RowTrigger trigger : RowTrigger.readShadowTriggers(connection, layout)) {
+      String definition =
+          trigger
+              .createStatement()
+              .text()
+              .replaceFirst("CREATE TRIGGER ", "")
+              .replace(layout.shadowNamespace() + ".", "");
+      objects.put("trigger " + trigger.name(), new SchemaObject("trigger", definition, null));
     }
     return objects;
   }

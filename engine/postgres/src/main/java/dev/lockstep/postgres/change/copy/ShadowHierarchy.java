@@ -22,6 +22,7 @@ import dev.lockstep.postgres.change.plan.PlanConstants;
 import dev.lockstep.postgres.change.plan.RelationDefinition;
 import dev.lockstep.postgres.change.plan.ReservedNames;
 import dev.lockstep.postgres.change.plan.RowMapping;
+import dev.lockstep.postgres.change.plan.RowTrigger;
 import dev.lockstep.postgres.change.plan.ShadowDdl;
 import dev.lockstep.postgres.change.plan.SwapPreconditions;
 import dev.lockstep.sql.key.BoundCodec;
@@ -101,6 +102,7 @@ final class ShadowHierarchy {
     SwapPreconditions.checkNames(connection, layout);
     List<String> swapStatements = new ArrayList<>(sequences.planTransfer(connection, environment));
     swapStatements.addAll(result.swapStatements());
+    RowTrigger.buildSwapStatement(connection, layout).ifPresent(swapStatements::add);
     // Existing rows may violate a NOT VALID constraint, so the shadow receives it only at the swap.
     for (CheckConstraint constraint :
         CheckConstraint.readConstraints(connection, layout.getShadowTable())) {

@@ -46,10 +46,10 @@ final class EarlyVisibility {
 
   private EarlyVisibility() {}
 
-  /** Refuses to hide a column of an adopted table from objects that bypass the mask. */
+  /** Refuses to hide a column from objects that bypass the mask. */
   static void checkObservers(Connection connection, TableLayout layout, InPlacePlan plan)
       throws SQLException {
-    if (layout.sharesNamespace() && (!plan.earlyColumns().isEmpty() || plan.hasUniqueIndex())) {
+    if (!plan.earlyColumns().isEmpty() || plan.hasUniqueIndex()) {
       Optional<String> observer =
           Jdbc.queryOptional(
               connection,

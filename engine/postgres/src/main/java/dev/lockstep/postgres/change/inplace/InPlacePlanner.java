@@ -96,7 +96,10 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
     return DdlStatement.parseStatements(plan.statements(), layout).stream()
         .map(DdlStatement::kind)
         .anyMatch(
-            kind -> kind == DdlStatement.Kind.ALTER_TABLE || kind == DdlStatement.Kind.DROP_INDEX);
+            kind ->
+                kind == DdlStatement.Kind.ALTER_TABLE
+                    || kind == DdlStatement.Kind.DROP_INDEX
+                    || kind == DdlStatement.Kind.TRIGGER_DDL);
   }
 
   /** The swap locks each partition, and about two of its objects for each statement. */

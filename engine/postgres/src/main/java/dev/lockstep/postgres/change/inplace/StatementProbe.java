@@ -59,12 +59,15 @@ final class StatementProbe {
       """
           .formatted(HAS_UNSAFE_NODE.formatted("indpred", "proleakproof"));
 
-  /** Built-in objects cannot be dropped and have no row in pg_depend. */
+  /**
+   * Built-in objects have no row in pg_depend. The {@link VoteRecord} retains trigger functions.
+   */
   private static final String QUERY_DEPENDENCIES =
       """
       SELECT pg_describe_object(d.refclassid, d.refobjid, 0)
       FROM (SELECT ?::regclass::oid) t(oid), pg_depend d
       WHERE d.deptype = 'n' AND d.refclassid <> 'pg_namespace'::regclass AND d.refobjid <> t.oid
+        AND NOT (d.classid = 'pg_trigger'::regclass AND d.refobjid IN (SELECT tgfoid FROM pg_trigger WHERE oid = d.objid))
         AND (d.classid, d.objid) IN (
           SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = ?::regclass
           UNION SELECT 'pg_class'::regclass::oid, ?::regclass::oid)

@@ -6,6 +6,9 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.sql.Analyzer;
+import dev.lockstep.sql.Lexer;
+import dev.lockstep.sql.Statement;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -30,6 +33,22 @@ record VoteRecord(TableLayout layout) {
         "INSERT INTO " + getTable() + " VALUES (?, ?)",
         FORMAT_VERSION,
         swapStatements.toArray(String[]::new));
+    retainTriggerFunctions(connection, swapStatements);
+  }
+
+  /** Makes the record depend on the functions of new triggers, so that they exist at the swap. */
+  private void retainTriggerFunctions(Connection connection, List<String> swapStatements)
+      throws SQLException {
+    for (int index = 0; index < swapStatements.size(); index++) {
+      String sql = swapStatements.get(index);
+      if (Lexer.readFirstToken(sql).isWord("create")
+          && Analyzer.analyzeStatement(sql) instanceof Statement.TriggerDdl trigger) {
+        Jdbc.execute(
+            connection,
+            "CREATE TRIGGER dependency_%d BEFORE TRUNCATE ON %s %s"
+                .formatted(index, getTable(), trigger.executeClause()));
+      }
+    }
   }
 
   boolean isWritten(Connection connection) throws SQLException {

@@ -103,6 +103,7 @@ public final class ChangePlanner {
                 return result.newNames();
               });
       checkNoStandaloneSequence(connection, scratch);
+      RowTrigger.checkNewFunctions(connection, scratch);
 
       Map<String, String> literals = new HashMap<>(constants.getLiterals());
       if (clientSettings

@@ -36,7 +36,8 @@ public record DdlStatement(
     DROP_INDEX,
     ALTER_INDEX,
     ALTER_SEQUENCE,
-    DROP_SEQUENCE
+    DROP_SEQUENCE,
+    TRIGGER_DDL
   }
 
   /** Each statement adds up to two nested subqueries to the row mapping. */
@@ -92,7 +93,7 @@ public record DdlStatement(
     return cursor.acceptWords("create", "index") || cursor.acceptWords("create", "unique", "index");
   }
 
-  private static DdlStatement parseStatement(String text) throws SQLException {
+  static DdlStatement parseStatement(String text) throws SQLException {
     TokenRange tokens = TokenRange.tokenize(text);
     TokenCursor cursor = new TokenCursor(tokens);
     if (cursor.acceptWords("alter", "table")) {
@@ -125,6 +126,15 @@ public record DdlStatement(
         return new DdlStatement(Kind.ALTER_INDEX, text, List.of(index), List.of());
       }
     }
+    if (tokens.slice(0, 4).containsKeywords("trigger")
+        && Analyzer.analyzeStatement(text) instanceof Statement.TriggerDdl trigger) {
+      if (trigger.triggerName().startsWith("lockstep_")) {
+        throw SqlFailures.createRefusal(
+            "trigger name \"%s\" has the reserved prefix lockstep_"
+                .formatted(trigger.triggerName()));
+      }
+      return new DdlStatement(Kind.TRIGGER_DDL, text, List.of(trigger.table()), List.of());
+    }
     Optional<SequenceDdl> sequenceDdl = SequenceDdl.parseStatement(tokens);
     if (sequenceDdl.isPresent()) {
       sequenceDdl.get().checkSupported();
@@ -136,7 +146,8 @@ public record DdlStatement(
     }
     throw SqlFailures.createRefusal(
         "a change consists of ALTER TABLE, COMMENT, CREATE INDEX, DROP INDEX, ALTER SEQUENCE, DROP"
-            + " SEQUENCE and ALTER INDEX ... RENAME statements, but one starts with: "
+            + " SEQUENCE, CREATE TRIGGER ... FOR EACH ROW, DROP TRIGGER and ALTER INDEX ... RENAME"
+            + " statements, but one starts with: "
             + tokens.slice(0, 4).getText());
   }
 
@@ -150,8 +161,16 @@ public record DdlStatement(
   }
 
   private void checkTargets(TableLayout layout) throws SQLException {
+    if (kind == Kind.TRIGGER_DDL && layout.sharesNamespace()) {
+      throw SqlFailures.createRefusal(
+          "a change cannot create or drop a trigger of adopted table \"%s\": do that directly on every server"
+              .formatted(layout.tableName()));
+    }
     boolean namesTable =
-        kind == Kind.ALTER_TABLE || kind == Kind.CREATE_INDEX || kind == Kind.TABLE_COMMENT;
+        kind == Kind.TRIGGER_DDL
+            || kind == Kind.ALTER_TABLE
+            || kind == Kind.CREATE_INDEX
+            || kind == Kind.TABLE_COMMENT;
     for (QualifiedName target : targets) {
       boolean inNamespace =
           target.isInPublicSchema() || layout.liveNamespace().equals(target.schema());

@@ -167,6 +167,9 @@ public record HierarchyDefinition(
             row -> row.getString(1),
             layout.shadowNamespace(),
             getPartitions().stream().mapToLong(RelationDefinition::oid).toArray()));
+    for (RowTrigger trigger : RowTrigger.readLiveTriggers(connection, layout)) {
+      statements.add(trigger.createStatement().redirectTo(layout.shadowNamespace()));
+    }
     statements.add("SET LOCAL default_tablespace TO DEFAULT");
     statements.removeIf(SET_ATTRIBUTE_VERSION.asMatchPredicate());
     VerbatimSql.executeAll(connection, statements);

@@ -75,6 +75,7 @@ public final class ShadowDdl {
         connection, placeholders.buildCreateStatements(layout.shadowNamespace()));
     Result result = new ShadowDdl(connection, layout, constants).deriveResult(statements);
     VerbatimSql.executeAll(connection, placeholders.buildDropStatements(layout.shadowNamespace()));
+    RowTrigger.disableShadowTriggers(connection, layout);
     return result;
   }
 

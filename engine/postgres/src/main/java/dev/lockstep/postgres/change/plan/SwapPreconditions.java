@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Finds the objects and properties of a table that a swap would lose or leave on the retired copy.
@@ -104,16 +105,18 @@ public final class SwapPreconditions {
 
   private static List<String> findViolations(
       Connection connection, TableLayout layout, List<String> carried) throws SQLException {
+    Stream<String> triggers =
+        RowTrigger.readLiveTriggers(connection, layout).stream().map(RowTrigger::description);
     return Jdbc.queryList(
         connection,
         QUERY,
         row -> row.getString(1),
         layout.getLiveTable(),
         TableLayout.TEMPORARY_NAME_PATTERN,
-        carried.toArray(String[]::new));
+        Stream.concat(carried.stream(), triggers).toArray(String[]::new));
   }
 
-  /** Throws 0A000 if the live table has any dependent object. */
+  /** Throws 0A000 if the live table has a dependent object other than a {@link RowTrigger}. */
   public static void checkTable(Connection connection, TableLayout layout) throws SQLException {
     refuseViolations(layout, findViolations(connection, layout, List.of()));
   }

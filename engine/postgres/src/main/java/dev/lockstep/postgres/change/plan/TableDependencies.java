@@ -22,6 +22,8 @@ public final class TableDependencies {
       WITH RECURSIVE part(classid, objid) AS (
         SELECT c.tableoid, c.oid FROM unnest(ARRAY[{tables}]::text[]) name, parse_ident(name) identifier, pg_class c
         WHERE relname = identifier[2]::name AND relnamespace = to_regnamespace(quote_ident(identifier[1]))
+        UNION SELECT c.tableoid, c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE {includes changes} AND nspname ~ '^lockstep_t[0-9]+_[vw][0-9]+$' AND (relkind = 'p' OR relname = 'in_place_vote')
         UNION SELECT d.* FROM part p, LATERAL (
           SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid) = (p.classid, p.objid) AND deptype IN ('a', 'i')
             AND NOT (classid = 'pg_class'::regclass AND (SELECT relispartition FROM pg_class WHERE oid = objid)) OFFSET 0) d
@@ -73,8 +75,9 @@ public final class TableDependencies {
    * Returns a script for a transaction block that yields one sorted row of text per object.
    *
    * @param tables quoted, qualified names
+   * @param includesChanges whether to add the objects that the swaps of running changes need
    */
-  public static String buildScript(List<String> tables) {
+  public static String buildScript(List<String> tables, boolean includesChanges) {
     return """
     SAVEPOINT lockstep_dependencies;
     SET LOCAL search_path = pg_catalog; SET LOCAL TimeZone = 'UTC'; SET LOCAL DateStyle = ISO; SET LOCAL jit = off;
@@ -82,9 +85,11 @@ public final class TableDependencies {
     %s; ROLLBACK TO lockstep_dependencies; RELEASE lockstep_dependencies
     """
         .formatted(
-            QUERY.replace(
-                "{tables}",
-                tables.stream().map(Sql::quoteLiteral).collect(Collectors.joining(", "))));
+            QUERY
+                .replace("{includes changes}", String.valueOf(includesChanges))
+                .replace(
+                    "{tables}",
+                    tables.stream().map(Sql::quoteLiteral).collect(Collectors.joining(", "))));
   }
 
   /** Returns the sorted definitions for the quoted, qualified name {@code table}. */
@@ -93,7 +98,7 @@ public final class TableDependencies {
     Jdbc.TransactionBody<List<String>> query =
         transaction ->
             VerbatimSql.queryList(
-                transaction, buildScript(List.of(table)), row -> row.getString(1));
+                transaction, buildScript(List.of(table), false), row -> row.getString(1));
     return connection.unwrap(BaseConnection.class).getTransactionState() == TransactionState.IDLE
             && connection.getAutoCommit()
         ? Jdbc.callInTransaction(connection, query)
