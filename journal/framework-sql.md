@@ -39,7 +39,8 @@ request makes a long statement cancellable and ends it when its gateway dies.
 
 ## One run of the tools that the tests do not install
 
-Each ran against three shards of PostgreSQL 15. Their statement sequences are in `migration_tools.sql`, which `LibpqClientTest` runs.
+Each ran against three shards of PostgreSQL 15. `LibpqClientTest` replays the statements of Knex and Liquibase from `migration_tools.sql`;
+ActiveRecord has since become part of that test.
 
 | Tool | Result |
 |---|---|

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LibpqClientTest {
   @RegisterExtension static final GatewayFixture GATEWAY = new GatewayFixture();
   private static final String PYTHON = "/usr/bin/python3";
+  private static final String RUBY = "/usr/bin/ruby";
 
   private static String findProgram(String name) throws IOException {
     return PostgresInstallation.findInstallation().binDirectory().resolve(name).toString();
@@ -123,7 +124,7 @@ class LibpqClientTest {
   }
 
   @Test
-  void runsTheStatementsOfKnexActiveRecordAndLiquibase() throws Exception {
+  void runsTheStatementsOfKnexAndLiquibase() throws Exception {
     GATEWAY.createTable("tooled").close();
     Path script = Path.of(getClass().getResource("migration_tools.sql").toURI());
     assertThat(
@@ -132,13 +133,25 @@ class LibpqClientTest {
                 .lines())
         .containsExactly(
             "tool_version",
-            "tooled_mass_index|3",
-            "23",
-            "label|text||",
+            "note|text||",
             "mass|bigint||",
             "kind|tooled_kind||by Knex",
-            "priority|integer|0|",
-            "tool_version_id_seq|3");
+            "tool_version_id_seq|2");
+  }
+
+  @Test
+  void runsActiveRecord() throws Exception {
+    assumeCommandSucceeds(RUBY, "-rlogger", "-ractive_record", "-rpg", "-e", "exit");
+    GATEWAY.createTable("records").close();
+    Path script = Path.of(getClass().getResource("active_record_client.rb").toURI());
+    assertThat(runClient(RUBY, script.toString()).lines())
+        .containsExactly(
+            "id integer",
+            "note text",
+            "mass bigint in kg",
+            "priority integer",
+            "index_records_on_mass",
+            "24");
   }
 
   @Test
@@ -155,12 +168,14 @@ class LibpqClientTest {
   }
 
   private static void assumePythonModule(String moduleName) throws Exception {
+    assumeCommandSucceeds(PYTHON, "-c", "import " + moduleName);
+  }
+
+  private static void assumeCommandSucceeds(String... command) throws Exception {
     assumeTrue(
-        Files.isExecutable(Path.of(PYTHON))
-            && CommandOutput.runProcess(new ProcessBuilder(PYTHON, "-c", "import " + moduleName))
-                    .exitCode()
-                == 0,
-        "the Python module " + moduleName + " is not installed");
+        Files.isExecutable(Path.of(command[0]))
+            && CommandOutput.runProcess(new ProcessBuilder(command)).exitCode() == 0,
+        "a package is not installed: " + String.join(" ", command));
   }
 
   private void runPythonClient(String moduleName) throws Exception {

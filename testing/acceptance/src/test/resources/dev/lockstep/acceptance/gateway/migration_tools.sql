@@ -1,4 +1,4 @@
--- The statement sequences of Knex, ActiveRecord and Liquibase, on the table "tooled".
+-- The statement sequences of Knex and Liquibase, on the table "tooled".
 CREATE TABLE tool_version (id serial PRIMARY KEY, name text);
 CREATE TABLE tool_lock (is_locked int);
 INSERT INTO tool_lock VALUES (0);
@@ -22,17 +22,6 @@ INSERT INTO tool_version (name) VALUES ('convert');
 UPDATE tool_lock SET is_locked = 0;
 COMMIT;
 
--- ActiveRecord lists the indexes after it renames a column, and resolves each new type's OID.
-BEGIN;
-ALTER TABLE "tooled" RENAME COLUMN "note" TO "label";
-SELECT DISTINCT i.relname, d.indkey FROM pg_class t
-  JOIN pg_index d ON t.oid = d.indrelid JOIN pg_class i ON d.indexrelid = i.oid
-  LEFT JOIN pg_namespace n ON n.oid = i.relnamespace
-WHERE NOT d.indisprimary AND t.relname = 'tooled' AND n.nspname = ANY (current_schemas(false));
-SELECT 'integer'::regtype::oid;
-ALTER TABLE "tooled" ADD "priority" integer DEFAULT 0 NOT NULL;
-INSERT INTO tool_version (name) VALUES ('add');
-COMMIT;
 SELECT attname, format_type(atttypid, atttypmod), pg_get_expr(adbin, adrelid), col_description(attrelid, attnum)
 FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
 WHERE attrelid = '"tooled"'::regclass AND attnum > 1 AND NOT attisdropped ORDER BY attnum;
