@@ -56,7 +56,7 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
     }
     if (key.rangeKey().isPresent() && !context.confirmPartitions(getTable())) {
       throw new SqlException(
-          SqlState.CANNOT_CONNECT_NOW,
+          SqlState.SERIALIZATION_FAILURE,
           "the partitions of \""
               + getTable().name()
               + "\" cannot be read "

@@ -117,6 +117,17 @@ class RouterTest {
   }
 
   @Test
+  void insertOutsideKnownPartitionsIsRetryableWithoutAQuorum() {
+    String insert = "INSERT INTO t (id, day) VALUES (1, '2000-01-05')";
+    assertThatThrownBy(() -> fixture.resolveRoute(insert))
+        .hasFieldOrPropertyWithValue("sqlState", "23514");
+    fixture.metadataAvailable = false;
+    assertThatThrownBy(() -> fixture.resolveRoute(insert))
+        .hasFieldOrPropertyWithValue("sqlState", "40001")
+        .hasMessageContaining("without a metadata quorum");
+  }
+
+  @Test
   void confirmsCatalogOnlyForKeysOutsideKnownPartitions() {
     findShards("SELECT 1 FROM t WHERE day >= '2000-01-01' AND day < '2000-01-05'");
     assertThat(fixture.confirmationCount).isZero();
