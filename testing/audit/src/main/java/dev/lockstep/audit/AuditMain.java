@@ -49,6 +49,11 @@ public final class AuditMain implements Callable<Integer> {
   boolean adopted;
 
   @Option(
+      names = "--fixed-membership",
+      description = "Omits the administration commands, which leaves more time for changes.")
+  boolean fixedMembership;
+
+  @Option(
       names = "--seconds",
       paramLabel = "N",
       description = "How long new changes and faults start.")
@@ -110,7 +115,10 @@ public final class AuditMain implements Callable<Integer> {
                 new Cluster(executable, existingCluster, history), tables, Optional.empty());
     try {
       recorder.recordHistory(
-          Duration.ofSeconds(durationSeconds), clientCount, existingCluster == null);
+          Duration.ofSeconds(durationSeconds),
+          clientCount,
+          existingCluster == null,
+          existingCluster == null && !fixedMembership);
     } finally {
       history.writeFile(runDirectory.resolve("history.json.gz"));
     }

@@ -22,6 +22,13 @@ record ChangeChecker(History history, Verdict verdict) {
           "had no reachable primary|did not vote within|no vote succeeded within|the intent write"
               + " for|the recovery policy is abort|never submitted");
 
+  /**
+   * A concurrent change or membership change, an unavailable shard, or an invalid target of a move.
+   */
+  private static final Pattern REFUSAL_REASON =
+      Pattern.compile(
+          "SQLSTATE (55006|57P03)|the target must be an active shard|stores at most one partition");
+
   void checkChanges() {
     List<ChangeReply> replies =
         history.replies().stream()
@@ -63,9 +70,12 @@ record ChangeChecker(History history, Verdict verdict) {
             voteMicros = Long.MAX_VALUE;
           }
         }
-        case "REFUSED" ->
-            verdict.recordResult(
-                Check.REFUSED_CHANGE, finalState.equals("ABSENT"), finalState, reply);
+        case "REFUSED" -> {
+          verdict.recordResult(
+              Check.REFUSED_CHANGE, finalState.equals("ABSENT"), finalState, reply);
+          verdict.recordResult(
+              Check.REFUSAL_CAUSE, REFUSAL_REASON.matcher(reply.reason()).find(), reply);
+        }
         default -> {}
       }
       verdict.recordResult(

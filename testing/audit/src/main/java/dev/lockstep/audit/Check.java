@@ -31,6 +31,7 @@ enum Check {
   TRANSIENT_ERROR("P9", "each error is a documented transient one"),
   BOUNDED_WAIT("P9", "each operation ends within 99 s"),
   ABORT_CAUSE("P9", "each abort has a documented cause"),
+  REFUSAL_CAUSE("P9", "each refusal has a documented cause"),
   COMPLETION("P9", "administration, recovery, a last change and verify succeed");
 
   final String promise;

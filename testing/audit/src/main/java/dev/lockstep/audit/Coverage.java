@@ -46,7 +46,7 @@ final class Coverage {
                 .filter(arguments -> arguments.getFirst().matches("cluster|rebalance"))
                 .map(
                     arguments ->
-                        String.join(" ", arguments).replaceAll("^cluster | ?[-0-9].*", "")))
+                        String.join(" ", arguments).replaceAll("^cluster |(-[0-9]| [-0-9]).*", "")))
         + formatCounts(
             "Steps on shards",
             history.shards().stream()

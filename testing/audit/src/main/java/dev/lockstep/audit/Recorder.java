@@ -40,8 +40,9 @@ final class Recorder {
     this.tables = tables;
   }
 
-  /** Injects faults and changes the membership only if {@code ownsCluster} is true. */
-  void recordHistory(Duration duration, int clientCount, boolean ownsCluster)
+  /** Starts changes and faults for {@code duration}, and waits for those that still run. */
+  void recordHistory(
+      Duration duration, int clientCount, boolean injectFaults, boolean changeMembership)
       throws IOException, InterruptedException, SQLException {
     JsonNode status = cluster.readStatus();
     List<String> operatorUrls =
@@ -78,12 +79,12 @@ final class Recorder {
     changeDrivers.forEach(driver -> startDriver(() -> runChange(driver, changeLock.readLock())));
     if (fleet.isPresent()) {
       startDriver(fleet.get()::crashServer);
-    } else if (ownsCluster) {
+    } else if (changeMembership) {
       MembershipDriver membership = new MembershipDriver(cluster, changeLock.writeLock());
       startDriver(membership::drainNode);
       startDriver(() -> membership.changeMembership(() -> driversRunning));
     }
-    if (ownsCluster) {
+    if (injectFaults) {
       for (String role : List.of("coordinator", "metadata", "shard", "gateway")) {
         startDriver(new FaultInjector(cluster, role)::injectFault);
       }

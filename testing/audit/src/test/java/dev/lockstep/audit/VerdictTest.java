@@ -63,7 +63,7 @@ class VerdictTest {
     addReply("a", 20, "RUNNING", "");
     addReply("a", 30, "COMMITTED", "");
     addReply("b", 40, "ABORTED", "cancelled");
-    addReply("c", 10, "REFUSED", "55006");
+    addReply("c", 10, "REFUSED", "SQLSTATE 55006");
     history.completions().add(new Completion("verify", true, ""));
   }
 
@@ -169,6 +169,7 @@ class VerdictTest {
       case TRANSIENT_ERROR -> () -> addWrite(Outcome.FAILED, "42P01 no relation", FIRST);
       case BOUNDED_WAIT -> () -> addScan(2, 2 * MINUTE_MICROS, Tables.COLUMN_LIST);
       case ABORT_CAUSE -> () -> addReply("b", 60, "ABORTED", "shard 0: checksums differ");
+      case REFUSAL_CAUSE -> () -> addReply("c", 60, "REFUSED", "SQLSTATE XX000");
       case COMPLETION -> () -> history.completions().add(new Completion("verify", false, ""));
     };
   }
