@@ -33,6 +33,13 @@ PostgreSQL enforces a NOT VALID constraint at once. For `ADD a int; ALTER a SET 
 insert until the validation failed. Each partition is therefore scanned first. A constraint costs two reads of
 the table instead of one.
 
+## Decision 4: an empty table holds new dependencies
+
+An enum column or a trigram index copied the table, because the type or operator class could be dropped between the vote
+and the swap. Adding the column early would protect a type, but not the function of a default or an operator class.
+The build now commits an empty parent with the new definition, which PostgreSQL and the agent's dependency guard treat
+like the live table. A DDL transaction that ran before that table existed is caught only if it commits before the vote.
+
 ## Measurements
 
 The engine alone on PostgreSQL 15, without clients or standbys, on a 32-core machine with a load average of 15 to 26.
@@ -49,8 +56,7 @@ The key types differ, so this shows only that hiding adds no large cost.
 | 200 | 111 / 57 / 46 | 2.0 / 3.0 / 3.6 |
 | 1,000 | 189 / 226 / 213 | 6.7 / 13.3 / 16.7 |
 
-The limit per shard therefore rose from 200 to 1,000 partitions. It remains, because PostgreSQL alters every
-partition while writers wait, and each new partition repeats the planning.
+The limit per shard therefore rose from 200 to 1,000 partitions. [Planning on a sample](in-place-at-scale.md) later removed it.
 
 ## What failed
 

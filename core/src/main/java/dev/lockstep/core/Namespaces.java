@@ -39,6 +39,11 @@ public final class Namespaces {
     return getLive(tableId) + "_w" + targetVersion;
   }
 
+  /** Returns the namespace of the empty table that holds an in-place change's new dependencies. */
+  public static String getDependent(long tableId, long targetVersion) {
+    return getLive(tableId) + "_d" + targetVersion;
+  }
+
   /** Returns the namespace in which a change builds the partitions that move to the shard. */
   public static String getIncoming(long tableId, long targetVersion) {
     return getLive(tableId) + "_i" + targetVersion;

@@ -41,6 +41,10 @@ public record TableLayout(
     return new TableLayout(liveNamespace, tableName, scratch, scratch, scratch);
   }
 
+  public TableLayout withShadowNamespace(String namespace) {
+    return new TableLayout(liveNamespace, tableName, namespace, retiredNamespace, workNamespace);
+  }
+
   public TableLayout withLiveNamespace(String namespace) {
     return new TableLayout(namespace, tableName, shadowNamespace, retiredNamespace, workNamespace);
   }

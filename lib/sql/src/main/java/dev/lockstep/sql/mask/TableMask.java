@@ -1,5 +1,7 @@
 package dev.lockstep.sql.mask;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.sql.QualifiedName;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param builtInTypeNames those relation names that, as a type, denote one of pg_catalog
  * @param columns the visible columns, which precede the hidden ones
  * @param copiedColumns those of them that are not generated
+ * @param hiddenSeparatorCount the sum of {@link #countSeparators} over the hidden values
  * @param rowType the quoted, qualified name of a composite type with {@code columns}
  * @param isKeyOnlyArbiter whether the primary key is the only committed unique index
  */
@@ -35,12 +38,15 @@ public record TableMask(
     Set<String> builtInTypeNames,
     List<String> columns,
     List<String> copiedColumns,
-    int hiddenColumnCount,
+    int hiddenSeparatorCount,
     String rowType,
     List<String> primaryKey,
     boolean isKeyOnlyArbiter) {
-  /** Separates the values of a row in the detail of an error. No hidden value may contain it. */
-  public static final String VALUE_SEPARATOR = ", ";
+  /** Separates the values of a row in the detail of an error. */
+  private static final String VALUE_SEPARATOR = ", ";
+
+  /** PostgreSQL truncates each value in the detail of an error to this length. */
+  private static final int MAX_DETAIL_VALUE_BYTES = 64;
 
   private static final Set<String> QUERY_STARTS = Words.parseSet("select with values table");
 
@@ -76,10 +82,18 @@ public record TableMask(
     return editor.hasEdits() ? editor.renderText() : sql;
   }
 
+  /** Returns the number of separators that {@code value} adds to the detail of an error. */
+  public static int countSeparators(String value) {
+    byte[] bytes = value.getBytes(UTF_8);
+    return new String(bytes, 0, Math.min(bytes.length, MAX_DETAIL_VALUE_BYTES), UTF_8)
+        .split(VALUE_SEPARATOR, -1)
+        .length;
+  }
+
   /** Removes the hidden values from the detail of a constraint violation. */
   public String maskErrorDetail(String detail) {
     int end = detail.length();
-    for (int count = 0; count < hiddenColumnCount && end > 0; count++) {
+    for (int count = 0; count < hiddenSeparatorCount && end > 0; count++) {
       end = detail.lastIndexOf(VALUE_SEPARATOR, end - 1);
     }
     return detail.startsWith("Failing row contains (") && end > 0 && end < detail.length()
@@ -105,7 +119,7 @@ public record TableMask(
         builtInTypeNames,
         columns,
         copiedColumns,
-        hiddenColumnCount,
+        hiddenSeparatorCount,
         rowType,
         primaryKey,
         isKeyOnlyArbiter);

@@ -25,8 +25,8 @@ public final class Admission {
     this.authority = authority;
   }
 
-  public List<String> getTableNames() {
-    return authority.getTableNames();
+  public List<String> getDependentTableNames() {
+    return authority.getDependentTableNames();
   }
 
   public List<String> getLiveNamespaces() {

@@ -72,6 +72,11 @@ public interface ServingAuthority {
         .toList();
   }
 
+  /** Returns the tables whose user-defined objects no client may modify; some may not exist. */
+  default List<String> getDependentTableNames() {
+    return getTableNames();
+  }
+
   /** Returns the masks of the changes that have hidden objects. */
   default TableMasks getTableMasks() {
     return new TableMasks();

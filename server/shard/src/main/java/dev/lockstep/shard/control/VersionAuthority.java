@@ -1,5 +1,7 @@
 package dev.lockstep.shard.control;
 
+import dev.lockstep.core.Namespaces;
+import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.participant.VersionGate;
 import dev.lockstep.postgres.change.TableMasks;
@@ -13,6 +15,7 @@ import dev.lockstep.wire.link.Versions;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,6 +133,20 @@ record VersionAuthority(
   @Override
   public Collection<StoredState.StoredTable> getTables() {
     return state.getStored().tables().values();
+  }
+
+  @Override
+  public List<String> getDependentTableNames() {
+    return Stream.concat(
+            getTableNames().stream(),
+            state.getChanges().stream()
+                .map(LocalChange::getIntent)
+                .map(
+                    intent ->
+                        Sql.qualifyName(
+                            Namespaces.getDependent(intent.tableId(), intent.targetVersion()),
+                            intent.tableName())))
+        .toList();
   }
 
   @Override

@@ -142,7 +142,7 @@ final class RoutineIsolation {
       throws IOException, InterruptedException {
     dependencyGuard =
         DependencyGuard.createGuard(
-            resources.getCatalogPool(), resources.getAdmission().getTableNames());
+            resources.getCatalogPool(), resources.getAdmission().getDependentTableNames());
     if (dependencyGuard != null && !connection.isInTransaction()) {
       throw SqlException.createUnsupported(
           "code that contains DDL cannot commit by itself while a sharded table depends on"

@@ -8,10 +8,10 @@ import java.util.List;
  * @param messageType the simple class name of a metadata command or of a step
  * @param shardId the shard that the step or intent batch concerns, or {@link #ANY_SHARD}
  */
-record Breakpoint(String changeId, String messageType, Mode mode, int shardId) {
-  static final int ANY_SHARD = -1;
+public record Breakpoint(String changeId, String messageType, Mode mode, int shardId) {
+  public static final int ANY_SHARD = -1;
 
-  enum Mode {
+  public enum Mode {
     /** Stops before the message is sent. */
     BEFORE,
     /** Stops when the message has taken effect, before the coordinator sees the reply. */

@@ -2,6 +2,7 @@ package dev.lockstep.acceptance.protocol;
 
 import dev.lockstep.cluster.JvmOptions;
 import dev.lockstep.cluster.LocalNode;
+import dev.lockstep.common.NodeConfig;
 import dev.lockstep.coordinator.CoordinatorNode;
 import dev.lockstep.coordinator.CoordinatorTransport;
 import dev.lockstep.coordinator.RpcTransport;
@@ -17,6 +18,7 @@ import dev.lockstep.core.model.Step;
 import dev.lockstep.core.model.StepResult;
 import dev.lockstep.rpc.MonitoringServer;
 import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.rpc.RpcMethod;
 import java.io.IOException;
@@ -24,6 +26,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -78,7 +81,7 @@ public final class BreakpointCoordinator implements CoordinatorTransport {
   /**
    * Replaces the process of {@code node}, which keeps control of the new one through its pid file.
    */
-  static void replaceProcess(LocalNode node) throws IOException, InterruptedException {
+  public static void replaceProcess(LocalNode node) throws IOException, InterruptedException {
     node.kill();
     String name = node.config().name();
     ProcessBuilder builder =
@@ -89,6 +92,24 @@ public final class BreakpointCoordinator implements CoordinatorTransport {
         .command()
         .set(builder.command().indexOf("node") - 1, BreakpointCoordinator.class.getName());
     node.startProcess(builder);
+  }
+
+  /** Sets {@code breakpoint}; the result names the first of {@code coordinators} that hits it. */
+  public static CompletableFuture<String> setBreakpoint(
+      RpcClient client, List<NodeConfig> coordinators, Breakpoint breakpoint) {
+    CompletableFuture<String> hit = new CompletableFuture<>();
+    for (NodeConfig node : coordinators) {
+      client.call(node.name(), SET, breakpoint, ProtocolCluster.TIMEOUT);
+      var _ =
+          client
+              .callAsync(node.name(), WAIT_FOR_HIT, "", ProtocolCluster.TIMEOUT)
+              .thenAccept(hit::complete);
+    }
+    return hit.orTimeout(ProtocolCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  public static void releaseBreakpoints(RpcClient client, List<NodeConfig> coordinators) {
+    client.collectReplies(coordinators, RELEASE, "", ProtocolCluster.TIMEOUT);
   }
 
   @Override

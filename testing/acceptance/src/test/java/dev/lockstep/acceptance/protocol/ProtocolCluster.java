@@ -42,7 +42,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.awaitility.core.ConditionFactory;
 
@@ -165,19 +164,11 @@ final class ProtocolCluster implements AutoCloseable {
    * Sets {@code breakpoint} on the given coordinators; the result names the first one that hits it.
    */
   CompletableFuture<String> setBreakpoint(List<NodeConfig> coordinators, Breakpoint breakpoint) {
-    CompletableFuture<String> hit = new CompletableFuture<>();
-    for (NodeConfig node : coordinators) {
-      getRpcClient().call(node.name(), BreakpointCoordinator.SET, breakpoint, TIMEOUT);
-      var _ =
-          getRpcClient()
-              .callAsync(node.name(), BreakpointCoordinator.WAIT_FOR_HIT, "", TIMEOUT)
-              .thenAccept(hit::complete);
-    }
-    return hit.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    return BreakpointCoordinator.setBreakpoint(getRpcClient(), coordinators, breakpoint);
   }
 
   void releaseBreakpoints() {
-    getRpcClient().collectReplies(getCoordinators(), BreakpointCoordinator.RELEASE, "", TIMEOUT);
+    BreakpointCoordinator.releaseBreakpoints(getRpcClient(), getCoordinators());
   }
 
   List<NodeConfig> getCoordinators() {

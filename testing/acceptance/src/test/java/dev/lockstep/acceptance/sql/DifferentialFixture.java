@@ -3,19 +3,31 @@ package dev.lockstep.acceptance.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.lockstep.acceptance.protocol.Breakpoint;
+import dev.lockstep.acceptance.protocol.BreakpointCoordinator;
+import dev.lockstep.client.CatalogCache;
+import dev.lockstep.client.ChangeClient;
+import dev.lockstep.client.ChangeRequest;
+import dev.lockstep.client.MetadataClient;
 import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.NodeRole;
+import dev.lockstep.core.metadata.CoordinatorCommand;
+import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.postgres.server.TemporaryPostgres;
+import dev.lockstep.sql.StatementSplitter;
 import dev.lockstep.testkit.CommandOutput;
 import dev.lockstep.testkit.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -107,6 +119,46 @@ final class DifferentialFixture implements BeforeAllCallback, AfterAllCallback {
                         .at("/progress/shard_counts/READY")
                         .asInt()
                     == SHARD_COUNT);
+  }
+
+  /** Replaces the coordinator with one that supports {@link #runUntilDecision}. */
+  void enableBreakpoints() throws IOException, InterruptedException {
+    for (NodeConfig node : getCoordinators()) {
+      BreakpointCoordinator.replaceProcess(cluster.getNode(node.name()));
+      cluster.startNodes(node.name());
+    }
+  }
+
+  /** Submits an in-place change. The result completes when every shard has voted for it. */
+  Future<String> runUntilDecision(String changeId, String sql) throws InterruptedException {
+    Future<String> hit =
+        BreakpointCoordinator.setBreakpoint(
+            cluster.getConnection().rpcClient(),
+            getCoordinators(),
+            new Breakpoint(
+                changeId,
+                CoordinatorCommand.DecideCommit.class.getSimpleName(),
+                Breakpoint.Mode.BEFORE,
+                Breakpoint.ANY_SHARD));
+    MetadataClient metadata = cluster.getConnection().metadata();
+    new ChangeClient(metadata, cluster.getConnection().rpcClient(), new CatalogCache(metadata))
+        .submitChange(
+            new ChangeRequest(
+                changeId,
+                StatementSplitter.splitStatements(sql),
+                Map.of(),
+                ChangeOptions.ofStrategy(Strategy.IN_PLACE, 0)),
+            () -> {});
+    return hit;
+  }
+
+  void releaseBreakpoints() {
+    BreakpointCoordinator.releaseBreakpoints(
+        cluster.getConnection().rpcClient(), getCoordinators());
+  }
+
+  private List<NodeConfig> getCoordinators() {
+    return cluster.getConnection().config().getNodes(NodeRole.COORDINATOR);
   }
 
   SqlEndpoint getGateway() {

@@ -14,10 +14,14 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 import org.postgresql.util.PSQLException;
@@ -27,6 +31,13 @@ class SchemaDifferentialTest {
   @RegisterExtension static final DifferentialFixture FIXTURE = new DifferentialFixture();
 
   private static final int CHANGE_COUNT = Integer.getInteger("lockstep.iterations", 30);
+
+  private static final String DROP_PARCELS = "DROP TABLE parcels; DROP TABLE carriers";
+
+  @BeforeAll
+  static void enableBreakpoints() throws Exception {
+    FIXTURE.enableBreakpoints();
+  }
 
   @Test
   void appliesGeneratedChanges() throws Exception {
@@ -55,17 +66,7 @@ class SchemaDifferentialTest {
         CREATE INDEX ON parcels (priority, lower(note))
         """;
     try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
-      assertThat(
-              session.compareSql(
-                  """
-                  CREATE TABLE parcels (id int PRIMARY KEY, note text, weight int DEFAULT 1 CHECK (weight >= 0)) PARTITION BY RANGE (id);
-                  CREATE TABLE parcels_0 PARTITION OF parcels FOR VALUES FROM (0) TO (10);
-                  CREATE TABLE parcels_1 PARTITION OF parcels FOR VALUES FROM (10) TO (20);
-                  CREATE TABLE carriers AS SELECT generate_series(8, 11) AS priority
-                  """))
-          .isTrue();
-      session.compareSql(
-          "INSERT INTO parcels SELECT id, id, id % 3 FROM generate_series(0, 19) id");
+      createParcels(session);
       session.compareSql("SELECT * FROM parcels");
 
       FIXTURE.startPostponedChange("aborted", "in-place", ddl);
@@ -104,8 +105,69 @@ class SchemaDifferentialTest {
       }
       session.compareSql("SELECT *, p::text FROM parcels p");
       session.compareSql("SELECT * FROM pg_indexes WHERE tablename LIKE 'parcels%'");
-      session.compareSql("DROP TABLE parcels");
+      session.compareSql(DROP_PARCELS);
     }
+  }
+
+  /** {@code violatingRow} is one that the old schema allows, and that the change may reject. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ADD priority int DEFAULT extract(millennium FROM now()), ADD UNIQUE (id, priority) | 60, 'a', 1
+          ADD priority urgency DEFAULT 'low', ADD tags jsonb DEFAULT '[1, 2]', ADD route text DEFAULT repeat('é, ', 30); CREATE INDEX ON parcels (priority) | 60, 'a', 1
+          ALTER note SET NOT NULL, ADD CHECK (weight < 1000) | 60, NULL, 1000
+          VALIDATE CONSTRAINT short_note; CREATE INDEX ON parcels ((1 / (weight - 9))) WHERE note <> '' | 60, 'a', 9
+          """)
+  void inPlaceChangeIsInvisibleInEveryPhaseAndAfterAnAbort(String clauses, String violatingRow)
+      throws Exception {
+    String ddl = "ALTER TABLE parcels " + clauses;
+    String abortedId = "aborted" + Integer.toHexString(ddl.hashCode());
+    String committedId = "committed" + Integer.toHexString(ddl.hashCode());
+    try (DifferentialSession session = FIXTURE.openSession(Map.of("prepareThreshold", "0"))) {
+      createParcels(session);
+      for (String setup :
+          List.of(
+              "CREATE TYPE urgency AS ENUM ('low')",
+              "CREATE TABLE parcels_2 PARTITION OF parcels FOR VALUES FROM (20) TO (200)",
+              "ALTER TABLE parcels ALTER note SET DEFAULT '', ADD CONSTRAINT short_note CHECK"
+                  + " (length(note) < 999) NOT VALID")) {
+        assertThat(session.compareSql(setup)).isTrue();
+      }
+
+      compareUntilDecision(session, abortedId, ddl);
+      FIXTURE.runCommand(0, "cancel", abortedId);
+      FIXTURE.releaseBreakpoints();
+      compareVisibleColumns(session);
+      FIXTURE.waitForCleanup();
+      compareVisibleColumns(session);
+      assertThat(session.compareSql("INSERT INTO parcels VALUES (" + violatingRow + ")")).isTrue();
+      session.compareSql("DELETE FROM parcels WHERE id = 60");
+      FIXTURE.runCommand(1, "wait", abortedId);
+
+      compareUntilDecision(session, committedId, ddl);
+      FIXTURE.releaseBreakpoints();
+      FIXTURE.runCommand(0, "wait", committedId);
+      try (Connection reference = FIXTURE.getReference().openConnection()) {
+        Jdbc.execute(reference, ddl);
+      }
+      session.compareScript("parcels-state.sql");
+      session.compareSql(DROP_PARCELS);
+      session.compareSql("DROP TYPE urgency");
+    }
+  }
+
+  /** Compares repeatedly during the build, and once while every shard is prepared. */
+  private static void compareUntilDecision(DifferentialSession session, String changeId, String ddl)
+      throws Exception {
+    Future<String> decision = FIXTURE.runUntilDecision(changeId, ddl);
+    do {
+      compareVisibleColumns(session);
+    } while (!decision.isDone());
+    decision.get();
+    compareVisibleColumns(session);
   }
 
   @Test
@@ -135,6 +197,19 @@ class SchemaDifferentialTest {
     }
   }
 
+  private static void createParcels(DifferentialSession session) {
+    assertThat(
+            session.compareSql(
+                """
+                CREATE TABLE parcels (id int PRIMARY KEY, note text, weight int DEFAULT 1 CHECK (weight >= 0)) PARTITION BY RANGE (id);
+                CREATE TABLE parcels_0 PARTITION OF parcels FOR VALUES FROM (0) TO (10);
+                CREATE TABLE parcels_1 PARTITION OF parcels FOR VALUES FROM (10) TO (20);
+                CREATE TABLE carriers AS SELECT generate_series(8, 11) AS priority
+                """))
+        .isTrue();
+    session.compareSql("INSERT INTO parcels SELECT id, id, id % 3 FROM generate_series(0, 19) id");
+  }
+
   private static void compareVisibleColumns(DifferentialSession session) throws IOException {
     session.compareOperation("COPY", SchemaDifferentialTest::copyRows);
     for (String sql :
@@ -150,6 +225,7 @@ class SchemaDifferentialTest {
                       .getDetail()));
     }
     session.compareScript("hidden-columns.sql");
+    session.compareScript("parcels-state.sql");
   }
 
   private static List<String> copyRows(Connection connection) throws SQLException {

@@ -24,7 +24,11 @@ import java.util.Set;
  * temporary names. The catalog is their checkpoint. Thread-safe.
  */
 record EarlyObjects(
-    TableLayout layout, ChangeConnections connections, WriterLocks locks, MaskPublisher mask) {
+    TableLayout layout,
+    ChangeConnections connections,
+    WriterLocks locks,
+    MaskPublisher mask,
+    DependencyTable dependencies) {
   /** An aborted constraint must not keep refusing writes for as long as a query runs. */
   private static final LockPolicy CONSTRAINT_DROP_POLICY =
       LockPolicy.terminateAfter(Duration.ofSeconds(3));
@@ -40,6 +44,13 @@ record EarlyObjects(
       SELECT DISTINCT relname FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid JOIN pg_constraint ON conrelid = inhrelid
       WHERE inhparent = to_regclass(?) AND starts_with(conname, ?) AND NOT convalidated
       """;
+
+  /** Creates the {@link DependencyTable}, if {@code plan} requires one. Idempotent. */
+  void protectDependencies(InPlacePlan plan) throws SQLException, InterruptedException {
+    if (plan.hasNewDependencies()) {
+      runTransaction(dependencies::createTable);
+    }
+  }
 
   /** Returns once every statement is masked, if {@code plan} requires that. Idempotent. */
   void publishMask(InPlacePlan plan) throws SQLException, InterruptedException {

@@ -79,16 +79,17 @@ final class EarlyVisibility {
               + " could reject the writes of direct clients before the change commits"
               + DIRECT_CLIENT_HINT);
     }
+    if (hasDirectClients && plan.hasNewDependencies()) {
+      throw new CopyRequiredException(
+          "direct clients could drop or rename a user-defined object that the swap needs"
+              + DIRECT_CLIENT_HINT);
+    }
     for (NewColumn column : earlyColumns) {
       String name = column.definition().name();
       if (hasDirectClients) {
         throw new CopyRequiredException(
             "direct clients would see column \"%s\" before the change commits".formatted(name)
                 + DIRECT_CLIENT_HINT);
-      } else if (column.containsSeparator()) {
-        throw new CopyRequiredException(
-            "the default of column \"%s\" contains \"%s\", so it could not be removed from error details"
-                .formatted(name, TableMask.VALUE_SEPARATOR));
       } else if (Stream.concat(
               live.constraints().stream().map(CheckConstraint::definition),
               live.indexes().stream().map(IndexDefinition::method))

@@ -147,6 +147,10 @@ final class InPlaceBuild {
       if (planner.isCurrent(connection, current)
           && indexes.readValidity(connection).equals(expected)
           && earlyObjects.readUnvalidatedPartitions().isEmpty()) {
+        if (current.hasNewDependencies()) {
+          // DDL that preceded the dependency table may have committed since.
+          planner.checkPartitions(connection);
+        }
         blockers.checkUnblocked(connection, planner.getLockMode(), waitsForClients());
         return current;
       }
@@ -240,6 +244,7 @@ final class InPlaceBuild {
   }
 
   private void addColumns(InPlacePlan current) throws SQLException, InterruptedException {
+    earlyObjects.protectDependencies(current);
     waitReason = "open write transactions to end";
     earlyObjects.publishMask(current);
     waitReason = null;

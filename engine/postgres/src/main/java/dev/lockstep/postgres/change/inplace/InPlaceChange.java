@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.inplace;
 
+import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.Intent;
@@ -41,6 +42,7 @@ public final class InPlaceChange implements ChangeExecution {
   private final TemporaryIndexes indexes;
   private final MaskPublisher mask;
   private final EarlyObjects earlyObjects;
+  private final DependencyTable dependencies;
   private final VoteRecord vote;
   private final InPlaceBuild build;
   private @Nullable InPlacePlan votedPlan;
@@ -61,7 +63,12 @@ public final class InPlaceChange implements ChangeExecution {
     this.excludesReaders = planner.excludesReaders();
     this.indexes = new TemporaryIndexes(layout, connections);
     this.mask = new MaskPublisher(intent, layout, masks);
-    this.earlyObjects = new EarlyObjects(layout, connections, locks, mask);
+    this.dependencies =
+        new DependencyTable(
+            layout,
+            intent.plan(),
+            Namespaces.getDependent(intent.tableId(), intent.targetVersion()));
+    this.earlyObjects = new EarlyObjects(layout, connections, locks, mask, dependencies);
     this.vote = new VoteRecord(layout);
     this.build =
         new InPlaceBuild(
@@ -131,7 +138,9 @@ public final class InPlaceChange implements ChangeExecution {
             layout.getLiveTable(),
             planner.getLockMode(),
             Durability.LOCAL,
-            hook.andThen(vote::dropRecord).andBeforeCommit(mask::dropRowType),
+            hook.andThen(vote::dropRecord)
+                .andThen(dependencies::dropTable)
+                .andBeforeCommit(mask::dropRowType),
             _ -> {},
             planSwap()),
         connections.callWithConnection(build::selectSwapPolicy),
@@ -176,6 +185,7 @@ public final class InPlaceChange implements ChangeExecution {
           // Only an accepted step may stop the build.
           build.stopBuild();
           vote.dropRecord(connection);
+          dependencies.dropTable(connection);
         });
   }
 
@@ -197,6 +207,7 @@ public final class InPlaceChange implements ChangeExecution {
   public synchronized void cleanUp() throws SQLException, InterruptedException {
     build.stopBuild();
     indexes.awaitBuilderExit();
+    connections.runInTransaction(Durability.ASYNCHRONOUS, dependencies::dropTable);
     earlyObjects.dropChecks();
     indexes.dropIndexes(indexes::isOwnIndex);
     earlyObjects.dropColumns();

@@ -8,6 +8,7 @@ import java.util.Map;
  * The work of an in-place change on one shard, for one set of partitions.
  *
  * @param fingerprints the live definitions for which this plan is valid
+ * @param hasNewDependencies whether the change needs a {@link DependencyTable}
  * @param earlyColumns the ALTER TABLE actions that add the columns which the build needs
  * @param enforcedRules describe the objects that can refuse a write before the commit
  * @param swapStatements read no row if {@code indexes} and {@code checks} are valid on every
@@ -18,6 +19,7 @@ record InPlacePlan(
     List<RelationDefinition> partitions,
     List<PartitionIndex> indexes,
     boolean hasUniqueIndex,
+    boolean hasNewDependencies,
     List<String> earlyColumns,
     List<EarlyCheck> checks,
     List<String> enforcedRules,
@@ -29,6 +31,7 @@ record InPlacePlan(
         partitions,
         indexes,
         hasUniqueIndex,
+        hasNewDependencies,
         earlyColumns,
         checks,
         enforcedRules,

@@ -188,6 +188,7 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
             sample.live().getPartitions(),
             listIndexes(liveEffects),
             listIndexes(effects).stream().anyMatch(PartitionIndex::unique),
+            probe.hasNewDependencies(),
             earlyColumns.stream().map(NewColumn::buildEarlyAddAction).toList(),
             effects.stream().flatMap(effect -> effect.checks().stream()).toList(),
             probe.getEnforcedRules(),

@@ -29,7 +29,9 @@ final class MaskPublisher {
       """
       SELECT array_agg(relname::text) AS names,
         coalesce(array_agg(relname::text) FILTER (WHERE to_regtype(format('pg_catalog.%I', relname)) IS NOT NULL), '{}') AS built_in_types,
-        (SELECT count(*) FROM pg_attribute WHERE attrelid = parent AND starts_with(attname, ?)) AS hidden_count,
+        ARRAY(SELECT format('(%s)::%s', coalesce(pg_get_expr(adbin, adrelid), 'NULL'), format_type(atttypid, atttypmod))
+          FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+          WHERE attrelid = parent AND starts_with(attname, ?)) AS hidden_values,
         (SELECT count(*) = 1 FROM pg_index WHERE indrelid = parent AND (indisunique OR indisexclusion)) AS has_one_arbiter
       FROM to_regclass(?) parent, pg_partition_tree(parent) JOIN pg_class ON oid = relid GROUP BY parent
       """;
@@ -121,6 +123,14 @@ final class MaskPublisher {
     List<ColumnDefinition> columns =
         ColumnDefinition.readColumns(connection, layout.getLiveTable());
     relationNames.addAll(VerbatimSql.getStrings(row, "names"));
+    int hiddenSeparatorCount = 0;
+    for (String value : VerbatimSql.getStrings(row, "hidden_values")) {
+      hiddenSeparatorCount +=
+          VerbatimSql.queryOne(
+              connection,
+              "SELECT concat(" + value + ")",
+              text -> TableMask.countSeparators(text.getString(1)));
+    }
     return new TableMask(
         layout.liveNamespace(),
         layout.getTemporaryName(""),
@@ -129,7 +139,7 @@ final class MaskPublisher {
         Set.copyOf(VerbatimSql.getStrings(row, "built_in_types")),
         ColumnDefinition.selectNames(columns, _ -> true),
         ColumnDefinition.selectNames(columns, column -> !column.isGenerated()),
-        row.getInt("hidden_count"),
+        hiddenSeparatorCount,
         getRowType(),
         ColumnDefinition.selectNames(
             columns, column -> column.keyRole() != ColumnDefinition.KeyRole.NONE),

@@ -10,7 +10,6 @@ import dev.lockstep.postgres.change.plan.ColumnDefinition;
 import dev.lockstep.postgres.change.plan.DdlStatement;
 import dev.lockstep.postgres.change.plan.IndexDefinition;
 import dev.lockstep.postgres.change.plan.RelationDefinition;
-import dev.lockstep.sql.mask.TableMask;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,15 +41,12 @@ record StatementEffect(
    * A column that the statement added.
    *
    * @param initialValue the constant expression that existing rows receive
-   * @param containsSeparator whether the text of that value contains {@link
-   *     TableMask#VALUE_SEPARATOR}
    * @param notNullName the name of its NOT NULL constraint, from PostgreSQL 18 on
    */
   record NewColumn(
       ColumnDefinition definition,
       String temporaryName,
       @Nullable String initialValue,
-      boolean containsSeparator,
       @Nullable String notNullName) {
     String buildEarlyAddAction() {
       return buildAddAction(temporaryName, temporaryName);

@@ -17,7 +17,6 @@ import dev.lockstep.postgres.change.plan.ColumnDefinition;
 import dev.lockstep.postgres.change.plan.DdlStatement;
 import dev.lockstep.postgres.change.plan.IndexDefinition;
 import dev.lockstep.postgres.change.plan.PlanConstants;
-import dev.lockstep.sql.mask.TableMask;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -48,14 +47,22 @@ final class StatementProbe {
   private static final String QUERY_MUTABLE_DEFAULT =
       "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = ?::regclass AND adnum > ?"
           + " AND "
-          + HAS_UNSAFE_NODE.formatted("adbin", "provolatile = 'i'");
+          + HAS_UNSAFE_NODE.formatted(
+              "adbin", "provolatile = 'i' AND pronamespace = 'pg_catalog'::regnamespace");
+
+  private static final String QUERY_DOMAIN_DEFAULT =
+      """
+      SELECT attname FROM pg_attribute JOIN pg_type ON oid = atttypid
+      WHERE attrelid = ?::regclass AND attnum > ? AND NOT atthasdef AND typdefault IS NOT NULL
+      """;
 
   /** A leakproof function raises no error that depends on its arguments. */
   private static final String QUERY_INDEX =
       """
-      SELECT indexprs IS NOT NULL OR indpred IS NOT NULL AND %s, concat(indkey, pg_get_expr(indexprs, indrelid)),
+      SELECT indexprs IS NOT NULL OR indpred IS NOT NULL AND %s,
+        concat_ws(' ', relam, indkey, pg_get_expr(indexprs, indrelid), pg_get_expr(indpred, indrelid)),
         ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = indexrelid) AS columns
-      FROM pg_index WHERE indexrelid = ?::regclass
+      FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indexrelid = ?::regclass
       """
           .formatted(HAS_UNSAFE_NODE.formatted("indpred", "proleakproof"));
 
@@ -64,7 +71,7 @@ final class StatementProbe {
    */
   private static final String QUERY_DEPENDENCIES =
       """
-      SELECT pg_describe_object(d.refclassid, d.refobjid, 0)
+      SELECT pg_describe_object(d.refclassid, d.refobjid, 0), d.refclassid = 'pg_class'::regclass
       FROM (SELECT ?::regclass::oid) t(oid), pg_depend d
       WHERE d.deptype = 'n' AND d.refclassid <> 'pg_namespace'::regclass AND d.refobjid <> t.oid
         AND NOT (d.classid = 'pg_trigger'::regclass AND d.refobjid IN (SELECT tgfoid FROM pg_trigger WHERE oid = d.objid))
@@ -88,13 +95,16 @@ final class StatementProbe {
 
   private record IndexProperties(boolean canRaiseError, String key, List<String> columns) {}
 
+  private record Dependency(String description, boolean isRelation) {}
+
   private final Connection connection;
   private final TableLayout layout;
   private final PlanConstants constants;
   private final Map<String, Long> partitionOids;
   private final EarlyColumnNames earlyNames;
   private final CopyCounters initialCounters;
-  private final List<String> liveDependencies;
+  private final List<Dependency> liveDependencies;
+  private final Set<Dependency> newDependencies = new HashSet<>();
   private final Set<String> usedNames = new HashSet<>();
   private final Set<String> newIndexKeys = new HashSet<>();
   private final List<String> enforcedRules = new ArrayList<>();
@@ -148,6 +158,7 @@ final class StatementProbe {
     boolean hasMutableDefault =
         counters.columnCount() > before.columnCount()
             && hasMutableDefault(statement, before.columnCount());
+    checkDomainDefaults(before.columnCount());
     List<NewColumn> newColumns = new ArrayList<>();
     for (ColumnDefinition column : columns) {
       if (column.number() > before.columnCount()) {
@@ -195,20 +206,35 @@ final class StatementProbe {
     }
   }
 
-  /** The swap runs the statement later, and must then succeed with the same result everywhere. */
+  /** Returns whether the statements use a user-defined object that the live table does not. */
+  boolean hasNewDependencies() {
+    return !newDependencies.isEmpty();
+  }
+
+  /** A {@link DependencyTable} protects only the final dependencies, and no relation among them. */
   private void checkDependencies() throws SQLException {
-    for (String dependency : readDependencies()) {
-      if (!liveDependencies.contains(dependency)) {
+    List<Dependency> dependencies = readDependencies();
+    newDependencies.addAll(dependencies);
+    liveDependencies.forEach(newDependencies::remove);
+    for (Dependency dependency : newDependencies) {
+      if (dependency.isRelation() || !dependencies.contains(dependency)) {
         throw new CopyRequiredException(
-            "the change uses " + dependency + ", which could be dropped before the swap");
+            "the change uses "
+                + dependency.description()
+                + ", which could be dropped before the swap");
       }
     }
   }
 
-  private List<String> readDependencies() throws SQLException {
+  private List<Dependency> readDependencies() throws SQLException {
     String table = layout.getShadowTable();
     return Jdbc.queryList(
-        connection, QUERY_DEPENDENCIES, row -> row.getString(1), table, table, table);
+        connection,
+        QUERY_DEPENDENCIES,
+        row -> new Dependency(row.getString(1), row.getBoolean(2)),
+        table,
+        table,
+        table);
   }
 
   private void checkCounters(DdlStatement statement, CopyCounters before) throws SQLException {
@@ -242,6 +268,21 @@ final class StatementProbe {
     }
   }
 
+  /** Each shard would evaluate the default of a domain by itself. */
+  private void checkDomainDefaults(int previousColumnCount) throws SQLException {
+    Optional<String> name =
+        Jdbc.queryOptional(
+            connection,
+            QUERY_DOMAIN_DEFAULT,
+            row -> row.getString(1),
+            layout.getShadowTable(),
+            previousColumnCount);
+    if (name.isPresent()) {
+      throw new CopyRequiredException(
+          "column \"%s\" takes its default from a domain".formatted(name.get()));
+    }
+  }
+
   /** SET DEFAULT replaces the expression that existing rows received, which is then unknown. */
   private boolean hasMutableDefault(DdlStatement statement, int previousColumnCount)
       throws SQLException {
@@ -264,7 +305,6 @@ final class StatementProbe {
         hasMutableDefault
             ? literal.map(text -> text + "::" + column.type()).orElse(null)
             : column.expression(),
-        literal.orElse("").contains(TableMask.VALUE_SEPARATOR),
         Jdbc.queryOptional(
                 connection,
                 QUERY_NOT_NULL_NAME,
