@@ -88,6 +88,9 @@ public record RewriteComparison(
   }
 
   private static final int ROOFLINE_WORKER_COUNT = 8;
+  private static final int VACUUM_WORKER_COUNT = 6;
+  private static final String QUERY_VACUUM_STATEMENTS =
+      "SELECT 'VACUUM FREEZE ' || relid FROM pg_partition_tree(?::regclass) WHERE isleaf";
   private static final String QUERY_WAL_POSITION = "SELECT pg_current_wal_lsn() - '0/0'";
 
   public Report run(ClusterConnection cluster, Consumer<String> log)
@@ -124,7 +127,11 @@ public record RewriteComparison(
               case SCRIPT_8 -> () -> indexScript.createIndexes(8);
               case PG_REPACK -> () -> runPgRepack(admin, connection, liveTable);
             };
-        Jdbc.execute(connection, "VACUUM (FREEZE, ANALYZE) " + liveTable);
+        new ScriptWorkers(admin, VACUUM_WORKER_COUNT)
+            .executeScripts(
+                Jdbc.queryList(
+                    connection, QUERY_VACUUM_STATEMENTS, row -> row.getString(1), liveTable));
+        Jdbc.execute(connection, "ANALYZE " + liveTable);
         runCheckpoints(cluster, agent);
         measurements.add(
             measureRewrite(method, rewrite, connection, liveTable, traffic.getWriteLatencies()));
