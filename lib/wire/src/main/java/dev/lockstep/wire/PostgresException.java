@@ -12,6 +12,7 @@ public final class PostgresException extends RuntimeException {
   public static final char SCHEMA_FIELD = 's';
   public static final char CONSTRAINT_FIELD = 'n';
   public static final char ROUTINE_FIELD = 'R';
+  public static final char DETAIL_FIELD = 'D';
   public static final char HINT_FIELD = 'H';
   public static final char MESSAGE_FIELD = 'M';
   private static final char SQL_STATE_FIELD = 'C';

@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 public final class ClientErrors {
   private static final Logger LOG = LoggerFactory.getLogger(ClientErrors.class);
   private static final Pattern LIVE_NAMESPACE = Pattern.compile("\\blockstep_t\\d+\\b");
+  private static final Pattern UNCOMMITTED_NAME = Pattern.compile("\\blockstep_t\\d+_w\\d+_");
 
   private ClientErrors() {}
 
@@ -47,7 +48,7 @@ public final class ClientErrors {
     return switch (failure) {
       case PostgresException error ->
           hideNamespace(
-              hideNamespace(error, PostgresException.MESSAGE_FIELD),
+              hideNamespace(explainEarlyRule(error), PostgresException.MESSAGE_FIELD),
               PostgresException.SCHEMA_FIELD);
       case SqlException error ->
           new PostgresException(error.getSqlState(), message)
@@ -66,6 +67,27 @@ public final class ClientErrors {
         yield new PostgresException(SqlState.INTERNAL_ERROR, "internal error: " + failure);
       }
     };
+  }
+
+  /**
+   * An in-place change enforces its rules under temporary names, and a key can have hidden columns.
+   */
+  private static PostgresException explainEarlyRule(PostgresException error) {
+    if (!hasUncommittedName(error, PostgresException.CONSTRAINT_FIELD)) {
+      return error;
+    }
+    PostgresException explained =
+        error.withField(
+            PostgresException.HINT_FIELD,
+            "An uncommitted schema change already enforces this constraint. See lockstep.changes.");
+    return hasUncommittedName(error, PostgresException.DETAIL_FIELD)
+        ? explained.withField(PostgresException.DETAIL_FIELD, null)
+        : explained;
+  }
+
+  private static boolean hasUncommittedName(PostgresException error, char fieldCode) {
+    String value = error.getField(fieldCode);
+    return value != null && UNCOMMITTED_NAME.matcher(value).find();
   }
 
   private static PostgresException hideNamespace(PostgresException error, char fieldCode) {

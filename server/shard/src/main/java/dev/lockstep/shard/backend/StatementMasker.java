@@ -23,7 +23,6 @@ public final class StatementMasker {
   private static final Pattern REFUSAL =
       Pattern.compile("\"lockstep_refusal (0A000|42\\w{3}|54001) (.*)\"$", Pattern.DOTALL);
 
-  private static final char DETAIL_FIELD = 'D';
   private static final char TABLE_FIELD = 't';
 
   private record CacheKey(long maskRevision, boolean usesOtherSchema, String sql) {}
@@ -89,7 +88,7 @@ public final class StatementMasker {
   Message maskError(Message response) {
     PostgresException error = PostgresException.decode(response);
     Matcher refusal = REFUSAL.matcher(String.valueOf(error.getMessage()));
-    String detail = error.getField(DETAIL_FIELD);
+    String detail = error.getField(PostgresException.DETAIL_FIELD);
     String table = error.getField(TABLE_FIELD);
     for (TableMasks.Entry entry : masks.getEntries()) {
       if (refusal.find()) {
@@ -98,7 +97,7 @@ public final class StatementMasker {
           && table != null
           && entry.mask().matchesName(error.getField(PostgresException.SCHEMA_FIELD), table)) {
         return error
-            .withField(DETAIL_FIELD, entry.mask().maskErrorDetail(detail))
+            .withField(PostgresException.DETAIL_FIELD, entry.mask().maskErrorDetail(detail))
             .toMessage(response.type());
       }
     }

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 
 /** Generated DDL leaves the rows, catalog and errors that it does on one PostgreSQL. */
 class SchemaDifferentialTest {
@@ -74,6 +75,10 @@ class SchemaDifferentialTest {
           "CREATE TABLE parcels_2 PARTITION OF parcels FOR VALUES FROM (20) TO (200)");
       session.compareSql("SELECT relname, relnatts FROM pg_class WHERE relname LIKE 'parcels%'");
       compareVisibleColumns(session);
+      session.compareSql("INSERT INTO parcels VALUES (20, 'a')");
+      session.compareSql("ANALYZE parcels");
+      session.compareSql(
+          "SELECT DISTINCT attname FROM pg_stats WHERE tablename ~ '^(parcels|lockstep_t)'");
       FIXTURE.runCommand(0, "backup", directory.resolve("backup").toString());
       assertThat(directory.resolve("backup/manifest.json"))
           .content()
@@ -194,6 +199,42 @@ class SchemaDifferentialTest {
 
       assertThat(Jdbc.update(gateway, insert.formatted(2, ""))).isOne();
       Jdbc.execute(gateway, "DROP TABLE labels");
+    }
+  }
+
+  @Test
+  void uncommittedIndexHidesItsKeyAndProtectsItsFunction() throws Exception {
+    try (Connection gateway = FIXTURE.getGateway().openConnection()) {
+      for (String setup :
+          List.of(
+              "CREATE FUNCTION halve(int) RETURNS int IMMUTABLE RETURN $1 / 2",
+              "CREATE TABLE scans (day int, id int, PRIMARY KEY (day, id)) PARTITION BY RANGE"
+                  + " (day)",
+              "CREATE TABLE scans_0 PARTITION OF scans FOR VALUES FROM (0) TO (1)")) {
+        Jdbc.execute(gateway, setup);
+      }
+      FIXTURE
+          .runUntilDecision(
+              "halved",
+              "ALTER TABLE scans ADD site int DEFAULT 1; CREATE UNIQUE INDEX ON scans (day, site,"
+                  + " halve(id))")
+          .get();
+
+      ServerErrorMessage duplicate =
+          catchThrowableOfType(
+                  PSQLException.class,
+                  () -> Jdbc.execute(gateway, "INSERT INTO scans VALUES (0, 0), (0, 1)"))
+              .getServerErrorMessage();
+      assertThat(duplicate.getHint()).contains("uncommitted schema change");
+      assertThat(duplicate.getDetail()).isNull();
+      for (String ddl :
+          List.of("DROP FUNCTION halve CASCADE", "ALTER FUNCTION halve RENAME TO divide")) {
+        assertThatThrownBy(() -> Jdbc.execute(gateway, ddl)).hasMessageContaining("depends on");
+      }
+
+      FIXTURE.releaseBreakpoints();
+      FIXTURE.runCommand(0, "wait", "halved");
+      Jdbc.execute(gateway, "DROP TABLE scans");
     }
   }
 
