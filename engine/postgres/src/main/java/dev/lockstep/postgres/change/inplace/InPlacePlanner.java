@@ -96,7 +96,10 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
     return DdlStatement.parseStatements(plan.statements(), layout).stream()
         .map(DdlStatement::kind)
         .anyMatch(
-            kind -> kind == DdlStatement.Kind.ALTER_TABLE || kind == DdlStatement.Kind.DROP_INDEX);
+            kind ->
+                kind == DdlStatement.Kind.ALTER_TABLE
+                    || kind == DdlStatement.Kind.DROP_INDEX
+                    || kind == DdlStatement.Kind.TRIGGER_DDL);
   }
 
   /** The swap locks each partition, and about two of its objects for each statement. */
@@ -185,6 +188,7 @@ record InPlacePlanner(TableLayout layout, ChangePlan plan) {
             sample.live().getPartitions(),
             listIndexes(liveEffects),
             listIndexes(effects).stream().anyMatch(PartitionIndex::unique),
+            probe.hasNewDependencies(),
             earlyColumns.stream().map(NewColumn::buildEarlyAddAction).toList(),
             effects.stream().flatMap(effect -> effect.checks().stream()).toList(),
             probe.getEnforcedRules(),
