@@ -2,6 +2,7 @@ package dev.lockstep.cli.bench;
 
 import dev.lockstep.bench.ChangeBenchmark;
 import dev.lockstep.cli.change.ProgressDisplay;
+import dev.lockstep.client.ChangeStatus;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.cluster.TemporaryCluster;
@@ -11,6 +12,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 
 /** Runs a {@link ChangeBenchmark} with progress on standard error, and prints its report. */
 final class BenchmarkConsole {
@@ -18,9 +20,20 @@ final class BenchmarkConsole {
 
   private final long startNanos = System.nanoTime();
   private final ProgressDisplay display = new ProgressDisplay();
+  private final BiConsumer<ClusterConnection, ChangeStatus> statusObserver;
+
+  BenchmarkConsole() {
+    this((_, _) -> {});
+  }
+
+  /** {@code statusObserver} receives each status of the running change. */
+  BenchmarkConsole(BiConsumer<ClusterConnection, ChangeStatus> statusObserver) {
+    this.statusObserver = statusObserver;
+  }
 
   ChangeBenchmark.Result runOnTemporaryCluster(ChangeBenchmark benchmark, ClusterLayout layout)
       throws IOException, InterruptedException, SQLException {
+    printLine("creating the cluster file and the certificates");
     try (TemporaryCluster temporary = new TemporaryCluster(layout)) {
       ClusterConnection cluster = temporary.getCluster().connection();
       printLine(
@@ -40,7 +53,13 @@ final class BenchmarkConsole {
 
   ChangeBenchmark.Result runOnCluster(ChangeBenchmark benchmark, ClusterConnection cluster)
       throws IOException, InterruptedException, SQLException {
-    return benchmark.run(cluster, this::printLine, display::showStatus);
+    return benchmark.run(
+        cluster,
+        this::printLine,
+        status -> {
+          display.showStatus(status);
+          statusObserver.accept(cluster, status);
+        });
   }
 
   void printLine(String text) {

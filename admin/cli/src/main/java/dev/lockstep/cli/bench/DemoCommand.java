@@ -5,10 +5,16 @@ import dev.lockstep.bench.StandardChange;
 import dev.lockstep.bench.load.EventTable;
 import dev.lockstep.bench.load.LoadGenerator;
 import dev.lockstep.cli.option.JsonOption;
+import dev.lockstep.client.ChangeStatus;
+import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.cluster.MachineCapacity;
+import dev.lockstep.core.metadata.ChangeCommand;
+import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.ChangeOptions;
+import dev.lockstep.core.model.ChangeProgress;
 import dev.lockstep.core.model.Relocation;
+import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.model.Strategy;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -27,6 +33,7 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int ROWS_PER_PARTITION = 500;
   private static final int COPY_SECONDS = 30;
   private static final int COORDINATOR_KILL_COUNT = 2;
+  private static final long LAST_SHARD_ROWS_PER_SECOND = 5_000;
 
   @Mixin JsonOption output = new JsonOption();
 
@@ -38,7 +45,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    BenchmarkConsole console = new BenchmarkConsole();
+    BenchmarkConsole console = new BenchmarkConsole(DemoCommand::raiseRateOfLastShard);
     int shardCount =
         requestedShardCount == null
             ? MachineCapacity.selectShardCount(console::printLine)
@@ -63,5 +70,27 @@ public final class DemoCommand implements Callable<Integer> {
     ChangeBenchmark.Report report = console.runOnTemporaryCluster(benchmark, layout).report();
     output.printReport(report, BenchmarkConsole::printReport);
     return report.isSuccess() ? 0 : 1;
+  }
+
+  /**
+   * The low copy rate only leaves time for the coordinator kills, of which the last is at 50%. The
+   * clients double the rows of the busiest shard, which would otherwise copy alone for 25 s.
+   */
+  private static void raiseRateOfLastShard(ClusterConnection cluster, ChangeStatus status) {
+    ChangeProgress progress = status.progress();
+    ChangeControls controls = status.controls();
+    if (progress != null
+        && controls != null
+        && status.epoch() > COORDINATOR_KILL_COUNT
+        && status.percent() >= 50
+        && progress.shardCounts().getOrDefault(ShardPhase.READY, 0)
+            == cluster.config().shardCount() - 1
+        && controls.maxRowsPerSecond() < LAST_SHARD_ROWS_PER_SECOND) {
+      cluster
+          .metadata()
+          .execute(
+              new ChangeCommand.SetThrottle(
+                  progress.changeId(), LAST_SHARD_ROWS_PER_SECOND, System.currentTimeMillis()));
+    }
   }
 }
