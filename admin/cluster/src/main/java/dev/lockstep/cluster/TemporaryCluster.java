@@ -2,6 +2,7 @@ package dev.lockstep.cluster;
 
 import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.common.DiskFingerprint;
+import dev.lockstep.common.Parallel;
 import dev.lockstep.postgres.external.Fleet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,21 +50,21 @@ public final class TemporaryCluster implements AutoCloseable {
       // During JVM shutdown, another thread can still start a node. It exits without this file.
       Files.deleteIfExists(ClusterConfig.resolveFile(connection.directory()));
       cluster.kill();
-      // A session of its own keeps a repeated Ctrl-C from reaching rm.
-      new ProcessBuilder(
-              "setsid",
-              "rm",
-              "-rf",
-              connection.directory().toString(),
-              DiskFingerprint.getDirectory(connection.config().clusterId()).toString())
-          .start()
-          .waitFor();
+      // Each PostgreSQL server has over 1,000 files.
+      Parallel.forEach(cluster.getNodes(), node -> deleteDirectory(node.getDataDirectory()));
+      deleteDirectory(DiskFingerprint.getDirectory(connection.config().clusterId()));
+      deleteDirectory(connection.directory());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     } catch (InterruptedException _) {
       closed = false;
       Thread.currentThread().interrupt();
     }
+  }
+
+  private static void deleteDirectory(Path directory) throws IOException, InterruptedException {
+    // A session of its own keeps a repeated Ctrl-C from reaching rm.
+    new ProcessBuilder("setsid", "rm", "-rf", directory.toString()).start().waitFor();
   }
 
   /** Another process may have added nodes. */

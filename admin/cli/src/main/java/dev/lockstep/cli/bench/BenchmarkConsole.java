@@ -47,7 +47,9 @@ final class BenchmarkConsole {
       printLine(
           "dashboard: %s (for the operator's password: lockstep cluster status --show-credentials --cluster %s)"
               .formatted(cluster.getDashboardUrls().getFirst(), cluster.directory()));
-      return runOnCluster(benchmark, cluster);
+      ChangeBenchmark.Result result = runOnCluster(benchmark, cluster);
+      printLine("deleting the cluster");
+      return result;
     }
   }
 
