@@ -37,10 +37,10 @@ a keyword, or one that autocommits unchanged on one shard, sends no probe.
 PostgreSQL 15 and 16 have no MAINTAIN privilege, so the agent runs them. It parses the text again, and a polled
 request makes a long statement cancellable and ends it when its gateway dies.
 
-## One run of the tools that the tests do not install
+## One longer run of Knex, ActiveRecord and Liquibase
 
-Each ran against three shards of PostgreSQL 15. `LibpqClientTest` replays the statements of Knex and Liquibase from `migration_tools.sql`;
-ActiveRecord has since become part of that test.
+Each ran against three shards of PostgreSQL 15. `LibpqClientTest` replays the statements of Knex from `knex_migration.sql`;
+the tests now run the other two themselves.
 
 | Tool | Result |
 |---|---|

@@ -124,19 +124,15 @@ class LibpqClientTest {
   }
 
   @Test
-  void runsTheStatementsOfKnexAndLiquibase() throws Exception {
+  void runsTheStatementsOfKnex() throws Exception {
     GATEWAY.createTable("tooled").close();
-    Path script = Path.of(getClass().getResource("migration_tools.sql").toURI());
+    Path script = Path.of(getClass().getResource("knex_migration.sql").toURI());
     assertThat(
             runClient(
                     findProgram("psql"), "-XAtq", "-v", "ON_ERROR_STOP=1", "-f", script.toString())
                 .lines())
         .containsExactly(
-            "tool_version",
-            "note|text||",
-            "mass|bigint||",
-            "kind|tooled_kind||by Knex",
-            "tool_version_id_seq|2");
+            "tool_version", "note|text||", "mass|bigint||", "kind|tooled_kind||by Knex");
   }
 
   @Test

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import liquibase.command.CommandScope;
 import org.flywaydb.core.Flyway;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -624,6 +625,37 @@ class SchemaStatementTest {
           .containsExactlyInAnyOrder(
               "migrated_pkey id", "migrated_carrier carrier_id", "migrated_mass mass");
     }
+  }
+
+  @Test
+  void runsLiquibaseChangeSet(@TempDir Path directory) throws Exception {
+    GATEWAY.createTable("shipment").close();
+    runLiquibase(
+        new CommandScope("update")
+            .addArgumentValue(
+                "changelogFile", "dev/lockstep/acceptance/gateway/liquibase_changelog.yaml"));
+    Path snapshot = directory.resolve("snapshot.postgresql.sql");
+    runLiquibase(
+        new CommandScope("generateChangelog")
+            .addArgumentValue("changelogFile", snapshot.toString())
+            .addArgumentValue("includeObjects", "table:shipment"));
+    assertThat(snapshot)
+        .content()
+        .contains(
+            "\"mass\" BIGINT DEFAULT 0, \"priority\" INTEGER",
+            "COMMENT ON COLUMN \"shipment\".\"mass\" IS 'in kg'",
+            "CREATE INDEX \"shipment_mass\" ON \"shipment\"");
+  }
+
+  private static void runLiquibase(CommandScope command) throws Exception {
+    // By default, Liquibase reports its usage over the network.
+    System.setProperty("liquibase.analytics.enabled", "false");
+    SqlEndpoint endpoint = GATEWAY.getEndpoint(0);
+    command
+        .addArgumentValue("url", endpoint.getJdbcUrl())
+        .addArgumentValue("username", endpoint.user())
+        .addArgumentValue("password", endpoint.password())
+        .execute();
   }
 
   private static List<String> readValues(ResultSet rows, String... columns) throws SQLException {

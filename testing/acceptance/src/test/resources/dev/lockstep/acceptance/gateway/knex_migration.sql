@@ -1,4 +1,4 @@
--- The statement sequences of Knex and Liquibase, on the table "tooled".
+-- The statement sequence of Knex, on the table "tooled".
 CREATE TABLE tool_version (id serial PRIMARY KEY, name text);
 CREATE TABLE tool_lock (is_locked int);
 INSERT INTO tool_lock VALUES (0);
@@ -25,8 +25,3 @@ COMMIT;
 SELECT attname, format_type(atttypid, atttypmod), pg_get_expr(adbin, adrelid), col_description(attrelid, attnum)
 FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
 WHERE attrelid = '"tooled"'::regclass AND attnum > 1 AND NOT attisdropped ORDER BY attnum;
-
--- Liquibase reads the position of each sequence for a snapshot.
-SELECT c.relname, pg_sequence_last_value(c.oid) FROM pg_class c
-  JOIN pg_namespace n ON n.oid = c.relnamespace JOIN pg_sequence s ON s.seqrelid = c.oid
-WHERE c.relkind = 'S' AND n.nspname = 'public' AND c.relname ~ '^tool';
