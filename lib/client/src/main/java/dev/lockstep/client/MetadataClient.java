@@ -39,6 +39,8 @@ public final class MetadataClient {
   private static final long MAX_ROTATION_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long NO_OUTAGE = Long.MIN_VALUE;
 
+  private record ReplicaResponse<R>(int replicaIndex, R value) {}
+
   private final RpcClient rpc;
   private final List<NodeConfig> replicas;
   private final AtomicInteger preferredIndex = new AtomicInteger();
@@ -88,7 +90,7 @@ public final class MetadataClient {
   }
 
   public CommandResult execute(Command command, Duration timeout) {
-    return callGroup(MetadataMethods.EXECUTE, command, timeout);
+    return callGroup(MetadataMethods.EXECUTE, command, timeout, false);
   }
 
   public <R> R query(Query<R> query) {
@@ -99,7 +101,8 @@ public final class MetadataClient {
     long minimumPosition = witness == null ? 0 : witness.getPosition();
     R result =
         Json.MAPPER.convertValue(
-            callGroup(MetadataMethods.QUERY, new MetadataMethods.QueryRequest(query), timeout),
+            callGroup(
+                MetadataMethods.QUERY, new MetadataMethods.QueryRequest(query), timeout, true),
             query.resultType());
     if (witness != null
         && query instanceof Query.GetShardView request
@@ -138,7 +141,12 @@ public final class MetadataClient {
         (nowNanos - startNanos) / 8, MIN_ROTATION_DELAY_NANOS, MAX_ROTATION_DELAY_NANOS);
   }
 
-  private <Q, R> R callGroup(RpcMethod<Q, R> method, Q request, Duration timeout) {
+  /**
+   * If {@code hedged} is true, an attempt stays open while the next ones run. Each replica delays a
+   * final state by 2 s if a shard node is paused, which is longer than an attempt.
+   */
+  private <Q, R> R callGroup(RpcMethod<Q, R> method, Q request, Duration timeout, boolean hedged) {
+    HedgedCall<ReplicaResponse<R>> call = new HedgedCall<>();
     long deadline = System.nanoTime() + timeout.toNanos();
     int firstIndex = preferredIndex.get();
     for (int attempt = 0; ; attempt++) {
@@ -150,10 +158,18 @@ public final class MetadataClient {
               (timeout.toNanos() - remainingNanos) / 2, FIRST_ATTEMPT_NANOS, MAX_ATTEMPT_NANOS);
       try {
         Duration attemptTimeout = Duration.ofNanos(Math.min(attemptNanos, remainingNanos));
-        R response = rpc.call(replicas.get(index).name(), method, request, attemptTimeout);
-        preferredIndex.set(index);
+        Duration responseTimeout =
+            hedged ? Duration.ofNanos(Math.min(MAX_ATTEMPT_NANOS, remainingNanos)) : attemptTimeout;
+        String nodeName = replicas.get(index).name();
+        ReplicaResponse<R> response =
+            call.awaitResponse(
+                nodeName,
+                rpc.callAsync(nodeName, method, request, responseTimeout)
+                    .thenApply(value -> new ReplicaResponse<>(index, value)),
+                attemptTimeout);
+        preferredIndex.set(response.replicaIndex());
         outageStartNanos.set(NO_OUTAGE);
-        return response;
+        return response.value();
       } catch (RpcException failure) {
         if ((attempt + 1) % replicas.size() == 0) {
           LockSupport.parkNanos(
