@@ -1,6 +1,7 @@
 package dev.lockstep.audit;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.lockstep.audit.History.QuorumSample;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,6 +33,9 @@ final class FaultInjector {
         chooseNodes(severe && role.equals("metadata") ? 3 : severe && role.equals("shard") ? 2 : 1);
     // These commands fail for a node that has left the cluster meanwhile.
     cluster.runCommand("cluster " + (pause ? "pause " : "kill ") + names);
+    if (severe && role.equals("metadata")) {
+      cluster.history().quorumSamples().add(new QuorumSample(History.getTimeMicros(), false));
+    }
     Thread.sleep(longPause ? 30_000 : random.nextInt(300, 8000));
     for (String name : names.split(" ", -1)) {
       cluster.runCommand("cluster " + (pause ? "resume " : "start ") + name);

@@ -13,6 +13,8 @@ import java.util.Set;
 
 /** Polls {@code lockstep.changes}, and whether a majority of the metadata replicas is up. */
 final class StatusMonitor {
+  private static final long SLOW_STATUS_MICROS = 4_000_000;
+
   private final Cluster cluster;
   private final Tables tables;
   private final List<String> gatewayUrls;
@@ -57,12 +59,18 @@ final class StatusMonitor {
     }
   }
 
-  void sampleQuorum() throws IOException, InterruptedException {
+  /**
+   * {@code cluster status} waits for a quorum before it probes the nodes, so it hides a short
+   * outage. Unless {@code outagesRecorded} is true, a slow reply therefore counts as one.
+   */
+  void sampleQuorum(boolean outagesRecorded) throws IOException, InterruptedException {
     long startMicros = History.getTimeMicros();
     List<JsonNode> replicas = Cluster.listNodes(cluster.readStatus(), "metadata");
     boolean majorityUp =
         2 * replicas.stream().filter(node -> node.path("up").asBoolean()).count() > replicas.size();
-    cluster.history().quorumSamples().add(new QuorumSample(startMicros, majorityUp));
+    boolean conclusive =
+        outagesRecorded || History.getTimeMicros() - startMicros < SLOW_STATUS_MICROS;
+    cluster.history().quorumSamples().add(new QuorumSample(startMicros, majorityUp && conclusive));
     Thread.sleep(1000);
   }
 }
