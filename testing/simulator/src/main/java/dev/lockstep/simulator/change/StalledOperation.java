@@ -2,6 +2,7 @@ package dev.lockstep.simulator.change;
 
 import static dev.lockstep.simulator.kernel.InvariantViolation.checkInvariant;
 
+import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.Table;
@@ -41,6 +42,7 @@ record StalledOperation(SimulatedCluster cluster, Scheduler scheduler) {
     leaseHolder.crash();
     leaseHolder.start();
 
+    createUnrelatedPartition(shard);
     cluster.submitChange(UNRELATED_ID, cluster.tableIds.getLast());
     checkInvariant(
         scheduler.runUntil(
@@ -59,6 +61,15 @@ record StalledOperation(SimulatedCluster cluster, Scheduler scheduler) {
         fault,
         cluster.checker.getChange(STALLED_ID));
     scheduler.incrementCounter("stalled " + fault.operation().action());
+  }
+
+  /** A shard needs to apply a catalog only if that changes its partitions. */
+  private void createUnrelatedPartition(SimulatedShard shard) {
+    var partition =
+        new CatalogCommand.NewPartition(UNRELATED_ID, -2, -1, cluster.shards.indexOf(shard));
+    cluster.metadata.applyCommand(
+        new CatalogCommand.CreatePartitions(
+            UNRELATED_ID, cluster.tableIds.getLast(), List.of(partition)));
   }
 
   private void checkBlockedReport(SimulatedShard shard, SimulatedExecutor.OperationFault fault) {
