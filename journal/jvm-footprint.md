@@ -30,3 +30,27 @@ default tiers.
 The guess was that class loading dominated and that CDS would be the large gain. The compiler was the
 larger cost. CDS was left out: it needs a training run and a class path of jars, took 16 s to build,
 and raised RSS by 15 to 40 MB.
+
+## The demo at 24 shards
+
+Other work kept the load average of the 32 cores between 60 and 210, so CPU times mean more than elapsed times.
+
+**Start.** Until it served, a shard took 7.7 CPU-seconds in its JVM and 2.5 in PostgreSQL. The JVM's main thread took 1.4,
+and its compilers 2.1.
+
+**Idling.** Twenty seconds after its start, a 3-shard cluster used 1.07 cores: metadata 0.59, agents 0.20, gateways 0.12,
+coordinators 0.12 and PostgreSQL 0.04. The guess was the agents' polling of PostgreSQL. The cause is 50 linearizable metadata
+queries a second, which need 119 further RPCs between the replicas. The profile is flat across gRPC, Netty and context switches;
+JSON is about 4%. Only fewer queries would help, such as long polling by gateways and coordinators. That changes the timing
+of takeovers and failovers, and was not tried.
+
+| Change | Measure | Before | After |
+|---|---|--:|--:|
+| The demo's processes use only C1 | CPU-seconds of the nodes until all shards serve | 327, 335, 349 | 288, 284, 292 |
+| The copy rate rises once only the busiest shard copies | Seconds of the change | 63, 65, 62 | 38, 40, 41 |
+| Both | CPU-seconds of the whole demo | 922, 942, 885 | 689, 673, 678 |
+| Both | Write p99 during the change, ms | 89, 96, 188 | 69, 91, 253 |
+| One `rm` per node instead of one in all | Seconds from COMMITTED to the exit | 49, 34, 44 | 15 (one later run) |
+
+The runs of the first four rows alternated. Skipping the compilation of tests in the launcher's build saved 7 of 87
+CPU-seconds in one run, and required an empty test jar, so it was rejected.
