@@ -21,11 +21,9 @@ import dev.lockstep.wire.link.LinkProtocol;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.TransactionAction;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,15 +31,6 @@ import org.jspecify.annotations.Nullable;
  * an IOException concerns PostgreSQL, and an UncheckedIOException the gateway.
  */
 public final class SessionLinkHandler {
-  /** CREATE TABLE AS, which cross-shard reads run, invalidates no statement and adds no routine. */
-  private static final Pattern DDL_TAG =
-      Pattern.compile("(ALTER|CREATE(?! TABLE AS)|DROP|DO|CALL)\\b.*");
-
-  private static final int MAX_COPY_NOTICE_BYTES = 32 << 10;
-  private static final Message DEADLOCK_ERROR =
-      new PostgresException("40P01", "deadlock detected across shards")
-          .toMessage(BackendType.ERROR_RESPONSE);
-
   private static final Message SKIPPED_ERROR =
       new PostgresException(
               SqlState.IN_FAILED_SQL_TRANSACTION,
@@ -52,23 +41,12 @@ public final class SessionLinkHandler {
   private final GatedSession session;
   private final TransactionFinisher finisher;
   private final SessionBarrier barrier;
+  private final ResponseRelay relay;
   private final MessageReader reader;
   private final MessageWriter writer;
   private Map<String, String> settings = Map.of();
   private @Nullable LinkException terminalFailure;
-  private boolean ddlExecuted;
   private boolean beginPending;
-
-  /** The statement of the current request, until its partitions are confirmed. */
-  private @Nullable StatementTemplate unconfirmedTemplate;
-
-  /** The statement of the current request, until its first row. */
-  private @Nullable StatementTemplate startingTemplate;
-
-  private @Nullable WithheldResult withheldResult;
-
-  /** The requests that PostgreSQL has received behind the one whose response is being relayed. */
-  private int pipelinedRequestCount;
 
   public SessionLinkHandler(
       ShardResources resources, GatedSession session, MessageReader reader, MessageWriter writer) {
@@ -76,6 +54,7 @@ public final class SessionLinkHandler {
     this.session = session;
     this.finisher = new TransactionFinisher(resources, session);
     this.barrier = new SessionBarrier(resources.getCommits(), session);
+    this.relay = new ResponseRelay(resources, session, reader, writer);
     this.reader = reader;
     this.writer = writer;
   }
@@ -153,7 +132,7 @@ public final class SessionLinkHandler {
     if (failure == null) {
       try {
         executeOrRefuse(request);
-        sendReadyForQuery();
+        relay.sendReadyForQuery();
       } catch (IOException cause) {
         failure = session.translateFailure(cause);
       } catch (PostgresException cause) {
@@ -170,15 +149,16 @@ public final class SessionLinkHandler {
     }
     barrier.completeBind();
 
-    answerSkippedRequests(failure);
-    unconfirmedTemplate = null;
-    startingTemplate = null;
-    withheldResult = null;
-    session.exitAfterResponse();
-    if (ddlExecuted) {
-      resources.recordDdl();
-      ddlExecuted = session.isInTransaction() || finisher.hasPreparedTransaction();
+    // PostgreSQL does not run the pipelined requests that follow an error.
+    while (relay.pollPipelinedRequest()) {
+      if (failure == null) {
+        writer.writeMessage(SKIPPED_ERROR);
+        relay.sendReadyForQuery();
+      } else {
+        sendFailure(failure);
+      }
     }
+    relay.finishRequest(finisher.hasPreparedTransaction());
   }
 
   private void executeOrRefuse(Message request) throws IOException, InterruptedException {
@@ -189,25 +169,6 @@ public final class SessionLinkHandler {
           new PostgresException(refusal.getSqlState(), String.valueOf(refusal.getMessage()))
               .withField(PostgresException.HINT_FIELD, refusal.getHint())
               .toMessage(BackendType.ERROR_RESPONSE));
-    }
-  }
-
-  private void sendReadyForQuery() {
-    writer
-        .beginMessage(BackendType.READY_FOR_QUERY)
-        .writeByte(session.getTransactionStatus())
-        .endMessage();
-  }
-
-  /** PostgreSQL does not run the pipelined requests that follow an error. */
-  private void answerSkippedRequests(@Nullable LinkException failure) {
-    for (; pipelinedRequestCount > 0; pipelinedRequestCount--) {
-      if (failure == null) {
-        writer.writeMessage(SKIPPED_ERROR);
-        sendReadyForQuery();
-      } else {
-        sendFailure(failure);
-      }
     }
   }
 
@@ -266,7 +227,7 @@ public final class SessionLinkHandler {
       connection.sendSync();
     }
     session.getRoutines().sendWriteProbe(connection);
-    relayResponse(connection);
+    relay.relayResponse(connection);
     session.getRoutines().readWriteProbe(connection);
     session.getRoutines().recheckWrite(connection);
     session.getRoutines().checkDependencies(connection);
@@ -283,9 +244,8 @@ public final class SessionLinkHandler {
       throws IOException, InterruptedException {
     StatementTemplate template = StatementTemplate.decode(payload);
     barrier.beginStatement(template);
-    session.admitStatement(template, settings, ddlExecuted);
-    unconfirmedTemplate = template;
-    startingTemplate = template;
+    session.admitStatement(template, settings, relay.hasExecutedDdl());
+    relay.beginStatement(template);
     beginPending = template.sql().startsWith("BEGIN");
     return template;
   }
@@ -308,7 +268,7 @@ public final class SessionLinkHandler {
       int prefixLength = request.body().length - bindings.length;
       while (reader.hasBufferedRepetition(request, prefixLength)) {
         byte[] body = reader.readMessage().body();
-        pipelinedRequestCount++;
+        relay.addPipelinedRequest();
         sendExecute(
             connection,
             template,
@@ -346,92 +306,16 @@ public final class SessionLinkHandler {
     }
   }
 
-  private void relayResponse(BackendConnection connection) throws IOException {
-    for (Message message = readAfterLargeRows(connection);
-        message.type() != BackendType.READY_FOR_QUERY;
-        message = readAfterLargeRows(connection)) {
-      checkPartitions(message);
-      switch (message.type()) {
-        case BackendType.ERROR_RESPONSE -> relayError(message);
-        case BackendType.BIND_COMPLETE -> session.exitAfterBind();
-        case BackendType.COPY_IN_RESPONSE -> relayCopyInput(connection, message);
-        case BackendType.COMMAND_COMPLETE -> {
-          String tag = message.openPayload().readString();
-          ddlExecuted |= DDL_TAG.matcher(tag).matches();
-          if (tag.equals("ROLLBACK")) {
-            connection.recordRollback();
-          }
-          relayMessage(message);
-          if (pipelinedRequestCount > 0) {
-            pipelinedRequestCount--;
-            sendReadyForQuery();
-          }
-        }
-        case BackendType.DATA_ROW, BackendType.COPY_DATA -> {
-          beginRow();
-          relayMessage(message);
-        }
-        case BackendType.ROW_DESCRIPTION,
-            BackendType.PARAMETER_DESCRIPTION,
-            BackendType.PORTAL_SUSPENDED,
-            BackendType.NOTICE_RESPONSE,
-            BackendType.COPY_OUT_RESPONSE ->
-            relayMessage(message);
-        default -> {}
-      }
-    }
-    WithheldResult result = withheldResult;
-    if (result != null) {
-      withheldResult = null;
-      session.recordReturnedRow();
-      result.getMessages().forEach(this::relayMessage);
-    }
-  }
-
-  /** At its first row a read holds its table locks, so a vote that starts later waits for it. */
-  private void beginRow() {
-    if (startingTemplate != null && resources.getAdmission().excludesStreaming(startingTemplate)) {
-      withheldResult = new WithheldResult();
-    }
-    startingTemplate = null;
-    if (withheldResult == null) {
-      session.recordReturnedRow();
-    }
-  }
-
-  /** Precedes the first result of a statement. A successful INSERT has found its partition. */
-  private void checkPartitions(Message message) {
-    StatementTemplate template = unconfirmedTemplate;
-    if (template != null
-        && (message.type() == BackendType.ERROR_RESPONSE
-            || message.type() == BackendType.COPY_OUT_RESPONSE
-            || (message.type() == BackendType.BIND_COMPLETE
-                && template.access() != Access.APPEND))) {
-      unconfirmedTemplate = null;
-      resources.getAdmission().checkPartitions(template.versions());
-    }
-  }
-
   /**
-   * Waits for the result of a Bind; returns false after relaying its error.
+   * Waits until a Bind has taken its snapshot; returns false if it failed.
    *
    * @throws LinkException SNAPSHOT_LOST if the barrier did not last until the snapshot
    */
   private boolean awaitSnapshot(BackendConnection connection, String portalName)
       throws IOException {
-    connection.sendFlush();
-    Message message;
-    do {
-      message = connection.readMessage();
-      checkPartitions(message);
-      if (message.type() == BackendType.ERROR_RESPONSE) {
-        relayError(message);
-        return false;
-      } else if (message.type() == BackendType.NOTICE_RESPONSE) {
-        relayMessage(message);
-      }
-    } while (message.type() != BackendType.BIND_COMPLETE);
-    session.exitAfterBind();
+    if (!relay.awaitBind(connection)) {
+      return false;
+    }
     if (barrier.completeBind()) {
       return true;
     }
@@ -443,67 +327,6 @@ public final class SessionLinkHandler {
         "shard "
             + resources.getShardId()
             + " took no snapshot within the time that a cross-shard commit can wait");
-  }
-
-  private void relayError(Message error) {
-    relayMessage(session.isDeadlocked() ? DEADLOCK_ERROR : error);
-  }
-
-  /** Streams the rows that are too large to buffer, and returns the next other message. */
-  private Message readAfterLargeRows(BackendConnection connection) throws IOException {
-    while (connection.isLargeRowNext()) {
-      beginRow();
-      if (withheldResult != null) {
-        throw WithheldResult.createFailure();
-      }
-      try {
-        connection.transferMessage(writer);
-      } catch (IOException failure) {
-        // The gateway has received a part of a message, so the link cannot carry another.
-        throw new UncheckedIOException(failure);
-      }
-    }
-    return connection.readMessage();
-  }
-
-  private void relayMessage(Message message) {
-    if (withheldResult != null) {
-      withheldResult.addMessage(message);
-      return;
-    }
-    writer.writeMessage(message);
-    try {
-      writer.flushIfFull();
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-  }
-
-  /**
-   * Forwards COPY data up to its end or PostgreSQL's error. The gateway does not read meanwhile.
-   */
-  private void relayCopyInput(BackendConnection connection, Message copyInResponse)
-      throws IOException {
-    writer.writeMessage(copyInResponse);
-    writer.flush();
-    while (true) {
-      if (reader.peekType() != FrontendType.COPY_DATA) {
-        connection.sendMessage(reader.readMessage());
-        return;
-      }
-      reader.readChunks(
-          chunk -> connection.sendMessage(new Message(FrontendType.COPY_DATA, chunk)));
-      while (connection.hasAvailableInput()) {
-        Message output = connection.readMessage();
-        if (output.type() == BackendType.ERROR_RESPONSE) {
-          writer.writeMessage(output);
-          return;
-        } else if (output.type() == BackendType.NOTICE_RESPONSE
-            && writer.size() < MAX_COPY_NOTICE_BYTES) {
-          writer.writeMessage(output);
-        }
-      }
-    }
   }
 
   private void endTransaction(TransactionAction action, String argument, BitSet shardIds)

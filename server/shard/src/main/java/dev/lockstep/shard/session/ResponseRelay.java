@@ -1,0 +1,242 @@
+package dev.lockstep.shard.session;
+
+import dev.lockstep.shard.backend.BackendConnection;
+import dev.lockstep.shard.resources.ShardResources;
+import dev.lockstep.wire.BackendType;
+import dev.lockstep.wire.FrontendType;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.MessageReader;
+import dev.lockstep.wire.MessageWriter;
+import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.StatementTemplate;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Relays PostgreSQL's responses to the gateway of one session link, and the input of a COPY to
+ * PostgreSQL. It reports I/O failures as {@link SessionLinkHandler} does. Not thread-safe.
+ */
+final class ResponseRelay {
+  /** CREATE TABLE AS, which cross-shard reads run, invalidates no statement and adds no routine. */
+  private static final Pattern DDL_TAG =
+      Pattern.compile("(ALTER|CREATE(?! TABLE AS)|DROP|DO|CALL)\\b.*");
+
+  private static final int MAX_COPY_NOTICE_BYTES = 32 << 10;
+  private static final Message DEADLOCK_ERROR =
+      new PostgresException("40P01", "deadlock detected across shards")
+          .toMessage(BackendType.ERROR_RESPONSE);
+
+  private final ShardResources resources;
+  private final GatedSession session;
+  private final MessageReader reader;
+  private final MessageWriter writer;
+  private boolean ddlExecuted;
+
+  /** The statement of the current request, until its partitions are confirmed. */
+  private @Nullable StatementTemplate unconfirmedTemplate;
+
+  /** The statement of the current request, until its first row. */
+  private @Nullable StatementTemplate startingTemplate;
+
+  private @Nullable WithheldResult withheldResult;
+
+  /** The requests that PostgreSQL has received behind the one whose response is being relayed. */
+  private int pipelinedRequestCount;
+
+  ResponseRelay(
+      ShardResources resources, GatedSession session, MessageReader reader, MessageWriter writer) {
+    this.resources = resources;
+    this.session = session;
+    this.reader = reader;
+    this.writer = writer;
+  }
+
+  /** Returns whether the current transaction has run DDL. */
+  boolean hasExecutedDdl() {
+    return ddlExecuted;
+  }
+
+  void beginStatement(StatementTemplate template) {
+    unconfirmedTemplate = template;
+    startingTemplate = template;
+  }
+
+  void addPipelinedRequest() {
+    pipelinedRequestCount++;
+  }
+
+  /** Removes one unanswered pipelined request, or returns false if there is none. */
+  boolean pollPipelinedRequest() {
+    if (pipelinedRequestCount == 0) {
+      return false;
+    }
+    pipelinedRequestCount--;
+    return true;
+  }
+
+  /** Resets the state of the current request, also after a failure, and reports its DDL. */
+  void finishRequest(boolean hasPreparedTransaction) {
+    unconfirmedTemplate = null;
+    startingTemplate = null;
+    withheldResult = null;
+    session.exitAfterResponse();
+    if (ddlExecuted) {
+      resources.recordDdl();
+      ddlExecuted = session.isInTransaction() || hasPreparedTransaction;
+    }
+  }
+
+  void sendReadyForQuery() {
+    writer
+        .beginMessage(BackendType.READY_FOR_QUERY)
+        .writeByte(session.getTransactionStatus())
+        .endMessage();
+  }
+
+  void relayResponse(BackendConnection connection) throws IOException {
+    for (Message message = readAfterLargeRows(connection);
+        message.type() != BackendType.READY_FOR_QUERY;
+        message = readAfterLargeRows(connection)) {
+      checkPartitions(message);
+      switch (message.type()) {
+        case BackendType.ERROR_RESPONSE -> relayError(message);
+        case BackendType.BIND_COMPLETE -> session.exitAfterBind();
+        case BackendType.COPY_IN_RESPONSE -> relayCopyInput(connection, message);
+        case BackendType.COMMAND_COMPLETE -> {
+          String tag = message.openPayload().readString();
+          ddlExecuted |= DDL_TAG.matcher(tag).matches();
+          if (tag.equals("ROLLBACK")) {
+            connection.recordRollback();
+          }
+          relayMessage(message);
+          if (pollPipelinedRequest()) {
+            sendReadyForQuery();
+          }
+        }
+        case BackendType.DATA_ROW, BackendType.COPY_DATA -> {
+          beginRow();
+          relayMessage(message);
+        }
+        case BackendType.ROW_DESCRIPTION,
+            BackendType.PARAMETER_DESCRIPTION,
+            BackendType.PORTAL_SUSPENDED,
+            BackendType.NOTICE_RESPONSE,
+            BackendType.COPY_OUT_RESPONSE ->
+            relayMessage(message);
+        default -> {}
+      }
+    }
+    WithheldResult result = withheldResult;
+    if (result != null) {
+      withheldResult = null;
+      session.recordReturnedRow();
+      result.getMessages().forEach(this::relayMessage);
+    }
+  }
+
+  /** At its first row a read holds its table locks, so a vote that starts later waits for it. */
+  private void beginRow() {
+    if (startingTemplate != null && resources.getAdmission().excludesStreaming(startingTemplate)) {
+      withheldResult = new WithheldResult();
+    }
+    startingTemplate = null;
+    if (withheldResult == null) {
+      session.recordReturnedRow();
+    }
+  }
+
+  /** Precedes the first result of a statement. A successful INSERT has found its partition. */
+  private void checkPartitions(Message message) {
+    StatementTemplate template = unconfirmedTemplate;
+    if (template != null
+        && (message.type() == BackendType.ERROR_RESPONSE
+            || message.type() == BackendType.COPY_OUT_RESPONSE
+            || (message.type() == BackendType.BIND_COMPLETE
+                && template.access() != Access.APPEND))) {
+      unconfirmedTemplate = null;
+      resources.getAdmission().checkPartitions(template.versions());
+    }
+  }
+
+  /** Waits for the result of a Bind; returns false after relaying its error. */
+  boolean awaitBind(BackendConnection connection) throws IOException {
+    connection.sendFlush();
+    Message message;
+    do {
+      message = connection.readMessage();
+      checkPartitions(message);
+      if (message.type() == BackendType.ERROR_RESPONSE) {
+        relayError(message);
+        return false;
+      } else if (message.type() == BackendType.NOTICE_RESPONSE) {
+        relayMessage(message);
+      }
+    } while (message.type() != BackendType.BIND_COMPLETE);
+    session.exitAfterBind();
+    return true;
+  }
+
+  private void relayError(Message error) {
+    relayMessage(session.isDeadlocked() ? DEADLOCK_ERROR : error);
+  }
+
+  /** Streams the rows that are too large to buffer, and returns the next other message. */
+  private Message readAfterLargeRows(BackendConnection connection) throws IOException {
+    while (connection.isLargeRowNext()) {
+      beginRow();
+      if (withheldResult != null) {
+        throw WithheldResult.createFailure();
+      }
+      try {
+        connection.transferMessage(writer);
+      } catch (IOException failure) {
+        // The gateway has received a part of a message, so the link cannot carry another.
+        throw new UncheckedIOException(failure);
+      }
+    }
+    return connection.readMessage();
+  }
+
+  private void relayMessage(Message message) {
+    if (withheldResult != null) {
+      withheldResult.addMessage(message);
+      return;
+    }
+    writer.writeMessage(message);
+    try {
+      writer.flushIfFull();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /**
+   * Forwards COPY data up to its end or PostgreSQL's error. The gateway does not read meanwhile.
+   */
+  private void relayCopyInput(BackendConnection connection, Message copyInResponse)
+      throws IOException {
+    writer.writeMessage(copyInResponse);
+    writer.flush();
+    while (true) {
+      if (reader.peekType() != FrontendType.COPY_DATA) {
+        connection.sendMessage(reader.readMessage());
+        return;
+      }
+      reader.readChunks(
+          chunk -> connection.sendMessage(new Message(FrontendType.COPY_DATA, chunk)));
+      while (connection.hasAvailableInput()) {
+        Message output = connection.readMessage();
+        if (output.type() == BackendType.ERROR_RESPONSE) {
+          writer.writeMessage(output);
+          return;
+        } else if (output.type() == BackendType.NOTICE_RESPONSE
+            && writer.size() < MAX_COPY_NOTICE_BYTES) {
+          writer.writeMessage(output);
+        }
+      }
+    }
+  }
+}
