@@ -180,9 +180,13 @@ public record TableDdl(String namespace, String tableName) {
         connection,
         """
         %1$s; LOCK TABLE ONLY %2$s, %3$s IN SHARE UPDATE EXCLUSIVE MODE;
-        SET LOCAL lock_timeout = '40ms'; DROP TABLE %3$s
+        %4$s; DROP TABLE %3$s
         """
-            .formatted(WriterLocks.SET_LONG_LOCK_TIMEOUT, getTable(), relation));
+            .formatted(
+                WriterLocks.SET_LONG_LOCK_TIMEOUT,
+                getTable(),
+                relation,
+                WriterLocks.SET_SHORT_LOCK_TIMEOUT));
   }
 
   /** Returns the FOR VALUES clause with which {@code partition} is attached on its shard. */
