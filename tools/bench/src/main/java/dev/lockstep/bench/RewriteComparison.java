@@ -98,7 +98,7 @@ public record RewriteComparison(
     log.accept(
         "loading %d partitions of %d rows"
             .formatted(table.partitionCount(), table.rowsPerPartition()));
-    table.createAndGenerate(cluster);
+    table.createAndLoad(cluster.getOperatorEndpoints());
     CatalogCache cache = new CatalogCache(cluster.metadata());
     String liveTable =
         Namespaces.getLive(cache.refreshCatalog().findTable(table.name()).orElseThrow().tableId())
@@ -110,52 +110,6 @@ public record RewriteComparison(
     IndexScript indexScript = new IndexScript(agent, liveTable);
     ChangeClient client = new ChangeClient(cluster.metadata(), cluster.rpcClient(), cache);
     List<Measurement> measurements = new ArrayList<>();
-    if (System.getenv("VARIANTS") != null) {
-      try (Connection connection = admin.openConnection()) {
-        Jdbc.execute(connection, "CREATE EXTENSION pg_prewarm SCHEMA pg_catalog; GRANT EXECUTE ON FUNCTION pg_prewarm TO lockstep_agent; GRANT pg_read_server_files, pg_write_server_files TO lockstep_agent");
-      }
-      boolean isChanged = false;
-      for (String variant : System.getenv("VARIANTS").split(" ")) {
-        String[] parts = variant.split("@");
-        java.nio.file.Files.writeString(java.nio.file.Path.of("/tmp/lockstep-variant"), parts[0]);
-        try (Connection connection = admin.openConnection()) {
-          Jdbc.execute(connection, "DELETE FROM " + liveTable + " WHERE event_id > " + table.rowsPerPartition());
-          if (isChanged && !parts[0].startsWith("repack")) {
-            try (Connection gateway = cluster.getOperatorEndpoints().getFirst().openConnection()) {
-              Jdbc.execute(gateway, "ALTER TABLE " + table.name() + " DROP region");
-            }
-          }
-          isChanged = !parts[0].equals("bare");
-          runCheckpoints(cluster, agent);
-          try (LoadGenerator traffic = new LoadGenerator(table, new LoadGenerator.Settings(Integer.parseInt(parts[1]), 64, 1, 0), cluster.getApplicationEndpoints())) {
-            String[] profile = {""};
-            Measurement result = measureRewrite(Method.LOCKSTEP, () -> {
-              ResourceSampler sampler = new ResourceSampler(admin);
-              switch (parts[0]) {
-                case "repack" -> runPgRepack(admin, connection, liveTable);
-                case "repack4" -> {
-                  Jdbc.execute(connection, "CREATE EXTENSION IF NOT EXISTS pg_repack");
-                  List<String> names = Jdbc.queryList(connection, "SELECT inhrelid::regclass::text FROM pg_inherits WHERE inhparent = ?::regclass", row -> row.getString(1), liveTable);
-                  dev.lockstep.common.Parallel.forEach(List.of(0, 1, 2, 3), first -> {
-                    for (int index = first; index < names.size(); index += 4) {
-                      runPgRepack(admin, "--table=" + names.get(index));
-                    }
-                  });
-                }
-                case "bare" -> roofline.copyPartitions();
-                default -> runChange(client, StandardChange.B, Strategy.COPY);
-              }
-              profile[0] = sampler.finishSampling();
-            }, connection, liveTable, traffic.getWriteLatencies());
-            System.out.printf("%s %.1fs p99 %.0f>%.0f max %.0f wal %d %s%n", variant, result.seconds(), result.before().p99Millis(), result.during().p99Millis(), result.during().maxMillis(), result.walBytes() >> 20, profile[0]);
-          }
-        }
-        if (parts[0].equals("bare")) {
-          roofline.dropCopies();
-        }
-      }
-      return new Report(List.of(), List.of(), List.of());
-    }
     try (Connection connection = admin.openConnection();
         LoadGenerator traffic = new LoadGenerator(table, load, cluster.getApplicationEndpoints())) {
       for (Method method : new TreeSet<>(methods)) {
@@ -230,7 +184,7 @@ public record RewriteComparison(
     long endNanos = System.nanoTime();
     long walBytes = Jdbc.queryOne(connection, QUERY_WAL_POSITION, row -> row.getLong(1)) - walStart;
     // Writes that were scheduled during the rewrite may still be waiting.
-    Thread.sleep(Duration.ofSeconds(1));
+    Thread.sleep(Duration.ofSeconds(2));
     return new Measurement(
         method,
         (endNanos - startNanos) / 1e9,
@@ -261,13 +215,9 @@ public record RewriteComparison(
 
   private static void runPgRepack(SqlEndpoint admin, Connection connection, String liveTable)
       throws SQLException, IOException, InterruptedException {
-    Jdbc.execute(connection, "CREATE EXTENSION IF NOT EXISTS pg_repack");
-    runPgRepack(admin, "--parent-table=" + liveTable);
-  }
-
-  private static void runPgRepack(SqlEndpoint admin, String tableOption) throws IOException, InterruptedException {
+    Jdbc.execute(connection, "CREATE EXTENSION pg_repack");
     ProcessBuilder builder =
-        new ProcessBuilder("pg_repack", "--no-order", "--jobs=2", tableOption)
+        new ProcessBuilder("pg_repack", "--no-order", "--jobs=2", "--parent-table=" + liveTable)
             .redirectErrorStream(true);
     builder.environment().putAll(admin.getLibpqEnvironment());
     Process process = builder.start();

@@ -141,7 +141,7 @@ public final class HostScheduler {
 
   /** Returns one change's share of {@code streamLimit} copy streams. */
   synchronized int computeStreamShare(int streamLimit) {
-    return Math.ceilDiv(Math.min(streamLimit, Experiment.getValue("s", MAX_STREAM_COUNT)), localChangeCount);
+    return Math.ceilDiv(Math.min(streamLimit, MAX_STREAM_COUNT), localChangeCount);
   }
 
   /** Reserves {@code copyNanos} of the host's copy time, and returns the delay until they start. */
@@ -165,8 +165,8 @@ public final class HostScheduler {
       return 0;
     }
     int freeParallelCount =
-        Experiment.getValue("pool", MAX_PARALLEL_WORKER_COUNT) * localChangeCount - (busyWorkerCount - runningTaskCount);
-    int parallelCount = Math.min(freeParallelCount, usableCount >= maxWorkerCount || Experiment.getValue("pool", 8) > 8 ? Experiment.getValue("w", 4) : MAX_PARALLEL_WORKERS_PER_TASK);
+        MAX_PARALLEL_WORKER_COUNT * localChangeCount - (busyWorkerCount - runningTaskCount);
+    int parallelCount = Math.min(freeParallelCount, MAX_PARALLEL_WORKERS_PER_TASK);
     int workerCount =
         Math.clamp(
             Math.min(freeCount / waitingTaskCount, 1 + parallelCount), minCount, usableCount);

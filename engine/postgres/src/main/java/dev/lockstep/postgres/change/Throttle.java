@@ -306,12 +306,6 @@ public final class Throttle {
         new HostScheduler.Demand(
             requesterId, controls, minBytesPerSecond, runningTaskCount.get() > 0);
     grant = environment.requestStandbyGrant(demand).limitTo(host.requestGrant(demand, true));
-    if (Experiment.isEnabled("u")) {
-      grant = BulkGrant.UNLIMITED;
-    } else if (Experiment.getValue("level", 0) > 0) {
-      grant = new BulkGrant(Experiment.getValue("level", 0));
-    }
-    Experiment.recordGrant(grant.level(), replicationDelay.orElse("-"));
     workerLimit = grant.computeWorkerCount(maxWorkerCount);
   }
 }

@@ -53,7 +53,7 @@ final class WorkerAllowance {
 
   /** Creates an allowance at {@code initialFraction} of the maximum. */
   WorkerAllowance(int maxWorkerCount, double initialFraction) {
-    this.maxLevel = Math.min(Experiment.getValue("maxlevel", 12), maxWorkerCount * MAX_LEVEL_PER_WORKER);
+    this.maxLevel = Math.min(MAX_LEVEL, maxWorkerCount * MAX_LEVEL_PER_WORKER);
     this.level =
         Math.clamp(
             maxLevel * initialFraction,
@@ -116,6 +116,6 @@ final class WorkerAllowance {
   }
 
   private void scaleLevel(double factor) {
-    level = Math.clamp(Math.max(level * factor, MIN_PEAK_FRACTION * peakLevel), Math.max(minLevel, Experiment.getValue("floor", 0)), maxLevel);
+    level = Math.clamp(Math.max(level * factor, MIN_PEAK_FRACTION * peakLevel), minLevel, maxLevel);
   }
 }

@@ -45,7 +45,6 @@ public record PostgresTuning(
 
     // A standby refuses values below its primary's, so these depend on the cluster file alone.
     settings.put("max_connections", "200");
-    settings.put("max_worker_processes", "32");
     settings.put("max_prepared_transactions", "200");
     settings.put("max_locks_per_transaction", shardCount < 16 ? "512" : "96");
 

@@ -104,10 +104,10 @@ public record EventTable(String name, int partitionCount, int rowsPerPartition, 
     }
     Table table = cluster.metadata().query(new Query.GetCatalog()).findTable(name).orElseThrow();
     Parallel.forEach(
-        table.partitions(),
-        partition -> {
-          try (Connection connection = cluster.connectToPrimary(partition.shardId())) {
-            {
+        table.partitions().stream().map(Partition::shardId).distinct().toList(),
+        shardId -> {
+          try (Connection connection = cluster.connectToPrimary(shardId)) {
+            for (Partition partition : table.getPartitionsOnShard(shardId)) {
               String relation = Sql.qualifyName(table.getNamespace(), partition.name());
               if (partition.parent() == null) {
                 generateRows(connection, partition, relation);

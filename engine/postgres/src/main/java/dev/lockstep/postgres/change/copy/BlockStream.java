@@ -4,14 +4,9 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.Throttle;
 import dev.lockstep.postgres.change.copy.Checkpoints.BlockRange;
-import dev.lockstep.postgres.change.copy.CopyStreams.ChunkTask;
 import dev.lockstep.postgres.change.plan.Projection;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads blocks of {@code table} from a source server, converts their rows there, and relays them to
@@ -42,86 +37,26 @@ record BlockStream(
     long admitChunk(long startBlock) throws SQLException, InterruptedException;
   }
 
-  /** Calls a task from one or more threads until it returns false. */
-  @FunctionalInterface
-  interface Readers {
-    void runReaders(ChunkTask task) throws SQLException, InterruptedException;
-  }
-
-  /** The rows of {@code blocks} are written once {@code predecessorWritten} is released. */
-  private record Chunk(
-      BlockRange blocks, CountDownLatch predecessorWritten, CountDownLatch written) {}
-
-  /** Admits consecutive chunks, one at a time. Thread-safe. */
-  private static final class ChunkQueue {
-    private final Admission admission;
-    private long nextBlock;
-    private long endBlock;
-    private CountDownLatch lastWritten = new CountDownLatch(0);
-
-    ChunkQueue(BlockRange range, Admission admission) {
-      this.admission = admission;
-      this.nextBlock = range.start();
-      this.endBlock = range.end();
-    }
-
-    /** Returns null from the first time that the range or the admission ends the stream. */
-    synchronized @Nullable Chunk pollChunk() throws SQLException, InterruptedException {
-      long startBlock = nextBlock;
-      long blockCount = startBlock < endBlock ? admission.admitChunk(startBlock) : 0;
-      if (blockCount == 0) {
-        endBlock = startBlock;
-        return null;
-      }
-      nextBlock = Math.min(endBlock, startBlock + blockCount);
-      Chunk chunk =
-          new Chunk(new BlockRange(startBlock, nextBlock), lastWritten, new CountDownLatch(1));
-      lastWritten = chunk.written();
-      return chunk;
-    }
-
-    synchronized long getNextBlock() {
-      return nextBlock;
-    }
-  }
-
-  /** Copies {@code range} with one reader. */
+  /** Finishes {@code target}, and returns the first block of {@code range} that it did not copy. */
   long copyBlocks(BlockRange range, BinaryCopy target, Admission admission)
       throws SQLException, InterruptedException {
-    return copyBlocks(
-        range,
-        target,
-        admission,
-        task -> {
-          while (task.tryCopyChunk(0)) {}
-        });
-  }
-
-  /**
-   * Finishes {@code target}, and returns the first block of {@code range} that it did not copy. The
-   * rows keep their order: a reader buffers its chunk until the previous one is written.
-   */
-  long copyBlocks(BlockRange range, BinaryCopy target, Admission admission, Readers readers)
-      throws SQLException, InterruptedException {
-    ChunkQueue chunks = new ChunkQueue(range, admission);
-    readers.runReaders(
-        _ -> {
-          Chunk chunk = chunks.pollChunk();
-          if (chunk == null) {
-            return false;
-          }
-          throttle.correctRowBudget(relayChunk(chunk, target));
-          return true;
-        });
+    long nextBlock = range.start();
+    while (nextBlock < range.end()) {
+      long endBlock = Math.min(range.end(), nextBlock + admission.admitChunk(nextBlock));
+      if (endBlock == nextBlock) {
+        break;
+      }
+      throttle.correctRowBudget(relayChunk(new BlockRange(nextBlock, endBlock), target));
+      nextBlock = endBlock;
+    }
     target.finishImport();
-    return chunks.getNextBlock();
+    return nextBlock;
   }
 
-  private long relayChunk(Chunk chunk, BinaryCopy target)
+  private long relayChunk(BlockRange chunk, BinaryCopy target)
       throws SQLException, InterruptedException {
     String query =
-        conversion.applyTo("SELECT * FROM " + table + " WHERE " + chunk.blocks().buildCondition());
-    List<byte[]> batches = new ArrayList<>();
+        conversion.applyTo("SELECT * FROM " + table + " WHERE " + chunk.buildCondition());
     AtomicLong byteCount = new AtomicLong();
     BinaryCopy.BatchConsumer consumer =
         (file, _) -> {
@@ -130,25 +65,9 @@ record BlockStream(
                 "the converted rows of one chunk exceed " + maxChunkBytes + " bytes",
                 SqlState.PROGRAM_LIMIT_EXCEEDED);
           }
-          batches.add(file);
-          if (chunk.predecessorWritten().getCount() == 0) {
-            writeBatches(batches, target);
-          }
+          target.importRows(file);
         };
-    long rowCount =
-        source.callWithConnection(
-            connection -> BinaryCopy.exportBatches(connection, query, BATCH_BYTES, consumer));
-    // A wait inside the query would keep its lock, for which the predecessor may wait indirectly.
-    chunk.predecessorWritten().await();
-    writeBatches(batches, target);
-    chunk.written().countDown();
-    return rowCount;
-  }
-
-  private static void writeBatches(List<byte[]> batches, BinaryCopy target) throws SQLException {
-    for (byte[] file : batches) {
-      target.importRows(file);
-    }
-    batches.clear();
+    return source.callWithConnection(
+        connection -> BinaryCopy.exportBatches(connection, query, BATCH_BYTES, consumer));
   }
 }

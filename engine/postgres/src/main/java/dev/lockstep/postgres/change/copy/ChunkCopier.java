@@ -4,6 +4,7 @@ import static dev.lockstep.postgres.change.copy.BlockStream.BLOCK_BYTES;
 
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.copy.Checkpoints.BlockRange;
 import dev.lockstep.postgres.change.copy.Checkpoints.PartitionCheckpoint;
@@ -12,6 +13,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +26,15 @@ final class ChunkCopier {
   private static final long MAX_CHUNK_BLOCKS = 64;
   private static final Duration RATE_LIMITED_CHUNK_TIME = Duration.ofMillis(200);
 
+  private static final Duration STREAM_POLL_INTERVAL = Duration.ofMillis(50);
+
   private final BuildContext context;
   private final PartitionCheckpoint checkpoint;
   private final double rowsPerBlock;
   private final AtomicLong copiedRowCount;
   private final HintBitWriter hintBits;
   private final Deque<BlockRange> uncopiedRanges = new ArrayDeque<>();
+  private final CountDownLatch exhausted = new CountDownLatch(1);
 
   /** Creates a copier that reports its progress in {@code copiedRowCount}. */
   ChunkCopier(BuildContext context, PartitionCheckpoint checkpoint, AtomicLong copiedRowCount) {
@@ -56,20 +62,34 @@ final class ChunkCopier {
     long maxBlockCount = Math.max(1, Math.round(MAX_CHUNK_BLOCKS * readHeapFraction()));
     long bytesPerBlock = MAX_CHUNK_BLOCKS * BLOCK_BYTES / maxBlockCount;
 
-    context
-        .streams()
-        .runStreams(
-            streamIndex -> {
-              BlockRange chunk = pollChunk(maxBlockCount);
-              if (chunk == null) {
-                return false;
-              }
-              copyChunk(chunk, bytesPerBlock);
-              if (streamIndex == 0) {
-                hintBits.recordChunk();
-              }
-              return true;
-            });
+    context.streams().addPartition(checkpoint.tables());
+    try {
+      ParallelTasks.runTasks(
+          CopyStreams.MAX_STREAMS_PER_PARTITION,
+          streamIndex -> runStream(streamIndex, maxBlockCount, bytesPerBlock));
+    } finally {
+      context.streams().removePartition(checkpoint.tables());
+    }
+  }
+
+  private void runStream(int streamIndex, long maxBlockCount, long bytesPerBlock)
+      throws SQLException, InterruptedException {
+    // The partitions that start together must register before any takes a second stream.
+    boolean active = streamIndex == 0;
+    while (active || !exhausted.await(STREAM_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+      active = context.streams().isActive(checkpoint.tables(), streamIndex);
+      if (active) {
+        BlockRange chunk = pollChunk(maxBlockCount);
+        if (chunk == null) {
+          exhausted.countDown();
+          return;
+        }
+        copyChunk(chunk, bytesPerBlock);
+        if (streamIndex == 0) {
+          hintBits.recordChunk();
+        }
+      }
+    }
   }
 
   /** Returns the share of the partition's bytes that is not in TOAST, which a chunk also copies. */

@@ -89,7 +89,7 @@ final class FrozenCopier {
    *     instead. The stream does not wait for the first update rate, which decides that.
    */
   long streamBlocks(boolean supportsShortSnapshots) throws SQLException, InterruptedException {
-    if (dev.lockstep.postgres.change.Experiment.isEnabled("chunks") || dev.lockstep.postgres.change.Experiment.isEnabled("inc") || checkpoint.blockCount() < MIN_BLOCK_COUNT || !permitsLongTransaction()) {
+    if (checkpoint.blockCount() < MIN_BLOCK_COUNT || !permitsLongTransaction()) {
       return 0;
     }
     try {
@@ -143,7 +143,7 @@ final class FrozenCopier {
     return !(checksWriter && hasWriterFailed(writerPid))
             && context.throttle().tryAwaitChunk(CHUNK_BLOCKS * BLOCK_BYTES, IDLE_TIMEOUT)
             && permitsLongTransaction()
-        ? dev.lockstep.postgres.change.Experiment.getValue("blocks", 64)
+        ? CHUNK_BLOCKS
         : 0;
   }
 
@@ -182,35 +182,13 @@ final class FrozenCopier {
             MAX_CONVERTED_CHUNK_BYTES);
     long blockCount;
     String columns = joinIdentifiers(context.mapping().row().columns());
-    String allRows = context.mapping().row().applyTo("SELECT * FROM " + partition.getLiveTable() + " WHERE " + new BlockRange(0, checkpoint.blockCount()).buildCondition()
-        + (dev.lockstep.postgres.change.Experiment.isEnabled("key") ? " ORDER BY " + joinIdentifiers(dev.lockstep.postgres.change.TableIndexes.readKeyColumns(connection, partition.getLiveTable())) : ""));
-    if (dev.lockstep.postgres.change.Experiment.isEnabled("fifo")) {
-      blockCount = checkpoint.blockCount();
-      dev.lockstep.postgres.change.ParallelTasks.runTasks(2, index -> {
-        if (index == 0) {
-          Jdbc.execute(connection, "COPY " + table + " (" + columns + ") FROM '/tmp/lockstep-fifo' (FORMAT binary, FREEZE)");
-        } else {
-          context.connections().runInTransaction(Durability.ASYNCHRONOUS, reader -> Jdbc.execute(reader, "COPY (" + allRows + ") TO '/tmp/lockstep-fifo' (FORMAT binary)"));
-        }
-      });
-    } else if (dev.lockstep.postgres.change.Experiment.isEnabled("key") || dev.lockstep.postgres.change.Experiment.isEnabled("whole")) {
-      blockCount = checkpoint.blockCount();
-      try (BinaryCopy copy = new BinaryCopy(connection, table + " (" + columns + ")")) {
-        context.connections().runInTransaction(Durability.ASYNCHRONOUS, reader -> {
-          Jdbc.execute(reader, "SET LOCAL enable_sort = off; SET LOCAL max_parallel_workers_per_gather = 0");
-          BinaryCopy.exportBatches(reader, allRows, 64 << 10, (file, _) -> copy.importRows(file));
-        });
-        copy.finishImport();
-      }
-    } else
     try (BinaryCopy copy = new BinaryCopy(connection, table + " (" + columns + ")")) {
       int writerPid = connection.unwrap(PGConnection.class).getBackendPID();
       blockCount =
           stream.copyBlocks(
               new BlockRange(0, checkpoint.blockCount()),
               copy,
-              block -> admitChunk(block, writerPid),
-              context.streams()::runReaders);
+              block -> admitChunk(block, writerPid));
     }
     if (blockCount == 0 || (provisional && updateRate.isHigh())) {
       connection.rollback();

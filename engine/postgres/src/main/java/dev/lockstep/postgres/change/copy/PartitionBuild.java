@@ -231,7 +231,7 @@ final class PartitionBuild {
       return storedMode.get() == BuildMode.INCREMENTAL;
     }
     BuildMode mode =
-        dev.lockstep.postgres.change.Experiment.isEnabled("inc") || !dev.lockstep.postgres.change.Experiment.isEnabled("chunks") && supportsShortSnapshots(checkpoint) && updateRate.isHigh()
+        supportsShortSnapshots(checkpoint) && updateRate.isHigh()
             ? BuildMode.INCREMENTAL
             : BuildMode.BULK;
     context

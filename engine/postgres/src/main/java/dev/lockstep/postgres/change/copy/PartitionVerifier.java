@@ -59,7 +59,7 @@ final class PartitionVerifier {
       Connection connection, PartitionTables partition, RowMapping mapping, int workerCount)
       throws SQLException {
     String settings =
-        dev.lockstep.postgres.change.Experiment.getParallelSettings() + "SET LOCAL enable_seqscan = on; SET LOCAL max_parallel_workers_per_gather = %d;"
+        "SET LOCAL enable_seqscan = on; SET LOCAL max_parallel_workers_per_gather = %d;"
             .formatted(workerCount - 1);
     String sourceRows = mapping.verified().applyTo("SELECT * FROM " + partition.getLiveTable());
     String targetRows = "SELECT * FROM " + partition.getShadowTable();

@@ -92,14 +92,7 @@ final class ShadowIndexes {
     ShadowMaintenance maintenance = new ShadowMaintenance(context);
     String horizon = maintenance.readHorizon();
     try {
-      if (dev.lockstep.postgres.change.Experiment.isEnabled("warm")) {
-        context.connections().runInTransaction(Durability.ASYNCHRONOUS, connection -> Jdbc.execute(connection, "SELECT pg_catalog.pg_prewarm('" + partition.getShadowTable() + "')"));
-      }
-      List<String> tasks = new ArrayList<>(statements);
-      if (dev.lockstep.postgres.change.Experiment.isEnabled("analyze")) {
-        tasks.add(ShadowMaintenance.buildAnalyzeStatement(partition));
-      }
-      buildIndexes(context.throttle(), context.connections(), tasks);
+      buildIndexes(context.throttle(), context.connections(), statements);
       if (!frozen) {
         maintenance.awaitHorizon(horizon);
       }
@@ -121,7 +114,7 @@ final class ShadowIndexes {
                                     partition,
                                     PartitionPhase.INDEXING,
                                     PartitionPhase.CATCHING_UP);
-                            if (!dev.lockstep.postgres.change.Experiment.isEnabled("analyze")) Jdbc.execute(
+                            Jdbc.execute(
                                 connection, ShadowMaintenance.buildAnalyzeStatement(partition));
                             VerbatimSql.executeAll(connection, checkpoint.attachStatements());
                             return true;
@@ -162,11 +155,9 @@ final class ShadowIndexes {
                       List.of(
                           "SET LOCAL max_parallel_maintenance_workers = " + (workerCount - 1),
                           "SET LOCAL maintenance_work_mem = '"
-                              + (workerCount * dev.lockstep.postgres.change.Experiment.getValue("mem", 64))
+                              + (workerCount * SORT_MEMORY_MIB_PER_WORKER)
                               + "MB'",
                           IndexDefinition.CLEAR_DEFAULT_TABLESPACE,
-                          dev.lockstep.postgres.change.Experiment.getParallelSettings() + "SELECT",
-dev.lockstep.postgres.change.Experiment.isEnabled("lz4") ? "SET LOCAL wal_compression = lz4" : "SELECT",
                           statement));
                   return true;
                 }));

@@ -140,7 +140,7 @@ record ShadowMaintenance(BuildContext context) {
 
   private static void runVacuum(Connection connection, PartitionTables partition)
       throws SQLException {
-    if (!dev.lockstep.postgres.change.Experiment.isEnabled("chunks")) Jdbc.execute(connection, SET_COST_LIMIT);
+    Jdbc.execute(connection, SET_COST_LIMIT);
     Jdbc.execute(
         connection, "VACUUM (FREEZE, TRUNCATE false, PARALLEL 0) " + partition.getShadowTable());
     Jdbc.execute(connection, "RESET vacuum_cost_delay");
