@@ -3,7 +3,7 @@
 **Problem.** Every primary ran its own controller on the write latencies of three hosts, and started at half
 of at most eight workers. A local cluster had only four, because its JVMs see four processors. The goals were
 three times pg_repack's speed and 80% of a bare copy's at 50 writes/s, and 1.5 times with p99 within a factor
-of two at 3,000. **All were missed**; [the manual](../docs/strategies.md#speed) has the final figures.
+of two at 3,000. **All were missed**; [the manual](../docs/benchmarks.md#the-rewrite-and-its-throttle) has the final figures.
 
 ## Design
 
@@ -52,8 +52,8 @@ the first use of its memory. Differences below a factor of two in time are weak 
 | Relay 64 KiB batches on one thread instead of queueing whole chunks | 176 to 179 JVM pauses per run instead of 392; no measurable gain in time | Kept |
 | Sort memory of 256 MiB per worker (`9640f58`) | CPU for both indexes of 2,000,000 rows, three runs: 4.7 to 5.5 µs per row, against 3.9 to 4.1 with 64 MiB and 3.4 to 3.6 with 16 | Reverted; we had expected a gain. A parallel build needs 32 MiB per worker. |
 | lz4 instead of zstd for the index WAL | 4.3 to 4.7 µs | Rejected |
-| ANALYZE beside the index builds | Their locks conflict | Not possible |
-| Copy in key order | Checkpoints are block ranges | Not tried |
+
+The other candidates were [measured later](copy-pipeline.md#each-design-alone).
 
 ## Time against p99 at 3,000 writes/s
 
