@@ -28,7 +28,7 @@ Six partitions of 1,000,000 rows; [the manual](../docs/benchmarks.md#the-rewrite
 
 ## Each design alone
 
-The commit "Add the rejected designs of the rewrite behind switches" has the designs behind switches, and `run-variants.sh`. They ran on top of `a6b4906`, in varying order,
+Commit `8409d6f` has the designs behind switches, and `run-variants.sh`. They ran on top of `a6b4906`, in varying order,
 without the latency throttle: one partition of 2,000,000 rows at 50 writes/s. `*` marks a run with over 5 s of steal time.
 The same `COPY FROM` took 3.7 to 6.5 s of CPU time in the other runs, so **a gain below about 25% cannot be seen here**.
 
