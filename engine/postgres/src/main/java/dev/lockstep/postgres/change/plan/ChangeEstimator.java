@@ -51,7 +51,9 @@ public final class ChangeEstimator {
       WHERE granted AND mode NOT IN ('AccessShareLock', 'SIReadLock')
         AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
         AND relation IN (SELECT relid FROM pg_partition_tree(?::regclass))
-        AND (l.pid IS NULL OR xact_start < now() - interval '1 second')
+        AND (xact_start < now() - interval '1 second' OR l.virtualtransaction IN (
+          SELECT x.virtualtransaction FROM pg_locks x JOIN pg_prepared_xacts p ON p.transaction = x.transactionid
+          WHERE x.granted AND p.prepared < now() - interval '1 second'))
       LIMIT 20
       """;
 
