@@ -12,14 +12,27 @@ public final class RelativeTime {
       Pattern.compile(
           "(?<![a-z])(?:now|today|tomorrow|yesterday)(?![a-z])", Pattern.CASE_INSENSITIVE);
 
+  private static final int LOWER_CASE_BIT = 0x20;
+
   private RelativeTime() {}
 
   /** Returns whether {@code text}, read as a date or time, could depend on the clock. */
   public static boolean containsKeyword(String text) {
-    // ISO 8601 text has none of these characters, and skips the pattern.
-    return text.chars()
-            .anyMatch(character -> character > 'Z' || character == 'O' || character == 'Y')
-        && KEYWORD.matcher(text).find();
+    // Every keyword ends in "ow" or "ay", which is much cheaper to find than the pattern.
+    for (int index = 1; index < text.length(); index++) {
+      int first = text.charAt(index - 1) | LOWER_CASE_BIT;
+      int second = text.charAt(index) | LOWER_CASE_BIT;
+      if (((first == 'o' && second == 'w') || (first == 'a' && second == 'y'))
+          && !isAsciiLetter(text, index + 1)) {
+        return KEYWORD.matcher(text).find();
+      }
+    }
+    return false;
+  }
+
+  private static boolean isAsciiLetter(String text, int index) {
+    int character = index < text.length() ? text.charAt(index) | LOWER_CASE_BIT : 0;
+    return character >= 'a' && character <= 'z';
   }
 
   /** Returns whether {@code token} is a string constant that contains a keyword. */
