@@ -32,3 +32,8 @@ with plain PostgreSQL, for all integer types, texts of 0 to over 70 characters, 
   target with a `bigint` key, and 1,504,179 with a `text` key. `--relocate auto` therefore does not move such leaves.
 - A partition that was created during a copy received only the parent's constraints in its shadow; it now receives the leaf's CHECK too.
 - The planner's probe partition was `DEFAULT`, which a hash-partitioned table cannot have.
+
+## Repeated names on adopted servers
+
+Only hash and list partitions may repeat a name. Earlier releases logged, and rejected, commands that repeat a range
+partition's name, and the replay of such a log must reach the same result.

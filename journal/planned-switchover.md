@@ -23,3 +23,19 @@ failure would have been detected up to 1.25 s later. A standby instead reports t
 **Two lost disks left a shard without a primary, and without a message.** That is the correct outcome of the
 election. `cluster accept-data-loss` lowers the recorded position to the surviving copy's, and the ordinary
 election does the rest, so there is no second way to become a primary.
+
+## Where a drain spends its time
+
+The coordinator now probes a resigning shard's nodes every 5 ms. Before, two steps waited for a probe at 50 ms and the winner
+for one at 250 ms; that variant was not timed. One switchover of 1.0 s, at a load average of 76 on 32 cores:
+
+| Step | ms |
+|---|--:|
+| Stopping the old server | 280 |
+| The election | 85 |
+| The promotion | 140 |
+| A standby follows the new timeline, and the first commit replicates | 220 |
+| Starting the agent's services | 210 |
+
+The target of 250 ms needs these steps to overlap. The election could start during the stop, but a standby that detaches early
+lacks the last WAL, so the preferred node could lose. That was not tried.
