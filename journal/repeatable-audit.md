@@ -17,6 +17,7 @@ took 10 s or more, and a run has few of them. **No run found a lost write, a wro
 | `--seconds 600` | 740,244 | 60, 8 | 61 | P9: four errors `57P03` (finding 1) |
 | `--adopted` | 158,146 | 11, 6 | 22, and 10 server crashes | P4: one UNKNOWN (finding 2) |
 | `--fixed-membership --clients 128 --seconds 330` | 515,212 | 14, 1 | 25 | P4: two UNKNOWN (finding 3) |
+| none, after the three fixes | 289,025 | 26, 2 | 26 | none |
 
 The commits include the moves of `rebalance` and `remove-shards`.
 
