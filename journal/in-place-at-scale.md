@@ -37,3 +37,9 @@ Partitions that differ only in name and bounds now share one copy, and the index
 name. If PostgreSQL would truncate or number a name, planning uses every partition instead of imitating that rule.
 
 The full copy had also shown, before the vote, that the swap's locks fit the lock table. An estimate replaces that.
+
+## Spacing the builds
+
+Builds of equal size start together, and so log and flush their indexes together. We suspect that this sets the write p99:
+a smaller index had less than half of it. Starting them 250 ms apart per million rows was built but not adopted, because
+no run of its comparison finished.
