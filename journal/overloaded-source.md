@@ -37,6 +37,9 @@ No thread dump was taken. The control path kept running, which suggests a deadlo
 `TableGate` monitor held; that is a guess. Independently of the cause, two rules are missing: a primary whose data path makes no
 progress must be replaced, and the whole handoff needs a deadline. To reproduce it, try a CPU quota on the busiest agent under this load.
 
+The first rule now exists (`StallDetector`); the second does not. Fourteen high-priority busy loops for 25 s on that host did
+not reproduce the fault, and it has not recurred. One untested suspect is JDK-8373120, a virtual thread that stays blocked after a timed `Object.wait`.
+
 ## Change A at `be60129`: committed after several votes
 
 The source's host lost 2-4 cores throughout and was overloaded before the change. The first drain exceeded its deadline. Later
