@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -35,6 +37,14 @@ final class IndexScheduler {
   private static final long MAX_ROWS_PER_WORKER = 1_000_000;
 
   private static final Duration RATE_INTERVAL = Duration.ofMillis(100);
+
+  /**
+   * A build ends by logging and flushing its whole index, and builds that start together do that
+   * together, while client commits wait. See journal/in-place-at-scale.md.
+   */
+  private static final Duration START_INTERVAL_PER_ROW = Duration.ofNanos(250);
+
+  private static final Duration MAX_START_INTERVAL = Duration.ofSeconds(1);
 
   /** Work that reads a whole partition, and that is idempotent. */
   @FunctionalInterface
@@ -54,9 +64,12 @@ final class IndexScheduler {
   private final Semaphore largeBuildPermits;
   private final Map<String, Build> builds = new HashMap<>();
   private final Map<String, PartitionState> states = new ConcurrentHashMap<>();
+  private final ReentrantLock startQueue = new ReentrantLock(true);
+
+  // Guarded by startQueue.
+  private long nextStartNanos = System.nanoTime();
 
   IndexScheduler(Throttle throttle, BuildFailures failures, Runnable completionListener) {
-
     this.throttle = throttle;
     this.failures = failures;
     this.completionListener = completionListener;
@@ -124,11 +137,8 @@ final class IndexScheduler {
     try {
       long chargedRowCount = awaitRateLimit(name, size.rowCount());
       for (Task task : missing) {
-        long parallelRowCount = task.isParallel() ? size.rowCount() : 0;
-        throttle.runTask(
-            Math.clamp(
-                parallelRowCount / MAX_ROWS_PER_WORKER, 1, (throttle.getMaxWorkerCount() + 1) / 2),
-            computeWorkerShare(parallelRowCount),
+        runTask(
+            task.isParallel() ? size.rowCount() : 0,
             workerCount -> {
               states.put(
                   name,
@@ -145,6 +155,32 @@ final class IndexScheduler {
     states.put(name, new PartitionState(PartitionPhase.READY, size.rowCount(), size.rowCount()));
     if (isComplete()) {
       completionListener.run();
+    }
+  }
+
+  /** Runs {@code task}, which indexes {@code indexedRowCount} rows, once it may start. */
+  private void runTask(long indexedRowCount, Throttle.BulkTask<Boolean> task)
+      throws SQLException, InterruptedException {
+    startQueue.lockInterruptibly();
+    try {
+      TimeUnit.NANOSECONDS.sleep(nextStartNanos - System.nanoTime());
+      throttle.runTask(
+          Math.clamp(
+              indexedRowCount / MAX_ROWS_PER_WORKER, 1, (throttle.getMaxWorkerCount() + 1) / 2),
+          computeWorkerShare(indexedRowCount),
+          workerCount -> {
+            nextStartNanos =
+                System.nanoTime()
+                    + Math.min(
+                        MAX_START_INTERVAL.toNanos(),
+                        indexedRowCount * START_INTERVAL_PER_ROW.toNanos());
+            startQueue.unlock();
+            return task.call(workerCount);
+          });
+    } finally {
+      if (startQueue.isHeldByCurrentThread()) {
+        startQueue.unlock();
+      }
     }
   }
 
