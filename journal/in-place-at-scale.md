@@ -41,5 +41,13 @@ The full copy had also shown, before the vote, that the swap's locks fit the loc
 ## Spacing the builds
 
 Builds of equal size start together, and so log and flush their indexes together. We suspect that this sets the write p99:
-a smaller index had less than half of it. Starting them 250 ms apart per million rows was built but not adopted, because
-no run of its comparison finished.
+a smaller index had less than half of it. Commit `e4a7d86` starts them 250 ms apart per million rows. Change A on 12 partitions
+of 1,000,000 rows at 3,000 writes/s, in alternating runs on an idle 32-core machine:
+
+| Starts | Time, s | Serial script, s | Write p99 before, ms | During, ms | Longest write, ms |
+|---|--:|--:|--:|--:|--:|
+| Together (`f814866`) | 6.1, 6.0, 6.0 | 23.1, 14.3, 15.6 | 5.1, 6.4, 7.9 | 18, 22, 37 | 54, 77, 87 |
+| Spaced | 6.4, 6.9, 7.2 | 16.3, 14.9, 16.2 | 6.0, 5.1, 5.7 | 18, 20, 15 | 58, 80, 75 |
+
+It was not adopted: it takes longer, and its median p99 lies within the other's range. One pair of runs on a shared machine
+had suggested 22 instead of 326 ms.
