@@ -13,6 +13,7 @@ public final class LocalShardEnvironment implements ShardEnvironment {
   private final HostScheduler hostScheduler = new HostScheduler(4, 1);
   private final List<String> restrictedSequences = new CopyOnWriteArrayList<>();
   private volatile long freeDiskBytes = Long.MAX_VALUE;
+  private volatile StatementListener listener;
 
   public LocalShardEnvironment(ConnectionSource login) {
     this.login = login;
@@ -21,7 +22,13 @@ public final class LocalShardEnvironment implements ShardEnvironment {
 
   @Override
   public Connection openConnection() throws SQLException {
-    return login.openConnection();
+    Connection connection = login.openConnection();
+    return listener == null ? connection : listener.createProxy(Connection.class, connection);
+  }
+
+  /** Applies to the connections that are opened later. */
+  void setStatementListener(StatementListener listener) {
+    this.listener = listener;
   }
 
   @Override

@@ -9,6 +9,8 @@ import dev.lockstep.postgres.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -199,13 +201,22 @@ class ReplayBoundsTest extends CutoverTestBase {
         CREATE FUNCTION fail_if_locked(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE
         AS 'BEGIN IF pg_try_advisory_xact_lock_shared(n) THEN RETURN n; END IF; RAISE lock_not_available; END'
         """);
+    // Each write commits between a catch-up and the lock that follows it.
+    Queue<String> writes = new ConcurrentLinkedQueue<>();
+    table
+        .getEnvironment()
+        .setStatementListener(
+            script -> {
+              if (script.contains("SHARE ROW EXCLUSIVE MODE") && !writes.isEmpty()) {
+                table.executeOnBoth(writes.remove());
+              }
+            });
     ChangeExecution change =
         table.buildChange(
             "ALTER TABLE t ALTER n TYPE int USING fail_if_locked(n), ADD UNIQUE (day, v)");
     Connection blocker = table.openTransaction("SELECT pg_advisory_xact_lock(1)");
-    table.commitDuringLockWaits(
-        "INSERT INTO t SELECT 0, -generate_series(1, 10001)",
-        "UPDATE t SET n = 1, v = -id WHERE id IN (1, 4, 7, 10)");
+    writes.add("INSERT INTO t SELECT 0, -generate_series(1, 10001)");
+    writes.add("UPDATE t SET n = 1, v = -id WHERE id IN (1, 4, 7, 10)");
     assertThatThrownBy(() -> change.prepare(NO_HOOK)).isInstanceOf(SQLException.class);
     change.close();
 

@@ -1,0 +1,34 @@
+package dev.lockstep.postgres.change;
+
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+
+/** Runs before a connection executes a script, on the same thread. */
+@FunctionalInterface
+interface StatementListener {
+  void handleScript(String script) throws SQLException;
+
+  /** Wraps a {@link Connection} or a {@link Statement}. Prepared statements are not reported. */
+  default <T> T createProxy(Class<T> type, T delegate) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, arguments) -> {
+              if (method.getName().equals("execute")) {
+                handleScript((String) arguments[0]);
+              }
+              try {
+                Object result = method.invoke(delegate, arguments);
+                return method.getName().equals("createStatement")
+                    ? createProxy(Statement.class, (Statement) result)
+                    : result;
+              } catch (InvocationTargetException failure) {
+                throw failure.getCause();
+              }
+            }));
+  }
+}
