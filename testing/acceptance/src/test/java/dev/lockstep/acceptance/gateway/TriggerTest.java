@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.lockstep.common.Parallel;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.testkit.CommandOutput;
 import java.sql.Connection;
@@ -13,12 +14,14 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A row-level trigger fires once for each client write, and never for a copied row. */
 @Timeout(300)
@@ -95,6 +98,35 @@ class TriggerTest {
                   "SELECT array_agg(DISTINCT strategy) FROM lockstep.changes WHERE \"table\" ="
                       + " 'parcel'"))
           .isEqualTo("{IN_PLACE}");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void observesOneTransactionPerWrite(int shardCount) throws Exception {
+    String table = "stamped_" + shardCount;
+    String insert =
+        "INSERT INTO " + table + (shardCount == 1 ? " VALUES (%d)" : " VALUES (%d), (%d)");
+    try (Connection connection = GATEWAY.createTable(table)) {
+      Jdbc.execute(connection, getFunctionDdl(table + "_function", "NEW.note := txid_current()"));
+      Jdbc.execute(connection, getTriggerDdl(table, table + "_function"));
+      Jdbc.execute(connection, "ALTER TABLE " + table + " ADD extra int");
+
+      Parallel.invokeAll(
+          IntStream.range(0, 16).boxed().toList(),
+          clientIndex -> {
+            try (Connection client = GATEWAY.openConnection(0)) {
+              for (int id = clientIndex; id < 320; id += 16) {
+                Jdbc.execute(client, insert.formatted(id, 1000 + id));
+              }
+            }
+            return true;
+          });
+
+      assertThat(
+              queryText(
+                  connection, "SELECT count(DISTINCT note) FROM " + table + " WHERE id < 1000"))
+          .isEqualTo("320");
     }
   }
 

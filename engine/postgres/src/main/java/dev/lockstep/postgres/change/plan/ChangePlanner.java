@@ -121,7 +121,7 @@ public final class ChangePlanner {
     }
   }
 
-  /** Reads the columns and indexes of the partitioned table {@code table}, as clients see them. */
+  /** Reads the schema of the partitioned table {@code table}, as clients see it. */
   public static TableSchema readSchema(Connection connection, String table) throws SQLException {
     return new TableSchema(
         ColumnDefinition.readColumns(connection, table).stream()
@@ -146,7 +146,14 @@ public final class ChangePlanner {
                                 quoteIdentifier(index.name()),
                                 quoteIdentifier(index.tableName()),
                                 index.portableMethod())))
-            .toList());
+            .toList(),
+        Jdbc.queryOne(
+            connection,
+            "SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ?::regclass AND NOT tgisinternal"
+                + " AND tgname !~ ?)",
+            row -> row.getBoolean(1),
+            table,
+            TableLayout.TEMPORARY_NAME_PATTERN));
   }
 
   /** On Lockstep's own servers, only shard 0 has the relations of schema public. */
