@@ -16,3 +16,9 @@ An in-place change refuses new dependencies because they could be dropped before
 
 Views, policies and foreign keys were not built. A view needs its text in the metadata and an expansion in the gateway.
 A policy on the parent does not protect partitions, which every login may read. A foreign key needs the referenced table on every shard.
+
+## Batches
+
+Writes to such a table were at first still batched. A trigger that stored `txid_current()` then saw 120 transactions for 320
+autocommit inserts. The committed schema now records whether the table has a trigger, and gateways do not batch its writes.
+The cost in throughput is not measured.
