@@ -15,6 +15,10 @@ Only the last option was built; the others were rejected by reasoning.
 | The gateway rewrites, after the catalog announces the column | Needs a catalog version at submission and a minimum version on each shard. The metadata does not learn when an abort's cleanup ends, so the rewriting could not stop. |
 | The agent rewrites from the parse tree | It knows exactly when its own table has the column. No metadata or protocol changes, and a shard that copies does nothing. The busiest host parses each distinct statement once. |
 
+A prototype view over 17 partitions on plain PostgreSQL 15 refused COPY FROM, `xmin`, grouping by primary key,
+`ON CONFLICT ON CONSTRAINT` and `TABLESAMPLE`, and an error's detail showed the hidden value to a superuser. A prepared update took
+0.48, 0.65 and 0.81 ms through it, and 0.56, 0.50 and 0.70 ms directly, alternately on a busy machine. Speed does not decide.
+
 The column has a temporary name, so a reference by its final name fails as it would anyway, and catalog filters
 need no state. The price is that the swap still takes ACCESS EXCLUSIVE for the rename.
 
