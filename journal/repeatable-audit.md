@@ -21,6 +21,8 @@ took 10 s or more, and a run has few of them. **No run found a lost write, a wro
 
 The commits include the moves of `rebalance` and `remove-shards`.
 
+At `03c254a`, one default run (297,704 operations) and one with `--adopted` (187,903) passed all 31 checks.
+
 ## Findings
 
 1. **An insert got the undocumented `57P03`.** Its gateway had not seen the new partition when the quorum was lost. The refusal is
