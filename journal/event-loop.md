@@ -108,3 +108,13 @@ It stays. The JDK's scheduler with plain sockets was not measured.
 - Point reads on the write link. They are 2% of the requests and a third of the busiest agent's CPU, but
   in a batch they would wait for a commit. Shard 0's session reset is a quarter of that cost.
 - Array parameters and plans for one partition. The backends' profile is flat, with 39% in the kernel.
+
+## A deadlock of the JVM's unblocker thread
+
+In one run of `CrossShardCommitTest`, a node stopped answering on its data links after a failover, for nine minutes and with
+little CPU use. No thread dump was taken. Reading the scheduler then showed a deadlock. `Selector.wakeup` takes a monitor, and
+both virtual threads and the JVM's one thread that resumes them from monitors called it. If that thread queues behind a virtual
+thread, neither continues, and no virtual thread that blocks on any monitor runs again.
+
+Eight random stress runs did not produce it. Holding the monitor by reflection did in four of four runs, and in none of four once
+only one caller at a time enters. **That this caused the observed stall, or the [earlier one](overloaded-source.md), is an inference.**

@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -29,6 +30,7 @@ final class Poller {
   private final BooleanSupplier mayBlock;
   private final Runnable unblockListener;
   private final AtomicBoolean blocked = new AtomicBoolean();
+  private final AtomicInteger pendingWakeUpCount = new AtomicInteger();
   private final List<SelectionKey> readyKeys = new ArrayList<>();
   private final Queue<Timer> addedTimers = new ConcurrentLinkedQueue<>();
   private final Queue<Timer> timers =
@@ -62,10 +64,17 @@ final class Poller {
     return blocked.get();
   }
 
-  /** Ends a blocking {@link #awaitEvents}. Makes no system call if there is none. */
+  /**
+   * Ends a blocking {@link #awaitEvents}. Makes no system call if there is none.
+   *
+   * <p>One caller at a time enters the selector's monitor, on behalf of all. The JVM's thread that
+   * unblocks virtual threads calls this too, and would deadlock if it queued behind one of them.
+   */
   void wakeUp() {
-    if (clearBlocked()) {
-      selector.wakeup();
+    if (clearBlocked() && pendingWakeUpCount.getAndIncrement() == 0) {
+      do {
+        selector.wakeup();
+      } while (pendingWakeUpCount.decrementAndGet() > 0);
     }
   }
 
