@@ -157,7 +157,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--add-opens=java.base/java.lang=ALL-UNNAMED</argLine>
+            <argLine>--add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED</argLine>
             <environmentVariables>
               <!-- Test clusters are too short-lived to benefit from the optimizing compiler. -->
               <LOCKSTEP_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</LOCKSTEP_JAVA_OPTIONS>
