@@ -1,0 +1,108 @@
+#!/usr/bin/python3
+"""Runs the cases of cases.txt concurrently, and exits with 1 unless each has the result that its state requires."""
+
+import argparse
+import collections
+import os
+import queue
+import re
+import shlex
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+SCRIPT_DIRECTORY = Path(__file__).resolve().parent
+ROOT_DIRECTORY = SCRIPT_DIRECTORY.parents[1]
+PORTS_PER_JOB = 400
+TIMEOUT_SECONDS = 900
+SKIPPED_EXIT_CODE = 77
+ACCEPTED_RESULTS = {"fixed": {"correct"}, "open": {"bug"}, "racing": {"correct", "bug"}}
+
+
+@dataclass(frozen=True)
+class Case:
+    state: str
+    bug_id: str
+    command: list[str]
+
+
+def read_cases(case_file: Path) -> list[Case]:
+    cases = []
+    for line_number, line in enumerate(case_file.read_text().splitlines(), 1):
+        if words := shlex.split(line, comments=True):
+            if len(words) < 3 or words[0] not in ACCEPTED_RESULTS:
+                sys.exit(f"{case_file}:{line_number}: expected one of {list(ACCEPTED_RESULTS)}, an id and a script")
+            cases.append(Case(words[0], words[1], words[2:]))
+    return cases
+
+
+def classify_result(exit_code: int, output: str) -> str:
+    """Python also exits with 1 after an uncaught exception, so a bug requires its verdict line."""
+    if exit_code == 1 and re.search(r"^(\d\d:\d\d:\d\d )?BUG\b", output, re.MULTILINE):
+        return "bug"
+    return {0: "correct", SKIPPED_EXIT_CODE: "skipped"}.get(exit_code, "error")
+
+
+def run_case(case: Case, base_port: int, log_directory: Path) -> str:
+    """Prints the result of case, and returns "passed", "failed" or "skipped"."""
+    log_file = log_directory / (re.sub(r"\W+", "-", " ".join([case.bug_id, *case.command])) + ".log")
+    start_time = time.monotonic()
+    with log_file.open("w") as log:
+        exit_code = subprocess.call(
+            ["timeout", str(TIMEOUT_SECONDS), sys.executable, "-B", SCRIPT_DIRECTORY / case.command[0]]
+            + case.command[1:],
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+            cwd="/",
+            env={"LOCKSTEP": str(ROOT_DIRECTORY / "bin/lockstep"), **os.environ, "BASE_PORT": str(base_port)},
+        )
+    output = log_file.read_text(errors="replace")
+    result = classify_result(exit_code, output)
+    status = "skipped" if result == "skipped" else "passed" if result in ACCEPTED_RESULTS[case.state] else "failed"
+    summary = (
+        f"{case.bug_id} {status}: listed as {case.state}, result {result}"
+        f" in {time.monotonic() - start_time:.0f} s ({shlex.join(case.command)})"
+    )
+    if status == "failed":
+        summary = "\n".join([f"[ERROR]   Case {summary}", *(f"    {line[:300]}" for line in output.splitlines()[-25:])])
+    print(summary, flush=True)
+    return status
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("selectors", nargs="*", metavar="ID_OR_STATE", help="the cases to run (default: all)")
+    parser.add_argument("--jobs", type=int, default=1, help=f"concurrent cases; each uses {PORTS_PER_JOB} ports")
+    parser.add_argument("--case-file", type=Path, default=SCRIPT_DIRECTORY / "cases.txt")
+    arguments = parser.parse_args()
+    cases = read_cases(arguments.case_file)
+    if selectors := set(arguments.selectors):
+        if unknown_selectors := selectors - {name for case in cases for name in (case.bug_id, case.state)}:
+            parser.error(f"no case has the id or state {', '.join(sorted(unknown_selectors))}")
+        cases = [case for case in cases if selectors & {case.bug_id, case.state}]
+
+    log_directory = ROOT_DIRECTORY / "target/reproducer-logs"
+    log_directory.mkdir(parents=True, exist_ok=True)
+    base_ports: queue.Queue[int] = queue.Queue()
+    for index in range(arguments.jobs):
+        base_ports.put(int(os.environ.get("BASE_PORT", 9000)) + index * PORTS_PER_JOB)
+
+    def run_on_free_ports(case: Case) -> str:
+        base_port = base_ports.get()
+        try:
+            return run_case(case, base_port, log_directory)
+        finally:
+            base_ports.put(base_port)
+
+    with ThreadPoolExecutor(arguments.jobs) as pool:
+        counts = collections.Counter(pool.map(run_on_free_ports, cases))
+    print(f"reproducers: {counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped")
+    return int(counts["failed"] > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
