@@ -14,6 +14,7 @@ import dev.lockstep.core.model.PartitionedRange;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.plan.DdlStatement;
+import dev.lockstep.postgres.definition.DeparsedSql;
 import dev.lockstep.postgres.definition.RelationDescription;
 import dev.lockstep.postgres.table.TableDdl;
 import dev.lockstep.sql.key.BoundCodec;
@@ -164,6 +165,8 @@ record TableRestorer(
       return Stream.concat(
               script.description().findDifferences(actual).stream(),
               entry.definition().stream()
+                  .map(
+                      line -> line.startsWith("property ") ? line : DeparsedSql.normalizeText(line))
                   .filter(line -> !structure.contains(line))
                   .map(line -> "missing " + line))
           .toList();

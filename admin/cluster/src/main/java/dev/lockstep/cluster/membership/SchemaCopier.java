@@ -8,6 +8,7 @@ import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.definition.DeparsedSql;
 import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.state.CatalogRecords;
 import dev.lockstep.postgres.table.ClientRoles;
@@ -34,7 +35,7 @@ record SchemaCopier(ClusterConnection cluster, SequenceAllocator sequences, Cata
   /** The members must have their final stride, and no change may run. */
   void copySchema(List<Integer> shardIds) throws IOException, InterruptedException, SQLException {
     copySharedObjects(shardIds);
-    String script = catalog.tables().isEmpty() ? "" : dumpTables();
+    String script = catalog.tables().isEmpty() ? "" : DeparsedSql.preserveTree(dumpTables());
     var positions = sequences.readPositions(cluster.config().listMemberIds(), catalog);
     Parallel.forEach(
         shardIds,

@@ -10,11 +10,16 @@ import java.util.TreeMap;
  * A table or one of its parts, described without object ids and attribute numbers.
  *
  * @param name empty for the table itself
- * @param definition the SQL that PostgreSQL deparses for the object, without its name
+ * @param definition the SQL that PostgreSQL deparses for the object, normalized and without its
+ *     name
  * @param properties every other column of its catalog rows that has a value
  */
 public record CatalogObject(
     Kind kind, String name, String definition, Map<String, String> properties) {
+  public CatalogObject {
+    definition = DeparsedSql.normalizeText(definition);
+  }
+
   /** The catalog in which an object is found. */
   public enum Kind {
     TABLE,

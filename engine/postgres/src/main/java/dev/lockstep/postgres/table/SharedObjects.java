@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.table;
 
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.definition.DeparsedSql;
 import dev.lockstep.sql.SharedDefinitions;
 import dev.lockstep.sql.SharedObjectStatement;
 import dev.lockstep.sql.TokenRange;
@@ -137,7 +138,7 @@ public final class SharedObjects {
       Savepoint savepoint = transaction.setSavepoint();
       try (Statement statement = transaction.createStatement()) {
         statement.setEscapeProcessing(false);
-        statement.execute(sql);
+        statement.execute(DeparsedSql.preserveTree(sql));
       } catch (SQLException failure) {
         if (!SharedDefinitions.isMissingDependency(String.valueOf(failure.getSQLState()))) {
           throw failure;

@@ -14,6 +14,7 @@ import dev.lockstep.postgres.change.TableIndexes;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
+import dev.lockstep.postgres.definition.DeparsedSql;
 import dev.lockstep.postgres.state.CatalogRecords;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -173,7 +174,7 @@ record IncomingState(TableLayout layout) {
             connection,
             "SELECT format('%I %s', conname, pg_get_constraintdef(oid)) FROM pg_constraint WHERE"
                 + " conrelid = ?::regclass AND NOT convalidated",
-            row -> row.getString(1),
+            row -> DeparsedSql.preserveTree(row.getString(1)),
             layout.getLiveTable());
     List<String> statements = new ArrayList<>();
     for (Move move : moves) {

@@ -8,6 +8,7 @@ import dev.lockstep.postgres.change.OnlineIndexBuild;
 import dev.lockstep.postgres.change.PartitionNamespaces;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.WriterLocks;
+import dev.lockstep.postgres.definition.DeparsedSql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -29,7 +30,8 @@ record PlanRefresher(InPlacePlanner planner, ChangeConnections connections) {
 
   private record TemporaryIndex(long oid, String name, String definition, String namespace) {
     boolean matchesIndex(PartitionIndex planned) {
-      return name.equals(planned.temporaryName()) && definition.endsWith(" " + planned.method());
+      return name.equals(planned.temporaryName())
+          && DeparsedSql.preserveTree(definition).endsWith(" " + planned.method());
     }
   }
 

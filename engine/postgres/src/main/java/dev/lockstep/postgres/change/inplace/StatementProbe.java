@@ -17,6 +17,7 @@ import dev.lockstep.postgres.change.plan.ColumnDefinition;
 import dev.lockstep.postgres.change.plan.DdlStatement;
 import dev.lockstep.postgres.change.plan.IndexDefinition;
 import dev.lockstep.postgres.change.plan.PlanConstants;
+import dev.lockstep.postgres.definition.DeparsedSql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -338,7 +339,7 @@ final class StatementProbe {
                         connection,
                         "SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE conrelid ="
                             + " ?::regclass AND conname = ?",
-                        row -> row.getString(1),
+                        row -> DeparsedSql.preserveTree(row.getString(1)),
                         layout.getShadowTable(),
                         constraint.name()));
         checks.add(createCheck(expression, constraint.name(), false));

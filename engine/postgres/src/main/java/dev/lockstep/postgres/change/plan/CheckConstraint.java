@@ -6,6 +6,7 @@ import static dev.lockstep.core.Sql.quoteLiteral;
 
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.definition.DeparsedSql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -37,7 +38,7 @@ public record CheckConstraint(
             new CheckConstraint(
                 row.getString(1),
                 row.getString(2),
-                row.getString(3),
+                DeparsedSql.preserveTree(row.getString(3)),
                 row.getBoolean(4),
                 row.getString(5)),
         table,

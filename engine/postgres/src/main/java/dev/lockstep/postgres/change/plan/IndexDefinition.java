@@ -7,6 +7,7 @@ import static dev.lockstep.core.Sql.quoteLiteral;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.definition.DeparsedSql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * An index and the constraint that it implements, in a form that can be created on another table.
  *
  * @param method the text of CREATE INDEX from the USING keyword on
- * @param portableMethod that text without the TABLESPACE clause
+ * @param portableMethod that text as PostgreSQL deparses it, without the TABLESPACE clause
  * @param statisticsTargets the ALTER COLUMN clauses that set the targets of expressions
  * @param constraintType the value of pg_constraint.contype, or empty
  * @param constraint the text of the constraint with its storage parameters, or empty
@@ -109,11 +110,11 @@ public record IndexDefinition(
                 row.getString("table_name"),
                 row.getString("relname"),
                 row.getBoolean("indisunique"),
-                row.getString("method"),
+                DeparsedSql.preserveTree(row.getString("method")),
                 row.getString("portable_method"),
                 VerbatimSql.getStrings(row, "statistics_targets"),
                 row.getString("constraint_type"),
-                row.getString("definition"),
+                DeparsedSql.preserveTree(row.getString("definition")),
                 row.getString("deferral"),
                 row.getBoolean("partitioned"),
                 row.getBoolean("indisreplident"),

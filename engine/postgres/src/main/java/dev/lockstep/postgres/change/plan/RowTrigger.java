@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change.plan;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.definition.DeparsedSql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -64,7 +65,7 @@ public record RowTrigger(String name, String description, DdlStatement createSta
                 new RowTrigger(
                     row.getString(1),
                     row.getString(2),
-                    DdlStatement.parseStatement(row.getString(3))),
+                    DdlStatement.parseStatement(DeparsedSql.preserveTree(row.getString(3)))),
             isShadow ? layout.getShadowTable() : layout.getLiveTable(),
             TableLayout.TEMPORARY_NAME_PATTERN,
             isShadow);

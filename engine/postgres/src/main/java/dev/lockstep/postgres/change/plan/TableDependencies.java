@@ -3,6 +3,7 @@ package dev.lockstep.postgres.change.plan;
 import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.definition.DeparsedSql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -92,13 +93,19 @@ public final class TableDependencies {
                     tables.stream().map(Sql::quoteLiteral).collect(Collectors.joining(", "))));
   }
 
+  private static String normalizeLine(String line) {
+    return line.startsWith("type ") ? DeparsedSql.normalizeText(line) : line;
+  }
+
   /** Returns the sorted definitions for the quoted, qualified name {@code table}. */
   public static List<String> readDefinitions(Connection connection, String table)
       throws SQLException {
     Jdbc.TransactionBody<List<String>> query =
         transaction ->
             VerbatimSql.queryList(
-                transaction, buildScript(List.of(table), false), row -> row.getString(1));
+                transaction,
+                buildScript(List.of(table), false),
+                row -> normalizeLine(row.getString(1)));
     return connection.unwrap(BaseConnection.class).getTransactionState() == TransactionState.IDLE
             && connection.getAutoCommit()
         ? Jdbc.callInTransaction(connection, query)
