@@ -11,9 +11,16 @@ import org.postgresql.replication.LogSequenceNumber;
  *
  * @param redoLsn where recovery starts
  * @param replayedTimeline the newest timeline that the data files are known to reflect
+ * @param maxLocksPerTransaction the setting of the primary that wrote the WAL
+ * @param restoresBackup whether recovery has begun, and not ended, the WAL of a clone or rewind
  */
 record ControlFile(
-    String systemIdentifier, long redoLsn, long replayedTimeline, long segmentBytes) {
+    String systemIdentifier,
+    long redoLsn,
+    long replayedTimeline,
+    long segmentBytes,
+    int maxLocksPerTransaction,
+    boolean restoresBackup) {
 
   static ControlFile readControlFile(ServerDirectory directory) throws IOException {
     String output =
@@ -25,7 +32,9 @@ record ControlFile(
         Math.max(
             Long.parseLong(parseField(output, "Latest checkpoint's TimeLineID")),
             Long.parseLong(parseField(output, "Min recovery ending loc's timeline"))),
-        Long.parseLong(parseField(output, "Bytes per WAL segment")));
+        Long.parseLong(parseField(output, "Bytes per WAL segment")),
+        Integer.parseInt(parseField(output, "max_locks_per_xact setting")),
+        LogSequenceNumber.valueOf(parseField(output, "Backup start location")).asLong() != 0);
   }
 
   private static String parseField(String output, String label) throws IOException {

@@ -20,6 +20,11 @@ public final class DataRebuilder {
 
   private static final String DISCARDED = "discarded";
 
+  /** A complete base backup that has yet to replace the data. */
+  private static final String CLONED = "cloned";
+
+  private static final String BACKUP_LABEL = DATA + "/backup_label";
+
   /** Captures the segment name without its timeline. */
   private static final Pattern REDO_SEGMENT = Pattern.compile("\\(file \\w{8}(\\w{16})\\)");
 
@@ -45,8 +50,16 @@ public final class DataRebuilder {
             "--no-estimate-size",
             "--no-password"),
         "");
-    discardData();
-    directory.renamePath(STAGING, DATA);
+    directory.renamePath(STAGING, CLONED);
+    installClone();
+  }
+
+  /** Ends a {@link #cloneData} that was interrupted after its base backup, if there is one. */
+  public void installClone() throws IOException {
+    if (Files.exists(directory.resolvePath(CLONED))) {
+      discardData();
+      directory.renamePath(CLONED, DATA);
+    }
   }
 
   /**
@@ -64,7 +77,7 @@ public final class DataRebuilder {
     // The checkpoint that ends crash recovery must keep the WAL that pg_rewind reads next.
     Map<String, String> recoverySettings = new HashMap<>(settings);
     recoverySettings.put("wal_keep_size", "1TB");
-    configuration.writeSettings(recoverySettings, null);
+    configuration.writeStartupSettings(recoverySettings, null);
     String output =
         directory.runProgram(
             "pg_rewind",
@@ -73,7 +86,7 @@ public final class DataRebuilder {
                 "--source-server=" + configuration.formatConnectionInfo(source),
                 "--config-file=" + directory.resolveProgramPath(ServerConfiguration.SETTINGS_FILE)),
             "");
-    if (!Files.exists(directory.resolvePath(DATA + "/backup_label"))) {
+    if (!Files.exists(directory.resolvePath(BACKUP_LABEL))) {
       throw new IOException("pg_rewind found no divergence: " + output);
     }
     checkRedoSegment();
@@ -84,8 +97,7 @@ public final class DataRebuilder {
    * has recycled it. Recovery would wait for that segment forever.
    */
   private void checkRedoSegment() throws IOException {
-    Matcher label =
-        REDO_SEGMENT.matcher(Files.readString(directory.resolvePath(DATA + "/backup_label")));
+    Matcher label = REDO_SEGMENT.matcher(Files.readString(directory.resolvePath(BACKUP_LABEL)));
     try (Stream<Path> segments = Files.list(directory.resolvePath(DATA + "/pg_wal"))) {
       if (label.find() && segments.noneMatch(file -> file.toString().endsWith(label.group(1)))) {
         throw new IOException(
@@ -96,9 +108,18 @@ public final class DataRebuilder {
     }
   }
 
-  /** Records that a rewound standby has caught up with its source. */
-  public void completeRewind() throws IOException {
+  /**
+   * Returns whether the standby that was started after {@link #rewindData} is consistent, and then
+   * records that it has data. It acknowledges commits once it is reconfigured.
+   */
+  public boolean completeRewind() throws IOException {
+    // Recovery records the backup in the control file before it removes the label.
+    if (Files.exists(directory.resolvePath(BACKUP_LABEL))
+        || ControlFile.readControlFile(directory).restoresBackup()) {
+      return false;
+    }
     directory.deleteFile(REWIND_MARKER);
+    return true;
   }
 
   /** Returns whether the disk has room for a second copy of the data. */

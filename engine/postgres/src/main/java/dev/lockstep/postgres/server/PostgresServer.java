@@ -170,7 +170,7 @@ public final class PostgresServer implements AutoCloseable {
   public void start(Map<String, String> settings) throws IOException {
     postmaster.stopImmediately();
     directory.deleteFile(STANDBY_SIGNAL);
-    configuration.writeSettings(settings, null);
+    configuration.writeStartupSettings(settings, null);
     postmaster.start();
     postmaster.awaitReady();
   }
@@ -189,7 +189,7 @@ public final class PostgresServer implements AutoCloseable {
     // Slots from a term as primary would retain WAL forever.
     directory.deleteChildren(DATA + "/pg_replslot");
     directory.writeFile(STANDBY_SIGNAL, "");
-    configuration.writeSettings(settings, source);
+    configuration.writeStartupSettings(settings, source);
     postmaster.start();
   }
 

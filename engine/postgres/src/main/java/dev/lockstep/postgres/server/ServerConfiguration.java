@@ -19,6 +19,7 @@ final class ServerConfiguration {
   private static final String USER_MAP_FILE = "pg_ident.conf";
   static final String WAL_LIMIT_FILE = "wal-limit.conf";
 
+  private static final String MAX_LOCKS_SETTING = "max_locks_per_transaction";
   private static final String ACCESS_RULES_FILE = "pg_hba.conf";
   private static final String AUTHORITY_FILE = "authority.pem";
   private static final String CERTIFICATE_FILE = "certificate.pem";
@@ -36,6 +37,7 @@ final class ServerConfiguration {
   private final ServerDirectory directory;
   private final int port;
   private boolean tlsEnabled;
+  private int minLocksPerTransaction;
 
   ServerConfiguration(ServerDirectory directory, int port) {
     this.directory = directory;
@@ -58,6 +60,17 @@ final class ServerConfiguration {
     directory.writeFile(PASSWORD_FILE, "*:*:*:*:" + escapedPassword + "\n");
   }
 
+  /**
+   * Like {@link #writeSettings}, for a stopped server. Until its next start,
+   * max_locks_per_transaction is at least the value with which its WAL was written, because
+   * recovery refuses a lower one.
+   */
+  void writeStartupSettings(Map<String, String> overrides, @Nullable ReplicationSource source)
+      throws IOException {
+    minLocksPerTransaction = ControlFile.readControlFile(directory).maxLocksPerTransaction();
+    writeSettings(overrides, source);
+  }
+
   void writeSettings(Map<String, String> overrides, @Nullable ReplicationSource source)
       throws IOException {
     Map<String, String> settings = new TreeMap<>();
@@ -69,7 +82,7 @@ final class ServerConfiguration {
     settings.put("log_timezone", "UTC");
     settings.put("default_text_search_config", "pg_catalog.english");
     settings.put("max_prepared_transactions", "100");
-    settings.put("max_locks_per_transaction", "512");
+    settings.put(MAX_LOCKS_SETTING, "512");
     if (tlsEnabled) {
       settings.put("ident_file", directory.resolveProgramPath(USER_MAP_FILE));
       settings.put("ssl", "on");
@@ -82,13 +95,23 @@ final class ServerConfiguration {
       settings.put("primary_slot_name", source.slotName());
       settings.put(
           "primary_conninfo",
-          formatConnectionInfo(source) + " application_name=" + source.slotName());
+          formatConnectionInfo(source) + " application_name=" + getStandbyName(source));
     }
     settings.putAll(overrides);
+    settings.compute(
+        MAX_LOCKS_SETTING,
+        (_, value) -> Integer.toString(Math.max(minLocksPerTransaction, Integer.parseInt(value))));
     directory.writeFile(ACCESS_RULES_FILE, ACCESS_RULES);
     directory.writeFile(
         SETTINGS_FILE,
         formatAssignments(settings, "\n") + "\ninclude_if_exists '" + WAL_LIMIT_FILE + "'\n");
+  }
+
+  /** A server that counts as having no data has a name that cannot acknowledge commits. */
+  private String getStandbyName(ReplicationSource source) {
+    return Files.exists(directory.resolvePath(DataRebuilder.REWIND_MARKER))
+        ? source.slotName() + "_rewinding"
+        : source.slotName();
   }
 
   /** Returns a libpq connection string with mutual TLS that contains no secret. */

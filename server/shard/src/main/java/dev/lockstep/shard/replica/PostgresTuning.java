@@ -43,7 +43,8 @@ public record PostgresTuning(
             ? listenAddress
             : listenAddress + ",127.0.0.1");
 
-    // A standby refuses values below its primary's, so these depend on the cluster file alone.
+    // A standby refuses values below its primary's, so these do not depend on the machine. When the
+    // cluster grows, a server keeps the higher max_locks_per_transaction of its control file.
     settings.put("max_connections", "200");
     settings.put("max_prepared_transactions", "200");
     settings.put("max_locks_per_transaction", shardCount < 16 ? "512" : "96");

@@ -80,15 +80,15 @@ final class PrimaryRole extends ReplicaRole {
       startServer();
       environment.fingerprint().storeFingerprint();
       session.assignPasswords();
-      standbys = new StandbyRegistry(environment, placement, session);
       ReplicationMonitor replication = new ReplicationMonitor(environment, placement);
       monitor = replication;
+      standbys = new StandbyRegistry(environment, placement, session, replication);
       recordFirstCommit(replication);
       if (elected) {
         logEvent("replicated the first commit");
         awaitEarlierLeases();
       }
-      services = startServices(replication);
+      services = startServices(replication, migration);
       migration.start();
       state = ReplicaState.PRIMARY;
       setProblem(null);
@@ -160,7 +160,7 @@ final class PrimaryRole extends ReplicaRole {
     }
   }
 
-  private AutoCloseable startServices(ReplicationMonitor replication)
+  private AutoCloseable startServices(ReplicationMonitor replication, PrivilegeMigration migration)
       throws IOException, InterruptedException {
     PrimaryContext context =
         new PrimaryContext(
@@ -174,6 +174,7 @@ final class PrimaryRole extends ReplicaRole {
     return retryWhileRunning(
         () -> {
           ClientRoles.installRoles(server.getLogin(PostgresRole.ADMIN));
+          migration.convertUnloggedRelations();
           return environment.lifecycle().start(context);
         });
   }

@@ -44,6 +44,7 @@ final class StandbyDetacher {
       }
     }
     server.stopImmediately();
+    server.getRebuilder().installClone();
     WalPosition position = scanEndPosition(environment);
     if (position == null) {
       environment.fingerprint().invalidateFingerprint();

@@ -7,6 +7,7 @@ import dev.lockstep.postgres.server.PostgresRole;
 import dev.lockstep.postgres.server.ReplicationSource;
 import dev.lockstep.postgres.server.TimelineFork;
 import dev.lockstep.postgres.server.WalDirectory;
+import dev.lockstep.rpc.RequestDeclinedException;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -23,7 +24,10 @@ final class StandbyRegistry {
   /** Less than a segment. A standby with a longer incomplete record restarts to discard it. */
   private static final long MAX_DISCARDED_BYTES = 2L << 20;
 
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(4);
+
   private final ReplicaEnvironment environment;
+  private final ReplicationMonitor replication;
   private final ShardPlacement placement;
   private final String systemIdentifier;
 
@@ -34,8 +38,13 @@ final class StandbyRegistry {
   }
 
   /** Creates the slots on the running primary, which retains WAL for its standbys from then on. */
-  StandbyRegistry(ReplicaEnvironment environment, ShardPlacement placement, AdminSession session)
+  StandbyRegistry(
+      ReplicaEnvironment environment,
+      ShardPlacement placement,
+      AdminSession session,
+      ReplicationMonitor replication)
       throws IOException, SQLException {
+    this.replication = replication;
     this.environment = environment;
     this.placement = placement;
     this.systemIdentifier = environment.server().readSystemIdentifier();
@@ -69,18 +78,17 @@ final class StandbyRegistry {
               """,
               row -> new PrimaryWal(row.getLong(1), row.getLong(2), row.getLong(3)));
       StandbyPlan.Action action = chooseAction(request.position(), wal);
+      if (action == StandbyPlan.Action.REWIND && !confirmInheritedCommits(session, slotName)) {
+        action = StandbyPlan.Action.CLONE;
+      }
       if (action == StandbyPlan.Action.REWIND && wal.checkpointTimeline() < placement.term()) {
         // pg_rewind takes the source's timeline from its last checkpoint.
         session.execute("CHECKPOINT");
       }
       boolean hasOtherStandby =
-          session.queryOne(
-              """
-              SELECT count(*) > 0 FROM pg_stat_replication
-              WHERE state = 'streaming' AND sync_state = 'quorum' AND application_name <> ?
-              """,
-              row -> row.getBoolean(1),
-              slotName);
+          action == StandbyPlan.Action.CLONE
+              && isOtherStandbyInState(session, slotName, "streaming")
+              && replication.confirmReplication(CONFIRMATION_TIMEOUT);
       int port = environment.server().getLogin(PostgresRole.ADMIN).port();
       return new StandbyPlan(
           action,
@@ -92,6 +100,34 @@ final class StandbyRegistry {
               ? prepareFork(session, request.position(), wal)
               : null);
     }
+  }
+
+  /**
+   * Returns whether a standby has every commit of earlier terms. Until then the standby of {@code
+   * slotName} may have the only other copy of one, which a rewind would make unusable.
+   */
+  private boolean confirmInheritedCommits(AdminSession session, String slotName)
+      throws SQLException {
+    if (replication.getLastHeartbeat().lsn() > 0
+        || replication.confirmReplication(CONFIRMATION_TIMEOUT)) {
+      return true;
+    }
+    if (isOtherStandbyInState(session, slotName, "catchup")) {
+      throw new RequestDeclinedException("the rewind waits until the other standby has caught up");
+    }
+    return false;
+  }
+
+  private static boolean isOtherStandbyInState(AdminSession session, String slotName, String state)
+      throws SQLException {
+    return session.queryOne(
+        """
+        SELECT count(*) > 0 FROM pg_stat_replication
+        WHERE state = ? AND sync_priority > 0 AND application_name <> ?
+        """,
+        row -> row.getBoolean(1),
+        state,
+        slotName);
   }
 
   /** A standby that waits for the rest of a discarded record continues once other WAL is there. */

@@ -151,6 +151,9 @@ final class StandbyRole extends ReplicaRole {
         }
         sleepUnlessStopped(
             state == ReplicaState.STREAMING && caughtUp ? POLL_MILLIS : CATCH_UP_POLL_MILLIS);
+        if (!server.hasData() && server.getRebuilder().completeRewind()) {
+          server.reconfigure(environment.tuning().settings(), plan.source());
+        }
         long observedLsn = observeServer(session, plan);
         if (state == ReplicaState.STREAMING || observedLsn > replayedLsn) {
           replayedLsn = observedLsn;
@@ -186,9 +189,10 @@ final class StandbyRole extends ReplicaRole {
     try {
       RecoveryProgress progress = RecoveryProgress.readProgress(session);
       boolean streaming =
-          progress.streaming() && plan.source().slotName().equals(progress.slotName());
+          progress.streaming()
+              && plan.source().slotName().equals(progress.slotName())
+              && server.hasData();
       if (streaming && progress.replayedLsn() >= plan.flushedLsn()) {
-        server.getRebuilder().completeRewind();
         if (!environment.fingerprint().isVerified()) {
           environment.fingerprint().storeFingerprint();
         }
