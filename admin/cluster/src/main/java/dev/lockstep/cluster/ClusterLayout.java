@@ -13,7 +13,8 @@ import java.util.stream.IntStream;
 
 /**
  * The shape of a new cluster. Each entry of a metadata, coordinator or gateway host list is one
- * node; shard nodes are assigned to {@code shardHosts} in rotation.
+ * node; shard nodes are assigned to {@code shardHosts} in rotation. The replicas of a shard are on
+ * different hosts, unless {@code shardHosts} names a single host.
  *
  * @param basePort the first port on each host
  */
@@ -41,6 +42,18 @@ public record ClusterLayout(
     if (replicaCount != 1 && replicaCount != MAX_REPLICA_COUNT) {
       throw new IllegalArgumentException("the replica count must be 1 or 3, not " + replicaCount);
     }
+    if (countDistinct(shardHosts) > 1) {
+      checkHostCount(shardHosts, replicaCount);
+    }
+  }
+
+  /** Throws unless each of the {@code replicaCount} replicas of a shard can have its own host. */
+  public static void checkHostCount(List<String> hosts, int replicaCount) {
+    if (countDistinct(hosts) < replicaCount) {
+      throw new IllegalArgumentException(
+          "the %d replicas of a shard require %d different hosts, but --hosts is %s"
+              .formatted(replicaCount, replicaCount, String.join(",", hosts)));
+    }
   }
 
   /** Returns a layout with every node on the loopback interface. */
@@ -59,6 +72,29 @@ public record ClusterLayout(
   public ClusterLayout withBasePort(int port) {
     return new ClusterLayout(
         shardCount, replicaCount, shardHosts, metadataHosts, coordinatorHosts, gatewayHosts, port);
+  }
+
+  public ClusterLayout withShardHosts(List<String> hosts) {
+    return new ClusterLayout(
+        shardCount, replicaCount, hosts, metadataHosts, coordinatorHosts, gatewayHosts, basePort);
+  }
+
+  /** Returns the host of each shard node. A repeated host receives more nodes, if it can. */
+  public List<String> listShardNodeHosts() {
+    List<String> rotation = new ArrayList<>(shardHosts);
+    List<String> hosts = new ArrayList<>();
+    while (hosts.size() < getShardNodeCount()) {
+      List<String> ringHosts = hosts.subList(getFirstIndexOfRing(hosts.size()), hosts.size());
+      String host =
+          rotation.stream()
+              .filter(candidate -> !ringHosts.contains(candidate))
+              .findFirst()
+              .orElse(rotation.getFirst());
+      rotation.remove(host);
+      rotation.add(host);
+      hosts.add(host);
+    }
+    return hosts;
   }
 
   /** Returns the number of ports that all nodes use together. */
@@ -87,9 +123,9 @@ public record ClusterLayout(
     gatewayHosts.forEach(host -> addNode(nodes, NodeRole.GATEWAY, host, List.of()));
     metadataHosts.forEach(host -> addNode(nodes, NodeRole.METADATA, host, List.of()));
     coordinatorHosts.forEach(host -> addNode(nodes, NodeRole.COORDINATOR, host, List.of()));
-    for (int index = 0; index < getShardNodeCount(); index++) {
-      String host = shardHosts.get(index % shardHosts.size());
-      addNode(nodes, NodeRole.SHARD, host, getHostedShardIds(index));
+    List<String> hosts = listShardNodeHosts();
+    for (int index = 0; index < hosts.size(); index++) {
+      addNode(nodes, NodeRole.SHARD, hosts.get(index), getHostedShardIds(index));
     }
     return new ClusterConfig(
         ClusterConfig.FORMAT_VERSION,
@@ -100,16 +136,27 @@ public record ClusterLayout(
         Membership.INITIAL);
   }
 
+  /**
+   * Any two nodes of a ring share a shard. If the hosts are too few for a last ring that absorbs
+   * the remainder, additional nodes complete another ring.
+   */
   private int getShardNodeCount() {
-    return Math.max(shardCount, replicaCount);
+    long hostCount = countDistinct(shardHosts);
+    return hostCount == 1 || hostCount >= replicaCount + shardCount % replicaCount
+        ? Math.max(shardCount, replicaCount)
+        : Math.ceilDiv(shardCount, replicaCount) * replicaCount;
   }
 
   /** Nodes form disjoint rings of {@code replicaCount}; the last ring absorbs the remainder. */
+  private int getFirstIndexOfRing(int nodeIndex) {
+    return Math.min(nodeIndex / replicaCount, getShardNodeCount() / replicaCount - 1)
+        * replicaCount;
+  }
+
   private List<Integer> getHostedShardIds(int nodeIndex) {
-    int lastRing = getShardNodeCount() / replicaCount - 1;
-    int ring = Math.min(nodeIndex / replicaCount, lastRing);
-    int firstIndex = ring * replicaCount;
-    int ringSize = ring == lastRing ? getShardNodeCount() - firstIndex : replicaCount;
+    int firstIndex = getFirstIndexOfRing(nodeIndex);
+    int remainingCount = getShardNodeCount() - firstIndex;
+    int ringSize = remainingCount < 2 * replicaCount ? remainingCount : replicaCount;
     return IntStream.range(0, replicaCount)
         .map(offset -> firstIndex + (nodeIndex - firstIndex + offset) % ringSize)
         .filter(shardId -> shardId < shardCount)
@@ -132,6 +179,10 @@ public record ClusterLayout(
     checkRange("the last port on " + host, port + NodeConfig.PORT_COUNT - 1, MAX_PORT);
     String listenAddress = host.equals(LOOPBACK) ? LOOPBACK : "0.0.0.0";
     return new NodeConfig(name, role, host, listenAddress, port, shardIds);
+  }
+
+  private static long countDistinct(List<String> hosts) {
+    return hosts.stream().distinct().count();
   }
 
   private static List<String> repeatLoopback(int count) {

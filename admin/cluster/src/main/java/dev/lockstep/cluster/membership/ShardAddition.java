@@ -61,21 +61,25 @@ public final class ShardAddition {
           "the count must be from 1 to %d, not %d"
               .formatted(ClusterLayout.MAX_SHARD_COUNT - config.shardCount(), count));
     }
-    List<String> shardHosts =
-        hosts.isEmpty()
-            ? config.getNodes(NodeRole.SHARD).stream().map(NodeConfig::host).distinct().toList()
-            : hosts;
+    List<String> presentHosts =
+        config.getNodes(NodeRole.SHARD).stream().map(NodeConfig::host).distinct().toList();
+    List<String> shardHosts = hosts.isEmpty() ? presentHosts : hosts;
+    int replicaCount = config.getReplicas(0).size();
+    if (presentHosts.size() > 1) {
+      ClusterLayout.checkHostCount(shardHosts, replicaCount);
+    }
+    ClusterLayout layout =
+        ClusterLayout.ofLocalNodes(count, replicaCount, 1, 1, 1).withShardHosts(shardHosts);
+    List<String> nodeHosts = layout.listShardNodeHosts();
     Path credentials = cluster.directory().resolve(Credentials.DIRECTORY_NAME);
     List<NodeConfig> nodes = new ArrayList<>();
     int nameIndex = 0;
-    for (List<Integer> shardIds :
-        ClusterLayout.ofLocalNodes(count, config.getReplicas(0).size(), 1, 1, 1)
-            .listHostedShardIds(config.shardCount())) {
+    for (List<Integer> shardIds : layout.listHostedShardIds(config.shardCount())) {
       // The certificate of a removed node reserves its name, under which its data may remain.
       while (isNameUsed("shard-" + nameIndex, credentials)) {
         nameIndex++;
       }
-      String host = shardHosts.get(nodes.size() % shardHosts.size());
+      String host = nodeHosts.get(nodes.size());
       nodes.add(
           ClusterLayout.createNode(
               "shard-" + nameIndex++,
