@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 
 import dev.lockstep.core.Sql;
 import dev.lockstep.sql.SqlEditor;
+import dev.lockstep.sql.Token;
+import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.Words;
 import dev.lockstep.sql.mask.BlockScope.Item;
 import dev.lockstep.sql.mask.BlockScope.Role;
@@ -62,7 +64,8 @@ final class QueryMasker {
     switch (node.getKind()) {
       case WILDCARD -> maskWildcard(node, parent, scope);
       case COLUMN -> maskColumn(node, parent, scope);
-      case TYPE -> maskType(node);
+      case TYPE -> maskType(node.getNames(), node.getTokens());
+      case ALIAS -> maskColumnDefinitions(node.getTokens());
       default -> {}
     }
     node.getChildren().forEach(child -> visitNode(child, node, scope));
@@ -160,9 +163,20 @@ final class QueryMasker {
     }
     switch (parent.getKind()) {
       case OUTPUT -> editor.replaceTokens(parent.getTokens(), renderColumns(item));
-      case ROW -> editor.replaceTokens(wildcard.getTokens(), renderColumns(item));
-      default -> replaceWholeRow(wildcard, item);
+      case ROW -> editor.replaceTokens(findField(parent, wildcard), renderColumns(item));
+      default -> replaceWholeRow(wildcard, parent, item);
     }
+  }
+
+  /**
+   * Returns the tokens of {@code field} with its parentheses, which do not prevent an expansion.
+   */
+  private static TokenRange findField(Node row, Node field) {
+    TokenRange tokens = row.getTokens();
+    return tokens.getGroupContent(tokens.get(0).isSymbol("(") ? 0 : 1).splitAtCommas().stream()
+        .filter(range -> range.containsToken(field.getTokens().get(0)))
+        .findFirst()
+        .orElseThrow();
   }
 
   private void maskUnqualifiedWildcard(Node wildcard, BlockScope scope) {
@@ -191,7 +205,7 @@ final class QueryMasker {
     } else if (scope.hasOtherRelations() || mayNameOutput(column, parent)) {
       replaceItem(item);
     } else {
-      replaceWholeRow(column, item);
+      replaceWholeRow(column, parent, item);
     }
   }
 
@@ -202,9 +216,19 @@ final class QueryMasker {
             .anyMatch(output -> output.getName().equals(column.getName()));
   }
 
-  /** Keeps the label that an output column would derive from the relation's name. */
-  private void replaceWholeRow(Node row, Item item) {
-    editor.replaceTokens(row.getTokens(), renderRow(item));
+  /**
+   * Keeps the label that an output column or an XML element would derive from the relation's name.
+   */
+  private void replaceWholeRow(Node row, Node parent, Item item) {
+    List<Token> siblings = parent.getTokens().asList();
+    int nextIndex = siblings.indexOf(row.getTokens().asList().getLast()) + 1;
+    boolean namesElement =
+        parent.hasKind(NodeKind.KEYWORD_CALL)
+            && siblings.getFirst().isAnyWord(Set.of("xmlforest", "xmlattributes"))
+            && !parent.getTokens().get(nextIndex).isWord("as");
+    editor.replaceTokens(
+        row.getTokens(),
+        renderRow(item) + (namesElement ? " AS " + Sql.quoteIdentifier(item.name()) : ""));
     tree.findPathFrom(row).stream()
         .skip(1)
         .dropWhile(node -> node.hasKind(NodeKind.CAST) || node.hasKind(NodeKind.COLLATE))
@@ -215,12 +239,31 @@ final class QueryMasker {
                 editor.insertAfter(output.getTokens(), " AS " + Sql.quoteIdentifier(item.name())));
   }
 
-  private void maskType(Node type) {
-    List<String> names = type.getNames();
+  private void maskColumnDefinitions(TokenRange alias) {
+    int groupIndex = alias.findTopLevel(index -> alias.get(index).isSymbol("("));
+    if (!alias.get(groupIndex).isSymbol("(")) {
+      return;
+    }
+    for (TokenRange definition : alias.getGroupContent(groupIndex).splitAtCommas()) {
+      TokenRange type = definition.sliceFrom(1);
+      if (type.get(0).isIdentifier()) {
+        maskType(
+            type.get(1).isSymbol(".")
+                ? List.of(type.get(0).value(), type.get(2).value())
+                : List.of(type.get(0).value()),
+            type);
+      }
+    }
+  }
+
+  private void maskType(List<String> names, TokenRange type) {
     String schema = names.size() > 1 ? names.get(names.size() - 2) : null;
-    if (mask.matchesTypeName(schema, type.getName())
-        && (schema != null || !mask.builtInTypeNames().contains(type.getName()))) {
-      editor.replaceTokens(type.getTokens().slice(0, 2 * names.size() - 1), " " + mask.rowType());
+    String name = mask.getElementName(names.getLast());
+    if (mask.matchesTypeName(schema, name)
+        && (schema != null || !mask.builtInTypeNames().contains(name))) {
+      editor.replaceTokens(
+          type.slice(0, 2 * names.size() - 1),
+          " " + mask.rowType() + (name.equals(names.getLast()) ? "" : "[]"));
     }
   }
 

@@ -58,8 +58,11 @@ public record TableMask(
    */
   public String maskStatement(String sql) {
     TokenRange tokens = TokenRange.tokenize(sql);
-    if (tokens.asList().stream()
-        .noneMatch(token -> token.isIdentifier() && relationNames.contains(token.value()))) {
+    // PostgreSQL executes nothing of a gateway's syntax probe, which is "SELECT;" and a script.
+    if ((tokens.get(0).isWord("select") && tokens.get(1).isSymbol(";"))
+        || tokens.asList().stream()
+            .filter(Token::isIdentifier)
+            .noneMatch(token -> relationNames.contains(getElementName(token.value())))) {
       return sql;
     }
     for (Token token : tokens.asList()) {
@@ -136,6 +139,13 @@ public record TableMask(
 
   public boolean matchesName(@Nullable String schema, String name) {
     return (schema != null || matchesUnqualifiedNames) && matchesTypeName(schema, name);
+  }
+
+  /** Returns the relation's name if {@code typeName} is that of its array type, else itself. */
+  String getElementName(String typeName) {
+    return typeName.startsWith("_") && !relationNames.contains(typeName)
+        ? typeName.substring(1)
+        : typeName;
   }
 
   boolean matchesTypeName(@Nullable String schema, String name) {
