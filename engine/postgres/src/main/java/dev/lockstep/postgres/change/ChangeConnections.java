@@ -30,6 +30,12 @@ public final class ChangeConnections implements AutoCloseable {
     void run(Connection connection) throws SQLException, InterruptedException;
   }
 
+  /** Work that acquires its own connections. */
+  @FunctionalInterface
+  public interface Task {
+    void run() throws SQLException, InterruptedException;
+  }
+
   /** What a commit waits for. */
   public enum Durability {
     /** Nothing. For work that is repeated if a crash loses it. */
@@ -71,6 +77,7 @@ public final class ChangeConnections implements AutoCloseable {
   private final String setupScript;
   private final Deque<Connection> idleConnections = new ConcurrentLinkedDeque<>();
   private volatile boolean closed;
+  private volatile boolean limitsLockWaits;
 
   public ChangeConnections(ConnectionSource source, TableLayout layout, SessionSettings settings) {
     this.source = source;
@@ -88,10 +95,27 @@ public final class ChangeConnections implements AutoCloseable {
       throw new InterruptedException();
     }
     Connection connection = acquireConnection();
+    boolean isLimited = limitsLockWaits;
     try {
+      if (isLimited) {
+        Jdbc.execute(connection, "SET lock_timeout = " + WriterLocks.SHORT_TIMEOUT.toMillis());
+      }
       return query.call(connection);
     } finally {
-      releaseConnection(connection);
+      releaseConnection(connection, isLimited);
+    }
+  }
+
+  /**
+   * Runs {@code task} for a caller whose transaction holds a lock. Each connection that any thread
+   * acquires meanwhile has a short lock timeout. One thread at a time may call it.
+   */
+  public void runWithShortLockTimeout(Task task) throws SQLException, InterruptedException {
+    limitsLockWaits = true;
+    try {
+      task.run();
+    } finally {
+      limitsLockWaits = false;
     }
   }
 
@@ -171,11 +195,14 @@ public final class ChangeConnections implements AutoCloseable {
     }
   }
 
-  private void releaseConnection(Connection connection) {
+  private void releaseConnection(Connection connection, boolean resetsLockTimeout) {
     try {
       if (!connection.getAutoCommit()) {
         connection.rollback();
         connection.setAutoCommit(true);
+      }
+      if (resetsLockTimeout) {
+        Jdbc.execute(connection, "SET lock_timeout = 0");
       }
       idleConnections.addFirst(connection);
     } catch (SQLException brokenConnection) {

@@ -60,7 +60,7 @@ public final class WriterLocks {
   public static final String SET_LONG_LOCK_TIMEOUT = "SET LOCAL lock_timeout = '2s'";
 
   private static final Logger LOG = LoggerFactory.getLogger(WriterLocks.class);
-  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(40);
+  static final Duration SHORT_TIMEOUT = Duration.ofMillis(40);
 
   /** Sets the timeout of lock requests for which clients may be waiting. */
   public static final String SET_SHORT_LOCK_TIMEOUT =

@@ -131,6 +131,11 @@ final class LocalChange {
     return decision != null && decision.outcome() == Outcome.COMMIT;
   }
 
+  boolean isAborted() {
+    Decision decision = record.decision();
+    return decision != null && decision.outcome() == Outcome.ABORT;
+  }
+
   boolean isRunning() {
     ShardPhase phase = stored.phase();
     return phase == ShardPhase.COPYING || phase == ShardPhase.PREPARED;

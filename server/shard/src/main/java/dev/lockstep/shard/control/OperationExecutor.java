@@ -14,6 +14,7 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.BuildProgress;
 import dev.lockstep.postgres.change.ChangeExecution;
+import dev.lockstep.postgres.change.ParallelTasks;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.WriterLocks;
@@ -22,7 +23,10 @@ import dev.lockstep.postgres.state.StepLog;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +46,7 @@ record OperationExecutor(
     SourceHandoff handoff) {
   private static final Logger LOG = LoggerFactory.getLogger(OperationExecutor.class);
   private static final Duration RELOAD_RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration ABORT_POLL_INTERVAL = Duration.ofMillis(100);
 
   /** Returns once {@link LocalState} shows the effect of the attempt, whatever its result. */
   OperationResult executeOperation(Operation operation, ShardChange record)
@@ -49,7 +54,7 @@ record OperationExecutor(
     long startNanos = System.nanoTime();
     OperationResult result = new OperationResult.Done();
     try {
-      runAction(operation, record);
+      runUntilAborted(operation, record);
     } catch (SQLException failure) {
       result = classifyFailure(operation, failure);
     } catch (RuntimeException defect) {
@@ -73,6 +78,34 @@ record OperationExecutor(
       }
     }
     return result;
+  }
+
+  /** Interrupts an operation that an ABORT has made useless, because the rollback waits for it. */
+  private void runUntilAborted(Operation operation, ShardChange record)
+      throws SQLException, InterruptedException {
+    if (!operation.action().precedesVote()) {
+      runAction(operation, record);
+      return;
+    }
+    FutureTask<Boolean> task =
+        new FutureTask<>(
+            () -> {
+              runAction(operation, record);
+              return true;
+            });
+    Thread thread = Thread.startVirtualThread(task);
+    try {
+      while (!thread.join(ABORT_POLL_INTERVAL)) {
+        if (state.findChange(operation.changeId()).filter(LocalChange::isAborted).isPresent()) {
+          throw new SQLException("the change was aborted", SqlState.QUERY_CANCELED);
+        }
+      }
+      task.get();
+    } catch (ExecutionException failure) {
+      throw ParallelTasks.unwrapFailure(failure);
+    } finally {
+      ParallelTasks.stopThreads(List.of(thread));
+    }
   }
 
   /** A crash or a failover can reassign a transaction id, so the backend's name must match too. */

@@ -100,6 +100,8 @@ public final class AdoptedHosting implements TableHosting {
     }
     // The swap moves the copy too, so autovacuum must yield it first.
     WriterLocks.lockDefinition(connection, layout.getShadowTable());
-    return hierarchy.watchLiveDefinition(connection);
+    return hierarchy
+        .watchLiveDefinition(connection)
+        .andThen(new ShadowIntegrity(layout)::lockAndCheckShadow);
   }
 }

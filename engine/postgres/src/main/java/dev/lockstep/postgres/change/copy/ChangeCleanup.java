@@ -13,11 +13,14 @@ import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.copy.Checkpoints.Stage;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drops the objects of an ended change. Nothing cascades, so an unexpected dependent object causes
@@ -62,6 +65,9 @@ final class ChangeCleanup {
 
   private static final Duration MAX_PAUSE = Duration.ofSeconds(10);
 
+  private static final Duration WRITER_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration WRITER_POLL_INTERVAL = Duration.ofMillis(25);
+
   private record LargePartition(String table, long totalBytes) {}
 
   private record TriggerRemoval(String script, String table) {}
@@ -69,6 +75,9 @@ final class ChangeCleanup {
   private final TableLayout layout;
   private final ChangeConnections connections;
   private final Checkpoints checkpoints;
+
+  /** The writers that have been open since the first attempt, or null before it. */
+  private @Nullable Set<String> mirroringWriterIds;
 
   ChangeCleanup(TableLayout layout, ChangeConnections connections, Checkpoints checkpoints) {
     this.layout = layout;
@@ -79,9 +88,9 @@ final class ChangeCleanup {
   /**
    * Runs {@code afterDrop} in the transaction that drops the work namespace.
    *
-   * @param followsMoves whether the change has moved partitions between any shards
+   * @param movedNames the partitions that the change has moved between any shards
    */
-  void dropObjects(boolean followsMoves, TransactionHook afterDrop)
+  void dropObjects(List<String> movedNames, TransactionHook afterDrop)
       throws SQLException, InterruptedException {
     if (connections.callWithConnection(checkpoints::findStage).isEmpty()) {
       return;
@@ -89,16 +98,72 @@ final class ChangeCleanup {
     Stage stage =
         connections.callWithConnection(
             connection -> checkpoints.lockStage(connection, Set.of(Stage.SWAPPED, Stage.ABORTED)));
+    if (stage == Stage.ABORTED) {
+      awaitMirroringWriters();
+    }
     // The copy goes first, because it holds the disk space and no reader delays it.
     dropNamespace(layout.shadowNamespace(), _ -> {});
     if (stage == Stage.SWAPPED) {
-      dropRetiredPartitions(followsMoves);
+      checkRetiredTables(
+          connections.callWithConnection(checkpoints::readPartitions).stream()
+              .map(checkpoint -> checkpoint.tables().oid())
+              .collect(Collectors.toSet()),
+          movedNames);
+      dropRetiredPartitions(!movedNames.isEmpty());
       dropNamespace(layout.retiredNamespace(), _ -> {});
       dropLocatorIndexes();
       new ForeignKeyValidation(layout, connections).validateKeys();
     }
     dropTriggers();
     dropNamespace(layout.workNamespace(), afterDrop);
+  }
+
+  /** See {@link RetiredTables#checkSuccessors}. */
+  void checkRetiredTables(Set<Long> copiedOids, List<String> movedNames)
+      throws SQLException, InterruptedException {
+    RetiredTables retired = new RetiredTables(layout);
+    connections.runInTransaction(Durability.LOCAL, retired::finalizeDetachments);
+    connections.runInTransaction(
+        Durability.ASYNCHRONOUS,
+        connection -> retired.checkSuccessors(connection, copiedOids, movedNames));
+  }
+
+  /**
+   * A transaction that locked the live table before the abort can still run the mirror that it has
+   * cached, which needs the shadow.
+   */
+  private void awaitMirroringWriters() throws SQLException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      List<LockHolder> writers = connections.callWithConnection(this::readMirroringWriters);
+      if (writers.isEmpty()) {
+        return;
+      }
+      if (System.nanoTime() - startNanos > WRITER_TIMEOUT.toNanos()) {
+        throw new SQLException(
+            "open write transactions on %s (%s)"
+                .formatted(layout.getLiveTable(), LockHolder.describeHolders(writers)),
+            SqlState.LOCK_NOT_AVAILABLE);
+      }
+      Thread.sleep(WRITER_POLL_INTERVAL);
+    }
+  }
+
+  private List<LockHolder> readMirroringWriters(Connection connection) throws SQLException {
+    // Format version 1 does not record which partitions were mirrored.
+    if (checkpoints.readFormatVersion(connection) > 1
+        && checkpoints.readMirroredOids(connection).isEmpty()) {
+      return List.of();
+    }
+    Set<String> earlierIds = mirroringWriterIds;
+    List<LockHolder> writers =
+        LockHolder.readBlockers(connection, layout.getLiveTable(), "SHARE").stream()
+            .filter(holder -> !holder.isAutovacuum())
+            .filter(holder -> earlierIds == null || earlierIds.contains(holder.transactionId()))
+            .toList();
+    mirroringWriterIds =
+        writers.stream().map(LockHolder::transactionId).collect(Collectors.toSet());
+    return writers;
   }
 
   /**

@@ -117,8 +117,9 @@ final class Checkpoints {
 
   private static final int FORMAT_VERSION = MIGRATIONS.size() + 1;
 
+  /** Only a full build attaches a shadow that was detached while its partition had rows. */
   private static final String IS_EMPTY_AND_PENDING =
-      "phase = 'PENDING' AND pg_relation_size(partition_oid::oid) = 0";
+      "phase = 'PENDING' AND attach_statements = '{}' AND pg_relation_size(partition_oid::oid) = 0";
 
   private final TableLayout layout;
   private final String changeTable;
@@ -225,10 +226,7 @@ final class Checkpoints {
 
   /** Returns the stage, or nothing before Begin and after the cleanup. */
   Optional<Stage> findStage(Connection connection) throws SQLException {
-    boolean exists =
-        Jdbc.queryOne(
-            connection, "SELECT to_regclass(?) IS NOT NULL", row -> row.getBoolean(1), changeTable);
-    return exists
+    return hasTable(connection, changeTable)
         ? Jdbc.queryOptional(
             connection, "SELECT stage FROM " + changeTable, row -> Stage.valueOf(row.getString(1)))
         : Optional.empty();
@@ -252,6 +250,20 @@ final class Checkpoints {
   void advanceStage(Connection connection, Set<Stage> expected, Stage next) throws SQLException {
     lockStage(connection, expected);
     Jdbc.update(connection, "UPDATE " + changeTable + " SET stage = ?", next.name());
+  }
+
+  /** Records that a committed change discards its copy, and builds another. */
+  void recordRecopy(Connection connection) throws SQLException {
+    Jdbc.execute(connection, "CREATE TABLE IF NOT EXISTS " + layout.qualifyWork("recopy") + " ()");
+  }
+
+  boolean isRecopy(Connection connection) throws SQLException {
+    return hasTable(connection, layout.qualifyWork("recopy"));
+  }
+
+  private static boolean hasTable(Connection connection, String table) throws SQLException {
+    return Jdbc.queryOne(
+        connection, "SELECT to_regclass(?) IS NOT NULL", row -> row.getBoolean(1), table);
   }
 
   void addPartitions(

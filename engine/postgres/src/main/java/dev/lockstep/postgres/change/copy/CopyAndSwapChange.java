@@ -54,6 +54,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
   private final BackgroundBuild build;
   private final SwapBlockerMonitor blockers;
   private final PeriodicTask blockerSampling;
+  private ChangeCleanup cleanup;
   private volatile @Nullable String blockerWait = "a sample of the table's locks";
 
   /** Caches whether the stored stage is PREPARED, in which triggers mirror each write. */
@@ -83,6 +84,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
             BLOCKER_SAMPLING_INTERVAL,
             this::sampleBlockers);
     this.locks = new WriterLocks(connections);
+    this.cleanup = new ChangeCleanup(layout, connections, checkpoints);
     this.throttle = new Throttle(environment, connections);
     this.build =
         new BackgroundBuild(
@@ -217,7 +219,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
     if (readStage().equals(Optional.of(Stage.PREPARED))) {
       followDdlBeforeVote();
       locks.runUnlocked(
-          addCheck(addDependentCheck(hook), new ShadowGuard(layout)::checkSignatures), _ -> {});
+          addCheck(addDependentCheck(hook), new ShadowIntegrity(layout)::checkShadow), _ -> {});
     } else {
       startMirroring(addDependentCheck(hook));
     }
@@ -259,10 +261,22 @@ public final class CopyAndSwapChange implements ChangeExecution {
   @Override
   public synchronized void swap(TransactionHook hook, SwapGate gate)
       throws SQLException, InterruptedException {
-    if (hosting.allowsDirectDdl()) {
+    if (hosting.allowsDirectDdl() || connections.callWithConnection(checkpoints::isRecopy)) {
       synchronizeShadow();
       hosting.awaitDrain();
     }
+    try {
+      exchangeTables(hook, gate);
+    } catch (ShadowIntegrity.DamagedShadowException failure) {
+      abort(checkpoints::recordRecopy);
+      throw createRecopyFailure(": " + failure.getMessage());
+    }
+    blockerSampling.close();
+    build.stopThread();
+  }
+
+  private void exchangeTables(TransactionHook hook, SwapGate gate)
+      throws SQLException, InterruptedException {
     SwapMethod swapMethod = hosting.getSwapMethod();
     List<String> swapStatements =
         connections.callWithConnection(checkpoints::readDefinition).swapStatements();
@@ -288,8 +302,6 @@ public final class CopyAndSwapChange implements ChangeExecution {
             underLock),
         LockPolicy.terminateAfter(swapMethod.getBlockerGrace()),
         gate);
-    blockerSampling.close();
-    build.stopThread();
   }
 
   @Override
@@ -339,8 +351,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
 
   @Override
   public synchronized void cleanUp() throws SQLException, InterruptedException {
-    new ChangeCleanup(layout, connections, checkpoints)
-        .dropObjects(!intent.plan().moves().isEmpty(), _ -> {});
+    cleanup.dropObjects(OutgoingPartitions.listMovedNames(intent), _ -> {});
   }
 
   @Override
@@ -351,8 +362,8 @@ public final class CopyAndSwapChange implements ChangeExecution {
   }
 
   /**
-   * Follows the direct DDL on an adopted table since the vote, which can no longer abort the
-   * change. A modified column restarts the copy; the stage records the progress of that restart.
+   * Follows the direct DDL since the vote, which can no longer abort the change. A modified column
+   * or a damaged shadow restarts the copy; the stage records the progress of that restart.
    *
    * @throws SQLException with state 55000 while the new copy is not ready; the caller retries
    */
@@ -363,14 +374,20 @@ public final class CopyAndSwapChange implements ChangeExecution {
                 checkpoints.lockStage(
                     connection, Set.of(Stage.BUILDING, Stage.PREPARED, Stage.ABORTED)));
     // Rows that the swap's own transaction copied would be invisible to concurrent snapshots.
-    if (stage == Stage.PREPARED && hosting.followDirectDdl(true)) {
+    if (stage == Stage.PREPARED && (!hosting.allowsDirectDdl() || hosting.followDirectDdl(true))) {
       return;
     }
     Failure failure = null;
     if (stage != Stage.BUILDING
         || !connections.callWithConnection(hierarchy::findModifiedTables).isEmpty()) {
-      abort(_ -> {});
-      new ChangeCleanup(layout, connections, checkpoints).dropObjects(false, this::createShadow);
+      abort(checkpoints::recordRecopy);
+      cleanup.dropObjects(
+          List.of(),
+          connection -> {
+            createShadow(connection);
+            checkpoints.recordRecopy(connection);
+          });
+      cleanup = new ChangeCleanup(layout, connections, checkpoints);
     } else {
       failure = build.getFailures().getPermanentFailure();
     }
@@ -379,12 +396,16 @@ public final class CopyAndSwapChange implements ChangeExecution {
     }
     BuildScheduler current = build.findScheduler();
     if (current == null || !current.isReady() || current.findVoteWait().isPresent()) {
-      throw new SQLException(
-          "table \"%s\" is being copied again after direct DDL%s"
-              .formatted(layout.tableName(), failure == null ? "" : ": " + failure.message()),
-          SqlState.NOT_IN_PREREQUISITE_STATE);
+      throw createRecopyFailure(failure == null ? "" : ": " + failure.message());
     }
     startMirroring(_ -> {});
+  }
+
+  private SQLException createRecopyFailure(String suffix) {
+    return new SQLException(
+        "table \"%s\" is being copied again after direct DDL%s"
+            .formatted(layout.tableName(), suffix),
+        SqlState.NOT_IN_PREREQUISITE_STATE);
   }
 
   private void createShadow(Connection connection) throws SQLException {

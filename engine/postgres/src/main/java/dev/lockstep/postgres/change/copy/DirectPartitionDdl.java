@@ -42,14 +42,17 @@ record DirectPartitionDdl(BuildContext context) {
       "SELECT relname FROM pg_partitioned_table JOIN pg_class ON oid = partdefid WHERE partrelid ="
           + " ?::regclass";
 
-  /** Compares by OID and name, so a renamed or recreated partition is both removed and added. */
+  /**
+   * Compares by OID and name, so a renamed or recreated partition is both removed and added. One
+   * whose DETACH is pending counts as removed, as it does for queries.
+   */
   static Difference readDifference(Connection connection, TableLayout layout) throws SQLException {
     Set<Map.Entry<Long, String>> added =
         new LinkedHashSet<>(
             Jdbc.queryList(
                 connection,
                 "SELECT oid, relname FROM pg_inherits JOIN pg_class ON oid = inhrelid WHERE"
-                    + " inhparent = ?::regclass",
+                    + " inhparent = ?::regclass AND NOT inhdetachpending",
                 row -> Map.entry(row.getLong(1), row.getString(2)),
                 layout.getLiveTable()));
     List<String> removedNames = new ArrayList<>();

@@ -15,6 +15,11 @@ import java.util.Set;
  * have a successor with its name.
  */
 record OutgoingPartitions(Intent intent, TableLayout layout) {
+  /** Returns the names of the partitions that {@code intent} moves between any shards. */
+  static List<String> listMovedNames(Intent intent) {
+    return intent.plan().moves().stream().map(move -> move.partition().name()).toList();
+  }
+
   List<Move> readMoves(Connection connection) throws SQLException {
     if (!intent.plan().isSource(intent.shardId())) {
       return List.of();

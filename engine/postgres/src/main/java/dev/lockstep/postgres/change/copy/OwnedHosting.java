@@ -6,6 +6,7 @@ import dev.lockstep.postgres.change.LockPolicy;
 import dev.lockstep.postgres.change.SwapBlockerMonitor;
 import dev.lockstep.postgres.change.TableLayout;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 
@@ -56,7 +57,9 @@ public record OwnedHosting(TableLayout layout) implements TableHosting {
   public void awaitDrain() {}
 
   @Override
-  public TransactionHook prepareSwap(Connection connection) {
+  public TransactionHook prepareSwap(Connection connection) throws SQLException {
+    // The swap keeps its SHARE UPDATE EXCLUSIVE lock, so no check needs to delay writers.
+    new ShadowIntegrity(layout).lockAndCheckShadow(connection);
     return _ -> {};
   }
 }

@@ -21,6 +21,7 @@ import dev.lockstep.postgres.change.WriterLocks;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -162,6 +163,7 @@ public final class PlacementChange implements ChangeExecution {
                 row -> row.getBoolean(1),
                 layout.workNamespace()))) {
       ChangeCleanup cleanup = new ChangeCleanup(layout, connections, new Checkpoints(layout));
+      cleanup.checkRetiredTables(Set.of(), OutgoingPartitions.listMovedNames(intent));
       cleanup.dropNamespace(layout.retiredNamespace(), _ -> {});
       cleanup.dropTriggers();
       cleanup.dropNamespace(layout.workNamespace(), _ -> {});

@@ -68,6 +68,7 @@ final class PrepareStep {
   private final BuildFailures failures;
   private final long startNanos = System.nanoTime();
   private boolean canDeferBacklog;
+  private boolean catchUpBlocked;
   private @Nullable Long graceEndNanos;
   private @Nullable LogReplayer activeReplayer;
 
@@ -90,6 +91,10 @@ final class PrepareStep {
       List<LogReplayer> remaining = mirrorQuietPartitions();
       for (int attempt = 1; ; attempt++) {
         try {
+          if (catchUpBlocked) {
+            catchUpBlocked = false;
+            catchUp(remaining, LogReplayer.CAUGHT_UP_WEIGHT, Long.MAX_VALUE);
+          }
           if (attempt > 1 && canDeferBacklog) {
             remaining = mirrorAndBackfill(remaining);
           }
@@ -254,13 +259,18 @@ final class PrepareStep {
         .advanceStage(connection, Set.of(Stage.BUILDING, Stage.PREPARED), Stage.PREPARED);
     try {
       hierarchy.checkLiveDefinition(connection);
-      new ShadowGuard(context.layout()).checkSignatures(connection);
+      new ShadowIntegrity(context.layout()).checkShadow(connection);
     } catch (SQLException failure) {
       throw failures.recordIfPermanent(failure);
     }
   }
 
-  /** Replaces the trigger functions, and then replays until the backlog is small. */
+  /**
+   * Replaces the trigger functions, and then replays until the backlog is small. The replay runs on
+   * other connections, which queue behind any statement that waits for the lock of {@code
+   * connection}. PostgreSQL cannot detect that deadlock, so a lock timeout leaves the backlog to
+   * {@code connection}.
+   */
   private void switchToMirroring(Connection connection, List<LogReplayer> replayers, long maxWeight)
       throws SQLException, InterruptedException {
     try {
@@ -269,7 +279,17 @@ final class PrepareStep {
     } catch (SQLException failure) {
       throw failures.recordIfPermanent(failure);
     }
-    catchUp(replayers, LogReplayer.CAUGHT_UP_WEIGHT, maxWeight);
+    try {
+      context
+          .connections()
+          .runWithShortLockTimeout(
+              () -> catchUp(replayers, LogReplayer.CAUGHT_UP_WEIGHT, maxWeight));
+    } catch (SQLException failure) {
+      if (!SqlFailures.isLockFailure(failure)) {
+        throw failure;
+      }
+      catchUpBlocked = true;
+    }
   }
 
   /**
@@ -344,7 +364,7 @@ final class PrepareStep {
     Jdbc.execute(
         connection, "SET LOCAL statement_timeout = " + LOCKED_STATEMENT_TIMEOUT.toMillis());
     try {
-      work.run();
+      context.connections().runWithShortLockTimeout(work::run);
     } catch (SQLException failure) {
       if (!isCancellation(failure)) {
         throw failure;

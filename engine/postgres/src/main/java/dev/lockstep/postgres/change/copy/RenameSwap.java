@@ -35,6 +35,7 @@ public final class RenameSwap implements SwapMethod {
 
   @Override
   public void exchangeTables(Connection connection, TableLayout layout) throws SQLException {
+    List<PartitionSequence> sequences = PartitionSequence.readSequences(connection, layout);
     List<DependentObject> dependents = DependentObject.readObjects(connection, layout);
     List<ForeignKey> keys = ForeignKey.readKeys(connection, layout);
     if (!dependents.isEmpty() || !keys.isEmpty()) {
@@ -44,6 +45,7 @@ public final class RenameSwap implements SwapMethod {
     }
     List<String> statements = new ArrayList<>();
     keys.forEach(key -> statements.add(key.dropStatement()));
+    sequences.forEach(sequence -> statements.add(sequence.buildReleaseStatement()));
     statements.add("CREATE SCHEMA " + Sql.quoteIdentifier(layout.retiredNamespace()));
     statements.addAll(
         buildMoves(
@@ -55,6 +57,7 @@ public final class RenameSwap implements SwapMethod {
             connection,
             layout.getShadowTable(),
             PartitionNamespaces.readNamespaces(connection, layout)));
+    sequences.forEach(sequence -> statements.add(sequence.buildOwnerStatement()));
     dependents.forEach(dependent -> statements.add(dependent.script()));
     if (!keys.isEmpty()) {
       keys.forEach(key -> statements.addAll(key.reserveStatements()));

@@ -3,7 +3,6 @@ package dev.lockstep.postgres.change.copy;
 import static dev.lockstep.core.Sql.quoteIdentifier;
 import static dev.lockstep.core.Sql.quoteLiteral;
 
-import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
@@ -14,8 +13,8 @@ import java.util.List;
 /**
  * Protects a shadow between its verification and the swap. A statement trigger refuses every write
  * that comes from neither the change's connections nor its mirror. DDL can bypass a trigger, so a
- * signature of the catalog rows is stored with it, and Prepare compares that. Every method runs in
- * the caller's transaction.
+ * signature of the catalog rows is stored with it, and the vote and the swap compare that. Every
+ * method runs in the caller's transaction.
  */
 @SuppressWarnings("InlineFormatString") // The SQL templates are too long to inline.
 record ShadowGuard(TableLayout layout) {
@@ -98,27 +97,20 @@ record ShadowGuard(TableLayout layout) {
         (Object) partitions.stream().mapToLong(PartitionTables::oid).toArray());
   }
 
-  /** Throws XX001 if DDL outside the change may have altered the rows of a guarded table. */
-  void checkSignatures(Connection connection) throws SQLException {
-    List<String> modifiedTables =
-        VerbatimSql.queryList(
-            connection,
-            """
-            SELECT name FROM (SELECT name, shadow_signature FROM %s UNION ALL SELECT %s, shadow_signature FROM %s) guarded
-            WHERE shadow_signature <> coalesce(%s, '') ORDER BY 1 LIMIT 10
-            """
-                .formatted(
-                    layout.qualifyWork("partitions"),
-                    quoteLiteral(layout.tableName()),
-                    layout.qualifyWork("change"),
-                    buildSignature("name")),
-            row -> row.getString(1));
-    if (!modifiedTables.isEmpty()) {
-      throw new SQLException(
-          "a session outside Lockstep altered the verified copies of these tables: "
-              + String.join(", ", modifiedTables),
-          SqlState.DATA_CORRUPTED);
-    }
+  /** Returns up to ten guarded tables whose rows DDL outside the change may have altered. */
+  List<String> findAlteredTables(Connection connection) throws SQLException {
+    return VerbatimSql.queryList(
+        connection,
+        """
+        SELECT name FROM (SELECT name, shadow_signature FROM %s UNION ALL SELECT %s, shadow_signature FROM %s) guarded
+        WHERE shadow_signature <> coalesce(%s, '') ORDER BY 1 LIMIT 10
+        """
+            .formatted(
+                layout.qualifyWork("partitions"),
+                quoteLiteral(layout.tableName()),
+                layout.qualifyWork("change"),
+                buildSignature("name")),
+        row -> row.getString(1));
   }
 
   /**

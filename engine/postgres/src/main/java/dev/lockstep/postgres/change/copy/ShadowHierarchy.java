@@ -269,7 +269,15 @@ final class ShadowHierarchy {
    * preconditions.
    */
   List<String> findModifiedTables(Connection connection) throws SQLException {
-    SwapPreconditions.checkNames(connection, layout);
+    try {
+      SwapPreconditions.checkNames(connection, layout);
+    } catch (SQLException failure) {
+      if (SqlState.DUPLICATE_TABLE.equals(failure.getSQLState())) {
+        // A detached partition has the name of its shadow until that is dropped.
+        DirectPartitionDdl.checkFollowed(connection, layout);
+      }
+      throw failure;
+    }
     Map<String, String> expected = readStoredFingerprints(connection);
     // A partition whose capture was interrupted matches no stored fingerprint.
     CaptureTriggers.findModifiedCaptures(connection, layout).forEach(expected::remove);

@@ -15,7 +15,7 @@ import java.util.List;
  */
 public final class ColumnMapping {
   /** The parameters are the live table and the shadow. Returns no row if there is no shadow. */
-  static final String QUERY =
+  public static final String QUERY =
       """
       SELECT source.attname AS source_name, target.attname AS target_name, target.attisdropped AS is_dropped,
         (source.atttypid, source.atttypmod, source.attcollation)

@@ -1,0 +1,75 @@
+package dev.lockstep.postgres.change.copy;
+
+import dev.lockstep.core.SqlState;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.TableLayout;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * Checks that a finished shadow can replace the live table without the loss of a row. Every method
+ * runs in the caller's transaction.
+ */
+record ShadowIntegrity(TableLayout layout) {
+  /** The shadow may lack rows or partitions of the live table. */
+  static final class DamagedShadowException extends SQLException {
+    private static final long serialVersionUID = 1;
+
+    DamagedShadowException(String problem, List<String> tableNames) {
+      super(problem + ": " + String.join(", ", tableNames), SqlState.DATA_CORRUPTED);
+    }
+  }
+
+  /** The fingerprints prove that the checkpoints are those of the live partitions. */
+  private static final String QUERY_INCOMPLETE_PARTITIONS =
+      """
+      WITH shadow AS (
+        SELECT relname::text AS name, pg_get_expr(relpartbound, 0) AS bound,
+          NOT inhdetachpending AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = inhrelid AND NOT indisvalid) AS is_usable
+        FROM pg_inherits JOIN pg_class ON oid = inhrelid WHERE inhparent = ?::regclass),
+      live AS (
+        SELECT name, phase, (SELECT pg_get_expr(relpartbound, 0) FROM pg_class WHERE oid = partition_oid::oid) AS bound
+        FROM {checkpoints})
+      SELECT name FROM live FULL JOIN shadow USING (name)
+      WHERE (phase = 'READY' AND is_usable AND live.bound = shadow.bound) IS NOT TRUE ORDER BY name LIMIT 10
+      """;
+
+  /**
+   * Throws XX001 unless the shadow has a verified, unaltered and attached copy of each partition,
+   * with valid indexes.
+   */
+  void checkShadow(Connection connection) throws SQLException {
+    // Format version 1 has no signatures.
+    if (new Checkpoints(layout).readFormatVersion(connection) > 1) {
+      checkEmpty(
+          "a session outside Lockstep altered the verified copies of these tables",
+          new ShadowGuard(layout).findAlteredTables(connection));
+    }
+    checkEmpty(
+        "the copies of these partitions are unfinished or not attached",
+        Jdbc.queryList(
+            connection,
+            QUERY_INCOMPLETE_PARTITIONS.replace("{checkpoints}", layout.qualifyWork("partitions")),
+            row -> row.getString(1),
+            layout.getShadowTable()));
+  }
+
+  /**
+   * Also checks the capture, and excludes DDL on the shadow until the transaction ends. The caller
+   * must exclude DDL on the live table.
+   */
+  void lockAndCheckShadow(Connection connection) throws SQLException {
+    Jdbc.execute(connection, "LOCK TABLE " + layout.getShadowTable() + " IN ROW EXCLUSIVE MODE");
+    checkEmpty(
+        "a session outside Lockstep modified the capture triggers of these tables",
+        CaptureTriggers.findModifiedCaptures(connection, layout));
+    checkShadow(connection);
+  }
+
+  private static void checkEmpty(String problem, List<String> tableNames) throws SQLException {
+    if (!tableNames.isEmpty()) {
+      throw new DamagedShadowException(problem, tableNames);
+    }
+  }
+}
