@@ -3,6 +3,7 @@ package dev.lockstep.cli;
 import dev.lockstep.cli.option.ClusterOption;
 import dev.lockstep.cli.option.JsonOption;
 import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.RoutineVerifier;
 import dev.lockstep.cluster.TableVerifier;
 import dev.lockstep.cluster.TableVerifier.Verification;
 import dev.lockstep.core.metadata.Query;
@@ -21,7 +22,7 @@ import picocli.CommandLine.Parameters;
     description =
         "Reads every shard's PostgreSQL: one schema, row counts, checksums, no leftovers.")
 final class VerifyCommand implements Callable<Integer> {
-  record Report(boolean ok, List<Verification> tables) {}
+  record Report(boolean ok, List<Verification> tables, List<String> routineProblems) {}
 
   @Mixin ClusterOption cluster = new ClusterOption();
   @Mixin JsonOption output = new JsonOption();
@@ -32,6 +33,7 @@ final class VerifyCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     List<Verification> results = new ArrayList<>();
+    List<String> routineProblems = new ArrayList<>();
     try (ClusterConnection connection = cluster.openConnection()) {
       var _ = connection.metadata().refreshMembership();
       for (Table table : connection.metadata().query(new Query.GetCatalog()).tables()) {
@@ -39,12 +41,20 @@ final class VerifyCommand implements Callable<Integer> {
           results.add(new TableVerifier(connection, table).verifyTable());
         }
       }
+      if (tableName == null && !connection.config().externalShards()) {
+        routineProblems.addAll(new RoutineVerifier(connection).findProblems());
+      }
     }
     if (tableName != null && results.isEmpty()) {
       throw new IllegalArgumentException("no managed table is named \"" + tableName + "\"");
     }
-    boolean ok = results.stream().allMatch(Verification::hasPassed);
-    output.printReport(new Report(ok, results), _ -> results.forEach(VerifyCommand::printText));
+    boolean ok = routineProblems.isEmpty() && results.stream().allMatch(Verification::hasPassed);
+    output.printReport(
+        new Report(ok, results, routineProblems),
+        _ -> {
+          results.forEach(VerifyCommand::printText);
+          routineProblems.forEach(problem -> System.out.println("routines: FAILED: " + problem));
+        });
     return ok ? 0 : 1;
   }
 

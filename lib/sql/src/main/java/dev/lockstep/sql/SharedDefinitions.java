@@ -1,5 +1,10 @@
 package dev.lockstep.sql;
 
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
 /**
  * Queries for the statements that create the objects of {@link SharedObjectStatement}s, in creation
  * order. The text contains no OID, so it is equal on shards with equal objects and settings.
@@ -62,7 +67,50 @@ public final class SharedDefinitions {
   public static final String LOCK_QUERY =
       "SELECT pg_catalog.pg_advisory_xact_lock(1819239275, 1937007984)";
 
+  /** Is "on" during a statement whose effect on shared objects a gateway compares. */
+  public static final String COMPARED_SETTING = "lockstep.compares_shared_objects";
+
+  private static final String OVERLOAD_SEPARATOR = " of ";
+
+  /**
+   * Selects "A of B" for each routine A of a client and each routine B that accepts a call with the
+   * same name and argument count, which includes A itself.
+   */
+  public static final String OVERLOAD_QUERY =
+      """
+      WITH routine AS NOT MATERIALIZED (
+        SELECT oid, proname, pronamespace, proowner,
+          int4range(pronargs - pronargdefaults, CASE provariadic WHEN 0 THEN pronargs END, '[]') AS argument_counts
+        FROM pg_catalog.pg_proc WHERE pronamespace IN (to_regnamespace('public'), to_regnamespace('pg_catalog'))
+      )
+      SELECT concat(a.oid::regprocedure, '{separator}', CASE WHEN b.oid < 16384 THEN 'a built-in function'
+        ELSE b.oid::regprocedure::text END)
+      FROM routine a JOIN routine b USING (proname)
+      WHERE a.oid >= 16384 AND a.pronamespace = to_regnamespace('public') AND a.argument_counts && b.argument_counts
+        AND a.proowner = to_regrole('lockstep_routine')
+      """
+          .replace("{separator}", OVERLOAD_SEPARATOR);
+
   private SharedDefinitions() {}
+
+  /**
+   * Returns the rows of {@link #OVERLOAD_QUERY} on shard 0 for which another shard would call B
+   * because it lacks A.
+   */
+  public static List<String> findShadowingOverloads(
+      Collection<String> homeRows, Collection<String> otherRows) {
+    Set<String> commonRows = new HashSet<>(otherRows);
+    Set<String> commonRoutines = new HashSet<>(Set.of("a built-in function"));
+    otherRows.forEach(row -> commonRoutines.add(getOverloadedRoutine(row)));
+    return homeRows.stream()
+        .filter(
+            row -> !commonRows.contains(row) && commonRoutines.contains(getOverloadedRoutine(row)))
+        .toList();
+  }
+
+  private static String getOverloadedRoutine(String row) {
+    return row.substring(row.indexOf(")" + OVERLOAD_SEPARATOR) + 1 + OVERLOAD_SEPARATOR.length());
+  }
 
   /** Returns whether {@code sqlState} reports a missing table, type, routine or schema. */
   public static boolean isMissingDependency(String sqlState) {

@@ -1,5 +1,6 @@
 package dev.lockstep.sql;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -20,8 +21,9 @@ public record SharedObjectStatement(String sql, @Nullable String commandTag, boo
               + " routines");
   private static final Pattern NESTED_DDL =
       Pattern.compile(
-          "(?i)\\b(create|replace|alter|drop)\\s+(type|domain|function|collation|extension)\\b");
-  private static final Pattern NESTED_COMMIT = Pattern.compile("(?i)\\b(commit|rollback|call)\\b");
+          "(?i)\\b(create|replace|alter|drop)\\s+"
+              + "(type|domain|function|procedure|routine|cast|collation|extension)\\b");
+  private static final Set<String> COMMITTING_COMMANDS = Words.parseSet("commit rollback");
 
   /**
    * Returns empty for any other statement.
@@ -42,12 +44,27 @@ public record SharedObjectStatement(String sql, @Nullable String commandTag, boo
                 .get(tokens.matchesWords(kindIndex, "all") ? kindIndex + 1 : kindIndex)
                 .isAnyWord(OBJECT_KINDS);
           }
-          case "do" -> NESTED_DDL.matcher(sql).find() && !NESTED_COMMIT.matcher(sql).find();
+          case "do" -> NESTED_DDL.matcher(sql).find() && !commitsInBody(tokens);
           default -> false;
         };
     return isShared
         ? Optional.of(new SharedObjectStatement(sql, null, tokens.get(0).isWord("do")))
         : RoleStatements.translateStatement(tokens);
+  }
+
+  /** The shards refuse DDL on shared objects in a block that does not count as shared. */
+  private static boolean commitsInBody(TokenRange block) {
+    for (Token string : block.asList()) {
+      if (string.kind() == Token.Kind.STRING) {
+        List<Token> body = Lexer.tokenize(string.value());
+        for (int index = 1; index < body.size(); index++) {
+          if (body.get(index).isAnyWord(COMMITTING_COMMANDS) && !body.get(index - 1).isWord("on")) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   public boolean isRoleStatement() {

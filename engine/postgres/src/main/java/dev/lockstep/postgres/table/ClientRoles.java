@@ -106,12 +106,13 @@ public final class ClientRoles {
             CREATE_ROLES + SharedRoleMigration.COPY_GRANTS + SharedRoleMigration.PREPARE_POLICIES);
         RoutineRole.createEventTriggers(connection);
       }
-      if (isTrue(connection, RoutineGrants.IS_MISSING)) {
-        RoutineGrants.createEventTriggers(connection);
-      }
+      RoutineGrants.installEventTriggers(connection);
       if (isTrue(connection, SharedObjects.IS_MISSING)) {
         Jdbc.execute(
             connection, RoutineRole.CREATE_ISOLATION_FUNCTION + SharedObjects.INSTALL_SCRIPT);
+      }
+      if (isTrue(connection, NestedDdlGuard.IS_MISSING)) {
+        Jdbc.execute(connection, NestedDdlGuard.INSTALL_SCRIPT);
       }
       Jdbc.execute(connection, "COMMIT");
     }

@@ -10,11 +10,9 @@ import java.sql.SQLException;
  * only while the grantees could run its body themselves. See journal/routine-grants.md.
  */
 final class RoutineGrants {
-  static final String IS_MISSING = "to_regclass('lockstep_isolation.routine_flag_v1') IS NULL";
-
   /**
-   * The flags: {@code definer}, its author declared SECURITY DEFINER; {@code explicit}, a GRANT or
-   * REVOKE has named it and its default grantee; {@code revoked}, the default grant is suspended.
+   * The flags: {@code definer}, its author declared SECURITY DEFINER; {@code explicit}, a GRANT has
+   * given it to application or PUBLIC; {@code revoked}, the default grant is suspended.
    */
   private static final String CREATE_FLAGS =
       """
@@ -31,11 +29,14 @@ final class RoutineGrants {
 
   /**
    * Lists the objects through which the routine role can do more than a login. A body counts as
-   * using every object whose name it contains.
+   * using every object whose name it contains. The statistics views show rows by the privileges of
+   * the current role. A prepared transaction can hold a lock on the view that this one replaces.
    */
   private static final String CREATE_PRIVILEGED_VIEW =
       """
-      CREATE VIEW lockstep_isolation.privileged_object AS
+      DO $$ BEGIN DROP VIEW IF EXISTS lockstep_isolation.privileged_object;
+        EXCEPTION WHEN lock_not_available THEN NULL; END $$;
+      CREATE VIEW lockstep_isolation.privileged_object_v2 AS
       WITH RECURSIVE client(login) AS (
         VALUES ('application'::name), ('reader')
       ), routine AS MATERIALIZED (
@@ -50,8 +51,11 @@ final class RoutineGrants {
         SELECT login, oid, relname FROM client, relation
         WHERE relrowsecurity OR NOT has_table_privilege(login, oid, 'SELECT')
         UNION ALL
+        SELECT login, oid, relname FROM client, pg_class
+        WHERE relname IN ('pg_stats', 'pg_stats_ext', 'pg_stats_ext_exprs')
+        UNION ALL
         SELECT login, oid, proname FROM client, pg_proc
-        WHERE proacl IS NOT NULL AND NOT has_function_privilege(login, oid, 'EXECUTE')
+        WHERE proacl IS NOT NULL AND prorettype <> 'trigger'::regtype AND NOT has_function_privilege(login, oid, 'EXECUTE')
           AND has_function_privilege('lockstep_routine', oid, 'EXECUTE')
           AND (login = 'reader' OR (oid, 'revoked') NOT IN (TABLE lockstep_isolation.routine_flag_v1))
         UNION ALL
@@ -107,30 +111,62 @@ final class RoutineGrants {
 
   /**
    * Event triggers fire in the order of their names, so this one precedes the conversion to
-   * SECURITY DEFINER. PostgreSQL does not report the objects of a GRANT, so it searches the text.
+   * SECURITY DEFINER. PostgreSQL reports neither the objects nor the grantees of a GRANT or REVOKE.
+   * It writes a new pg_proc tuple for each object, and the statement ends with the grantees.
+   *
+   * <p>The default grant to application stands for PostgreSQL's to PUBLIC, so a statement that
+   * names PUBLIC replaces it. Nothing restores a default grant that lacks the flag {@code revoked}.
    */
   private static final String CREATE_FLAG_TRIGGER =
       """
-      CREATE FUNCTION lockstep_isolation.flag_routines() RETURNS event_trigger
-      LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+      CREATE FUNCTION lockstep_isolation.record_routine_tuples() RETURNS event_trigger
+      LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+      BEGIN
+        PERFORM set_config('lockstep.routine_tuples', ARRAY(SELECT ctid FROM pg_proc WHERE oid >= 16384)::text, true);
+      END $$;
+      CREATE EVENT TRIGGER lockstep_record_routine_tuples ON ddl_command_start
+      WHEN TAG IN ('GRANT', 'REVOKE') EXECUTE FUNCTION lockstep_isolation.record_routine_tuples();
+      CREATE FUNCTION lockstep_isolation.parse_grantees(script text, command text) RETURNS text[] RETURN ARRAY(
+        SELECT CASE WHEN name[1] ~ '^"' THEN btrim(name[1], '"') ELSE lower(name[1]) END
+        FROM regexp_replace(script, $$("[^"]*")|--[^\\n\\r]*|/\\*(?:[^*]|\\*+[^*/])*\\*+/$$, '\\1 ', 'g') code,
+          regexp_matches(code, '\\m' || command || $$\\s+(?:all|execute)\\M(?:[^;"]|"[^"]*")*$$
+            || $$\\m(?:to|from)\\M((?:[^;"]|"[^"]*")*)$$, 'gi') clause,
+          regexp_matches(regexp_replace(clause[1], '\\mgranted\\s+by\\M.*', '', 'i'), '(?:"[^"]*")+|[^\\s,"]+', 'g') name);
+      CREATE OR REPLACE FUNCTION lockstep_isolation.flag_routines() RETURNS event_trigger
+      LANGUAGE plpgsql SECURITY DEFINER
+      SET search_path = pg_catalog, pg_temp SET session_replication_role = replica AS $$
       DECLARE
         command record;
-        clauses text[];
+        routine record;
+        grantees text[];
       BEGIN
         FOR command IN
-          SELECT objid FROM pg_event_trigger_ddl_commands()
-          WHERE lower(object_type) IN ('function', 'procedure', 'routine') AND concat(schema_name) !~ '^lockstep(_|$)'
+          SELECT objid FROM pg_event_trigger_ddl_commands() WHERE concat(schema_name) !~ '^lockstep(_|$)'
+            AND lower(object_type) ~ '^(function|procedure|routine)s?$' AND NOT (in_extension AND objid IS NULL)
         LOOP
-          IF tg_tag IN ('GRANT', 'REVOKE') THEN
-            FOR clauses IN SELECT regexp_matches(current_query(),
-              '\\mon\\s+(all\\s+)?(?:function|procedure|routine)s?\\M([^;]*)\\m(?:to|from)\\M([^;]*)', 'gi')
+          IF tg_tag = 'ALTER DEFAULT PRIVILEGES' THEN
+            IF 'public' = ANY (lockstep_isolation.parse_grantees(current_query(), 'revoke'))
+              AND current_query() !~* '\\min\\s+schema\\M' THEN
+              ALTER DEFAULT PRIVILEGES FOR ROLE lockstep_routine, lockstep_procedure
+                REVOKE EXECUTE ON ROUTINES FROM application;
+            END IF;
+          ELSIF tg_tag IN ('GRANT', 'REVOKE') THEN
+            grantees := lockstep_isolation.parse_grantees(current_query(), tg_tag);
+            FOR routine IN
+              SELECT oid, proowner FROM pg_proc
+              WHERE oid >= 16384 AND grantees && '{application,public}' AND age(xmin) <= 0
+                AND ctid NOT IN (SELECT unnest(current_setting('lockstep.routine_tuples')::tid[]))
+                AND (oid, 'explicit') NOT IN (TABLE lockstep_isolation.routine_flag_v1)
+                -- No client can call a trigger function. Its grant shows that it does not exceed application.
+                AND (prorettype <> 'trigger'::regtype OR tg_tag = 'GRANT' OR 'application' = ANY (grantees))
             LOOP
-              INSERT INTO lockstep_isolation.routine_flag_v1
-              SELECT oid, 'explicit' FROM pg_proc
-              WHERE oid >= 16384 AND lockstep_isolation.split_words(clauses[3]) && '{application,public}'
-                AND lockstep_isolation.split_words(clauses[2]) @> lockstep_isolation.split_words(
-                  CASE WHEN clauses[1] IS NULL THEN proname::text ELSE pronamespace::regnamespace::text END)
-              ON CONFLICT DO NOTHING;
+              DELETE FROM lockstep_isolation.routine_flag_v1 WHERE (routine_oid, flag) = (routine.oid, 'revoked');
+              IF 'application' <> ALL (grantees) AND routine.proowner = 'lockstep_routine'::regrole THEN
+                EXECUTE format('REVOKE EXECUTE ON ROUTINE %s FROM application CASCADE', routine.oid::regprocedure);
+              END IF;
+              IF tg_tag = 'GRANT' THEN
+                INSERT INTO lockstep_isolation.routine_flag_v1 VALUES (routine.oid, 'explicit');
+              END IF;
             END LOOP;
           ELSIF tg_tag ~ '^CREATE' OR current_query() ~* '\\msecurity\\s+(definer|invoker)\\M' THEN
             DELETE FROM lockstep_isolation.routine_flag_v1 WHERE (routine_oid, flag) = (command.objid, 'definer');
@@ -139,9 +175,10 @@ final class RoutineGrants {
           END IF;
         END LOOP;
       END $$;
+      DROP EVENT TRIGGER IF EXISTS lockstep_flag_routines;
       CREATE EVENT TRIGGER lockstep_flag_routines ON ddl_command_end
       WHEN TAG IN ('CREATE FUNCTION', 'ALTER FUNCTION', 'CREATE PROCEDURE', 'ALTER PROCEDURE',
-        'ALTER ROUTINE', 'GRANT', 'REVOKE')
+        'ALTER ROUTINE', 'GRANT', 'REVOKE', 'ALTER DEFAULT PRIVILEGES')
       EXECUTE FUNCTION lockstep_isolation.flag_routines();
       """;
 
@@ -151,7 +188,7 @@ final class RoutineGrants {
    */
   private static final String CREATE_GRANT_TRIGGER =
       """
-      CREATE FUNCTION lockstep_isolation.update_grants() RETURNS event_trigger
+      CREATE OR REPLACE FUNCTION lockstep_isolation.update_grants() RETURNS event_trigger
       LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
       BEGIN
         IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE NOT in_extension AND coalesce(
@@ -160,7 +197,7 @@ final class RoutineGrants {
           PERFORM lockstep_isolation.apply_default_grants();
         END IF;
       END $$;
-      CREATE FUNCTION lockstep_isolation.apply_default_grants() RETURNS void
+      CREATE OR REPLACE FUNCTION lockstep_isolation.apply_default_grants() RETURNS void
       LANGUAGE plpgsql SET session_replication_role = replica SET jit = off SET enable_nestloop = off AS $$
       DECLARE
         routine record;
@@ -173,9 +210,11 @@ final class RoutineGrants {
           SELECT oid, oid::regprocedure AS signature, grantee,
             coalesce(grantee IS NOT NULL AND 'application' = ANY (logins), false) AS exceeds_application,
             coalesce(grantee = 'public' AND logins IS NOT NULL, false) AS exceeds_public,
-            (oid, 'revoked') IN (TABLE lockstep_isolation.routine_flag_v1) AS is_revoked
+            (oid, 'revoked') IN (TABLE lockstep_isolation.routine_flag_v1) AS is_revoked,
+            coalesce(to_regrole(grantee), 0) IN (
+              SELECT acl.grantee FROM aclexplode(nullif(coalesce(proacl, acldefault('f', proowner)), '{}')) acl) AS is_granted
           FROM pg_proc LEFT JOIN lockstep_isolation.default_grant USING (oid) LEFT JOIN (
-            SELECT oid, array_agg(login) AS logins FROM lockstep_isolation.privileged_object GROUP BY oid
+            SELECT oid, array_agg(login) AS logins FROM lockstep_isolation.privileged_object_v2 GROUP BY oid
           ) privileged USING (oid)
           WHERE oid >= 16384 AND (prosecdef OR prokind = 'a')
         LOOP
@@ -188,7 +227,7 @@ final class RoutineGrants {
           ELSIF routine.exceeds_application AND EXISTS (SELECT FROM pg_trigger WHERE tgfoid = routine.oid) THEN
             RAISE insufficient_privilege USING HINT = hint, MESSAGE = format(
               'trigger function %s would run with privileges that the login application lacks', routine.signature);
-          ELSIF has_function_privilege(routine.grantee, routine.oid, 'EXECUTE') THEN
+          ELSIF routine.is_granted THEN
             EXECUTE format('REVOKE EXECUTE ON ROUTINE %s FROM %s', routine.signature, routine.grantee);
             IF routine.exceeds_public THEN
               EXECUTE format('GRANT EXECUTE ON ROUTINE %s TO lockstep_routine WITH GRANT OPTION', routine.signature);
@@ -200,6 +239,7 @@ final class RoutineGrants {
           END IF;
         END LOOP;
       END $$;
+      DROP EVENT TRIGGER IF EXISTS lockstep_update_grants;
       CREATE EVENT TRIGGER lockstep_update_grants ON ddl_command_end
       EXECUTE FUNCTION lockstep_isolation.update_grants();
       """;
@@ -222,13 +262,18 @@ final class RoutineGrants {
 
   private RoutineGrants() {}
 
-  static void createEventTriggers(Connection superuser) throws SQLException {
-    Jdbc.execute(
-        superuser,
-        CREATE_FLAGS
-            + CREATE_PRIVILEGED_VIEW
-            + CREATE_FLAG_TRIGGER
-            + CREATE_GRANT_TRIGGER
-            + RESTRICT_EXISTING_ROUTINES);
+  /** Installs the event triggers, or replaces those of release 0.2.0. The flags stay. */
+  static void installEventTriggers(Connection superuser) throws SQLException {
+    String script = CREATE_PRIVILEGED_VIEW + CREATE_FLAG_TRIGGER + CREATE_GRANT_TRIGGER;
+    if (isMissing(superuser, "lockstep_isolation.routine_flag_v1")) {
+      Jdbc.execute(superuser, CREATE_FLAGS + script + RESTRICT_EXISTING_ROUTINES);
+    } else if (isMissing(superuser, "lockstep_isolation.privileged_object_v2")) {
+      Jdbc.execute(superuser, script + "SELECT lockstep_isolation.apply_default_grants()");
+    }
+  }
+
+  private static boolean isMissing(Connection connection, String relation) throws SQLException {
+    return Jdbc.queryOne(
+        connection, "SELECT to_regclass(?) IS NULL", row -> row.getBoolean(1), relation);
   }
 }

@@ -39,9 +39,34 @@ record SharedObjectDdl(List<ShardSession> shards, Versions versions, MetadataCli
         .limit(2)
         .forEach(shard -> shard.executeSql(SharedDefinitions.LOCK_QUERY).awaitCompletion());
     checkMembership();
-    if (shards.size() == 1) {
-      return executeOnHomeShard(statement);
+    broadcastSql(shards, "SET LOCAL " + SharedDefinitions.COMPARED_SETTING + " = on");
+    String commandTag =
+        shards.size() == 1 ? executeOnHomeShard(statement) : executeWithEqualOverloads(statement);
+    broadcastSql(shards, "SET LOCAL " + SharedDefinitions.COMPARED_SETTING + " = off");
+    return commandTag;
+  }
+
+  private String executeWithEqualOverloads(SharedObjectStatement statement) {
+    List<String> earlierOverloads = findShadowingOverloads();
+    String commandTag = executeOnAllShards(statement);
+    for (String overload : findShadowingOverloads()) {
+      if (!earlierOverloads.contains(overload)) {
+        throw SqlException.createUnsupported(
+            "the overload %s would exist on shard 0 only, so the other shards would call another routine"
+                .formatted(overload),
+            "Give it another name, or create it in PL/pgSQL with a statement of its own.");
+      }
     }
+    return commandTag;
+  }
+
+  private List<String> findShadowingOverloads() {
+    return SharedDefinitions.findShadowingOverloads(
+        readDefinitions(0, SharedDefinitions.OVERLOAD_QUERY),
+        readDefinitions(1, SharedDefinitions.OVERLOAD_QUERY));
+  }
+
+  private String executeOnAllShards(SharedObjectStatement statement) {
     Set<String> earlierDifferences = subtractDefinitions(1, 0, SharedDefinitions.OBJECT_QUERY);
     copyMissingTypes();
     String commandTag = executeOnHomeShard(statement);
