@@ -2,8 +2,14 @@ package dev.lockstep.sql;
 
 import dev.lockstep.sql.Token.Kind;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tokenizes SQL by PostgreSQL's lexical rules with {@code standard_conforming_strings = on}.
@@ -15,11 +21,13 @@ public final class Lexer {
   private static final String NON_STANDARD_OPERATOR_CHARACTERS = "~!@#%^&|`?";
 
   private final String sql;
-  private final List<Token> tokens = new ArrayList<>();
+  private final Consumer<Token> consumer;
+  private @Nullable Token lastToken;
   private int position;
 
-  private Lexer(String sql) {
+  private Lexer(String sql, Consumer<Token> consumer) {
     this.sql = sql;
+    this.consumer = consumer;
     this.position = sql.startsWith("\uFEFF") ? 1 : 0;
   }
 
@@ -29,20 +37,50 @@ public final class Lexer {
    * @throws SqlException if a string, identifier or comment is unterminated
    */
   public static List<Token> tokenize(String sql) {
-    Lexer lexer = new Lexer(sql);
+    List<Token> tokens = new ArrayList<>();
+    scanTokens(sql, tokens::add);
+    return tokens;
+  }
+
+  /** Passes the tokens of {@link #tokenize} to {@code consumer}, and retains none. */
+  private static void scanTokens(String sql, Consumer<Token> consumer) {
+    Lexer lexer = new Lexer(sql, consumer);
     while (lexer.skipToToken()) {
       lexer.readToken();
     }
-    return lexer.tokens;
+  }
+
+  /** Returns the identifiers of {@code sql} that satisfy {@code filter}. */
+  public static Set<String> findIdentifiers(String sql, Predicate<String> filter) {
+    Set<String> foundNames = new HashSet<>();
+    scanTokens(
+        sql,
+        token -> {
+          if (token.isIdentifier() && filter.test(token.value())) {
+            foundNames.add(token.value());
+          }
+        });
+    return foundNames;
+  }
+
+  /** Returns the number of tokens of {@code sql} before its end or its first lexical error. */
+  public static int countTokens(String sql) {
+    AtomicInteger tokenCount = new AtomicInteger();
+    try {
+      scanTokens(sql, _ -> tokenCount.incrementAndGet());
+    } catch (SqlException lexicalError) {
+      // The analysis of the statement reports it.
+    }
+    return tokenCount.get();
   }
 
   /** Returns the first token of {@code sql} that is not a semicolon, without reading further. */
   public static Token readFirstToken(String sql) {
-    Lexer lexer = new Lexer(sql);
+    Lexer lexer = new Lexer(sql, _ -> {});
     while (lexer.skipToToken()) {
       lexer.readToken();
-      if (!lexer.tokens.getLast().isSymbol(";")) {
-        return lexer.tokens.getLast();
+      if (lexer.lastToken != null && !lexer.lastToken.isSymbol(";")) {
+        return lexer.lastToken;
       }
     }
     return new Token(Kind.END, "", sql.length(), sql.length());
@@ -118,7 +156,8 @@ public final class Lexer {
   }
 
   private void addToken(Kind kind, String value, int start) {
-    tokens.add(new Token(kind, value, start, position));
+    lastToken = new Token(kind, value, start, position);
+    consumer.accept(lastToken);
   }
 
   private void addQuotedIdentifier(String name, int start) {
@@ -175,8 +214,8 @@ public final class Lexer {
     }
     String word = truncateIdentifier(folded.toString());
     if (word.equals("uescape")
-        && !tokens.isEmpty()
-        && sql.regionMatches(true, tokens.getLast().start(), "u&", 0, 2)) {
+        && lastToken != null
+        && sql.regionMatches(true, lastToken.start(), "u&", 0, 2)) {
       throw SqlException.createUnsupported(
           "UESCAPE is not supported", "Use the default escape character, a backslash.");
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
+import dev.lockstep.sql.Lexer;
 import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.SqlException;
@@ -50,6 +51,12 @@ public record TableMask(
 
   private static final Set<String> QUERY_STARTS = Words.parseSet("select with values table");
 
+  /** Returns whether {@code sql} requires {@link #maskStatement}. It retains no tokens. */
+  public boolean isNamedIn(String sql) {
+    return !Lexer.findIdentifiers(sql, name -> relationNames.contains(getElementName(name)))
+        .isEmpty();
+  }
+
   /**
    * Returns {@code sql} in a form that cannot observe the uncommitted objects.
    *
@@ -59,10 +66,7 @@ public record TableMask(
   public String maskStatement(String sql) {
     TokenRange tokens = TokenRange.tokenize(sql);
     // PostgreSQL executes nothing of a gateway's syntax probe, which is "SELECT;" and a script.
-    if ((tokens.get(0).isWord("select") && tokens.get(1).isSymbol(";"))
-        || tokens.asList().stream()
-            .filter(Token::isIdentifier)
-            .noneMatch(token -> relationNames.contains(getElementName(token.value())))) {
+    if (tokens.get(0).isWord("select") && tokens.get(1).isSymbol(";")) {
       return sql;
     }
     for (Token token : tokens.asList()) {

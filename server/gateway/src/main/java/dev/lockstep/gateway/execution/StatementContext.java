@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 /** The view of a session that routing and cross-shard reads have during one attempt. */
 record StatementContext(Session session, Versions versions) implements QueryContext {
   @Override
+  public void reserveMemory(long byteCount) {
+    session.reserveMemory(byteCount);
+  }
+
+  @Override
   public Versions getVersions() {
     return versions;
   }

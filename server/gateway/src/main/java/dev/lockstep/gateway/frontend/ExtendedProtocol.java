@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExtendedProtocol {
   private static final int MAX_PREPARED_STATEMENTS = 2000;
+  private static final int PARAMETER_TYPE_BYTES = 24;
   private static final int MAX_PORTALS = 100;
 
   private final Session session;
@@ -74,6 +75,7 @@ final class ExtendedProtocol {
       // No later message would report that the statement is invalid.
       executor.describeStatement(statement, declaredTypes);
     }
+    channel.extendReservation((long) statement.getParameterCount() * PARAMETER_TYPE_BYTES);
     statements.put(
         name,
         new PreparedStatement(statement, declaredTypes, !name.isEmpty(), channel.retainMessage()));
@@ -101,6 +103,7 @@ final class ExtendedProtocol {
     }
     portals.put(
         portalName, new Portal(prepared, parameters, resultFormats, channel.retainMessage()));
+    prepared.referenceCount++;
     channel.sendEmptyMessage(BackendType.BIND_COMPLETE);
   }
 
@@ -308,7 +311,13 @@ final class ExtendedProtocol {
   private void removeStatement(String name) {
     PreparedStatement removed = statements.remove(name);
     if (removed != null) {
-      channel.getMemory().releaseBytes(removed.reservedBytes);
+      releaseStatement(removed);
+    }
+  }
+
+  private void releaseStatement(PreparedStatement prepared) {
+    if (--prepared.referenceCount == 0) {
+      channel.getMemory().releaseBytes(prepared.reservedBytes);
     }
   }
 
@@ -334,6 +343,7 @@ final class ExtendedProtocol {
 
   private void releasePortal(Portal portal) {
     channel.getMemory().releaseBytes(portal.reservedBytes);
+    releaseStatement(portal.prepared);
     if (portal.result != null) {
       portal.result.close();
     }

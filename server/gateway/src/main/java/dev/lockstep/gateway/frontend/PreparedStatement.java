@@ -20,6 +20,10 @@ final class PreparedStatement {
   final AnalyzedStatement statement;
   final boolean named;
   final long reservedBytes;
+
+  /** The statement's name and each of its portals keep its memory reserved. */
+  int referenceCount = 1;
+
   private List<Integer> parameterTypes;
   private @Nullable Message rowDescription;
   private long describedCatalogVersion = Execution.NOT_DESCRIBED;

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.query;
 
+import dev.lockstep.gateway.session.MemoryBudget;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.route.ArrayInsert;
 import dev.lockstep.sql.route.QueryPlan;
@@ -71,33 +72,54 @@ final class InsertBatcher {
         new CrossShardRead(route.source(), context, source, formats, FIRST_BATCH_ROW_COUNT)
             .openCursor()) {
       List<Message> rows = new ArrayList<>();
-      int rowCount = Math.min(FIRST_BATCH_ROW_COUNT, maxRowCount);
-      boolean exhausted = cursor.readRows(rowCount, rows::add) < rowCount;
+      fillBatch(cursor, rows, Math.min(FIRST_BATCH_ROW_COUNT, maxRowCount));
       // The first rows only give the row size.
-      rowCount = exhausted ? rowCount : computeBatchSize(rows, maxRowCount);
+      int rowCount = cursor.isExhausted() ? rows.size() : computeBatchSize(rows, maxRowCount);
       RepeatedKeyCheck keyCheck = null;
       do {
-        int missingCount = rowCount - rows.size();
-        if (!exhausted && missingCount > 0) {
-          exhausted = cursor.readRows(missingCount, rows::add) < missingCount;
-        }
-        if (!exhausted && keyCheck == null && RepeatedKeyCheck.hasConflictUpdate(route)) {
+        fillBatch(cursor, rows, rowCount);
+        if (!cursor.isExhausted()
+            && keyCheck == null
+            && RepeatedKeyCheck.hasConflictUpdate(route)) {
           keyCheck = enableKeyCheck();
         }
         if (!rows.isEmpty()) {
-          if (keyCheck == null) {
-            batchWriter.accept(routeBatch(rows));
-          } else {
-            keyCheck.writeBatch(routeBatch(rows), batchWriter);
-          }
+          writeBatch(rows, keyCheck, batchWriter);
           rowCount = computeBatchSize(rows, maxRowCount);
           rows.clear();
         }
-      } while (!exhausted);
+      } while (!cursor.isExhausted());
       if (keyCheck != null) {
         keyCheck.releaseSavepoints();
       }
     }
+  }
+
+  /** The size of earlier rows is only an estimate, so the batch also ends at its byte limit. */
+  private static void fillBatch(RowCursor cursor, List<Message> rows, int rowCount) {
+    long missingBytes = TARGET_BATCH_BYTES - countBytes(rows);
+    if (!cursor.isExhausted() && rows.size() < rowCount && missingBytes > 0) {
+      cursor.readRows(rowCount - rows.size(), missingBytes, rows::add);
+    }
+  }
+
+  private void writeBatch(
+      List<Message> rows, @Nullable RepeatedKeyCheck keyCheck, Consumer<Route> batchWriter) {
+    long reservedBytes = countBytes(rows) * MemoryBudget.DATA_EXPANSION_FACTOR;
+    context.reserveMemory(reservedBytes);
+    try {
+      if (keyCheck == null) {
+        batchWriter.accept(routeBatch(rows));
+      } else {
+        keyCheck.writeBatch(routeBatch(rows), batchWriter);
+      }
+    } finally {
+      context.reserveMemory(-reservedBytes);
+    }
+  }
+
+  private static long countBytes(List<Message> rows) {
+    return rows.stream().mapToLong(row -> row.body().length).sum();
   }
 
   /** Must precede the first batch. Within one batch, PostgreSQL detects a repeated key. */
@@ -108,8 +130,8 @@ final class InsertBatcher {
   }
 
   private static int computeBatchSize(List<Message> sampleRows, int maxRowCount) {
-    long sampleBytes = sampleRows.stream().mapToLong(row -> row.body().length).sum();
-    return Math.clamp(TARGET_BATCH_BYTES * sampleRows.size() / sampleBytes, 1, maxRowCount);
+    return Math.clamp(
+        TARGET_BATCH_BYTES * sampleRows.size() / countBytes(sampleRows), 1, maxRowCount);
   }
 
   private Route routeBatch(List<Message> rows) {

@@ -49,6 +49,9 @@ public interface QueryContext extends RoutingContext {
    */
   boolean hasPrivateSnapshot(int shardId);
 
+  /** Throws 53200 if the gateway lacks the memory. A negative {@code byteCount} releases it. */
+  void reserveMemory(long byteCount);
+
   /** Returns a number that differs for each statement of one transaction. */
   int getStatementNumber();
 

@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.query;
 
+import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.merge.RowLimit.Window;
 import dev.lockstep.sql.merge.SortKey;
 import dev.lockstep.wire.Field;
@@ -21,6 +22,8 @@ public final class RowCursor implements AutoCloseable {
   private final @Nullable MergeTables mergeTables;
   private long rowIndex;
   private boolean prefetches = true;
+  private boolean exhausted;
+  private boolean failed;
 
   RowCursor(
       List<Field> fields,
@@ -49,10 +52,27 @@ public final class RowCursor implements AutoCloseable {
    * @param maxRowCount 0 for all rows, which is required if the fetch size was 0
    */
   public long readRows(long maxRowCount, Consumer<Message> consumer) {
+    return readRows(maxRowCount, Long.MAX_VALUE, consumer);
+  }
+
+  /** Also returns after the row with which the size of the rows reaches {@code maxByteCount}. */
+  long readRows(long maxRowCount, long maxByteCount, Consumer<Message> consumer) {
+    if (failed) {
+      // After a rollback to a savepoint, the cursor would omit the rows that the failure discarded.
+      throw new SqlException("55000", "a cursor cannot be read after an error", null);
+    }
+    failed = true;
+    long rowCount = transferRows(maxRowCount, maxByteCount, consumer);
+    failed = false;
+    return rowCount;
+  }
+
+  private long transferRows(long maxRowCount, long maxByteCount, Consumer<Message> consumer) {
     int batchSize = ShardPortal.getBatchSize(maxRowCount, portals.size());
     portals.forEach(portal -> portal.setBatchSize(batchSize));
     long rowCount = 0;
-    while (maxRowCount == 0 || rowCount < maxRowCount) {
+    long byteCount = 0;
+    while ((maxRowCount == 0 || rowCount < maxRowCount) && byteCount < maxByteCount) {
       Message row =
           rowIndex < window.end()
               ? readRow(maxRowCount == 0 ? Long.MAX_VALUE : maxRowCount - rowCount)
@@ -60,15 +80,22 @@ public final class RowCursor implements AutoCloseable {
       if (row == null) {
         checkNoWrites();
         discardRows();
+        exhausted = true;
         return rowCount;
       } else if (rowIndex++ >= window.start()) {
         consumer.accept(row);
         rowCount++;
+        byteCount += row.body().length;
       }
     }
     portals.forEach(ShardPortal::releaseSession);
     checkNoWrites();
     return rowCount;
+  }
+
+  /** Returns whether {@link #readRows} has found the end of the result. */
+  boolean isExhausted() {
+    return exhausted;
   }
 
   /** Makes the portals, which must not have started, produce only the rows that are read. */
@@ -98,6 +125,7 @@ public final class RowCursor implements AutoCloseable {
   /** Does not use the client's sessions, so it is valid at any time. */
   @Override
   public void close() {
+    portals.forEach(ShardPortal::discardBufferedRows);
     scratch.close();
   }
 }

@@ -8,14 +8,12 @@ import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.LinkProtocol;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one statement on one shard. Rows are read directly from the socket, so TCP flow
- * control bounds memory; at most one batch is buffered, and only while the session is released.
+ * control bounds memory; at most one batch is spooled, and only while the session is released.
  */
 final class ShardPortal {
   /** Bounds the rows that a suspended cursor buffers, summed over its shards. */
@@ -26,7 +24,7 @@ final class ShardPortal {
   private final ShardSession session;
   private final String name;
   private int batchSize;
-  private final Deque<Message> bufferedRows = new ArrayDeque<>();
+  private final RowSpool bufferedRows = new RowSpool();
   private Response response;
   private boolean requiresClose;
 
@@ -78,7 +76,7 @@ final class ShardPortal {
 
   /** Returns the next row, or null at the end of the current batch. */
   @Nullable Message readBatchRow() {
-    return bufferedRows.isEmpty() ? response.readRow() : bufferedRows.remove();
+    return bufferedRows.getRowCount() == 0 ? response.readRow() : bufferedRows.removeRow();
   }
 
   /** At the end of a batch, starts the next one; returns false if there is none. */
@@ -94,13 +92,17 @@ final class ShardPortal {
   /** Buffers the remainder of the current batch, so that the session can run other statements. */
   void releaseSession() {
     for (Message row = response.readRow(); row != null; row = response.readRow()) {
-      bufferedRows.add(row);
+      bufferedRows.addRow(row);
     }
+  }
+
+  void discardBufferedRows() {
+    bufferedRows.close();
   }
 
   /** Discards the remaining rows. */
   void closePortal() {
-    bufferedRows.clear();
+    discardBufferedRows();
     response.awaitCompletion();
     if ((requiresClose || response.isSuspended()) && !session.isClosed()) {
       requiresClose = false;

@@ -1,12 +1,14 @@
 package dev.lockstep.gateway.session;
 
 import dev.lockstep.core.SqlState;
+import dev.lockstep.sql.Lexer;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.wire.BackendType;
 import dev.lockstep.wire.FrontendType;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.MessageReader;
 import dev.lockstep.wire.MessageWriter;
+import dev.lockstep.wire.PayloadReader;
 import dev.lockstep.wire.link.Response;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,6 +33,7 @@ public final class ClientChannel {
   public static final int MAX_STATEMENT_BYTES = 4 << 20;
   public static final int MAX_MESSAGE_BYTES = 32 << 20;
 
+  private static final int MAX_UNCOUNTED_STATEMENT_BYTES = 16 << 10;
   private static final int MAX_IDLE_BUFFER_BYTES = 2 << 10;
 
   private final Socket socket;
@@ -88,7 +91,9 @@ public final class ClientChannel {
         reader.skipMessage();
         throw refusal;
       }
-      return reader.readMessage();
+      Message message = reader.readMessage();
+      reserveTokens(message);
+      return message;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -111,6 +116,23 @@ public final class ClientChannel {
                 : MemoryBudget.DATA_EXPANSION_FACTOR);
     memory.reserveBytes(reservation);
     messageReservation = reservation;
+  }
+
+  private void reserveTokens(Message message) {
+    if (message.body().length > MAX_UNCOUNTED_STATEMENT_BYTES
+        && (message.type() == FrontendType.QUERY || message.type() == FrontendType.PARSE)) {
+      PayloadReader payload = message.openPayload();
+      String first = payload.readString();
+      String sql = message.type() == FrontendType.PARSE ? payload.readString() : first;
+      long tokenBytes = (long) Lexer.countTokens(sql) * MemoryBudget.TOKEN_BYTES;
+      extendReservation(Math.max(0, tokenBytes - messageReservation));
+    }
+  }
+
+  /** Adds {@code byteCount} to the reservation of the last message. */
+  public void extendReservation(long byteCount) {
+    memory.reserveBytes(byteCount);
+    messageReservation += byteCount;
   }
 
   /** Releases the memory reserved for the last message. */

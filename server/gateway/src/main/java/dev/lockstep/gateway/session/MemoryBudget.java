@@ -13,6 +13,9 @@ public final class MemoryBudget {
   /** The tokens and plan of a statement occupy about this multiple of its text. */
   public static final int SQL_EXPANSION_FACTOR = 32;
 
+  /** A token with its part of the tree and the plan; it decides for a text of short tokens. */
+  static final int TOKEN_BYTES = 160;
+
   /** The copies of a parameter value or COPY chunk that exist on its way to a shard. */
   public static final int DATA_EXPANSION_FACTOR = 4;
 

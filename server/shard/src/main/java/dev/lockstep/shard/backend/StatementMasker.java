@@ -21,7 +21,7 @@ public final class StatementMasker {
    * position in a pipeline, and its transaction with it.
    */
   private static final Pattern REFUSAL =
-      Pattern.compile("\"lockstep_refusal (0A000|42\\w{3}|54001) (.*)\"$", Pattern.DOTALL);
+      Pattern.compile("\"lockstep_refusal (0A000|42\\w{3}|5400[01]) (.*)\"$", Pattern.DOTALL);
 
   private static final char TABLE_FIELD = 't';
 
@@ -75,7 +75,7 @@ public final class StatementMasker {
 
   private static String applyMask(TableMask mask, String sql) {
     try {
-      return mask.maskStatement(sql);
+      return mask.isNamedIn(sql) ? ParserMemory.parseStatement(sql, mask::maskStatement) : sql;
     } catch (SqlException refusal) {
       return "SELECT "
           + Sql.quoteLiteral(

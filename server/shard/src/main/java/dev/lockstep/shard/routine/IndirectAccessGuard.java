@@ -7,6 +7,7 @@ import dev.lockstep.client.SharedRead;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.shard.backend.ConnectionPool;
+import dev.lockstep.shard.backend.ParserMemory;
 import dev.lockstep.shard.backend.ServingAuthority;
 import dev.lockstep.shard.routine.DependencyQuery.Dependency;
 import dev.lockstep.sql.SqlException;
@@ -167,6 +168,10 @@ public final class IndirectAccessGuard {
   }
 
   private static ReferencedNames scanStatement(String sql) {
+    return ParserMemory.parseStatement(sql, IndirectAccessGuard::collectNames);
+  }
+
+  private static ReferencedNames collectNames(String sql) {
     TokenRange tokens = tokenizeStatement(sql);
     if (executesNoRoutine(tokens)) {
       return new ReferencedNames(Set.of(), false);

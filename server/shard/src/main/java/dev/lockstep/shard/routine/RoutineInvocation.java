@@ -3,6 +3,7 @@ package dev.lockstep.shard.routine;
 import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.table.RoutineRole;
 import dev.lockstep.shard.backend.BackendConnection;
+import dev.lockstep.shard.backend.ParserMemory;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.wire.link.StatementTemplate;
@@ -22,7 +23,8 @@ public record RoutineInvocation(StatementTemplate template, TokenRange tokens) {
       "SELECT oid FROM pg_catalog.pg_proc WHERE prokind = 'p' AND NOT prosecdef AND proname = ";
 
   public static RoutineInvocation parseTemplate(StatementTemplate template) {
-    TokenRange tokens = IndirectAccessGuard.tokenizeStatement(template.sql());
+    TokenRange tokens =
+        ParserMemory.parseStatement(template.sql(), IndirectAccessGuard::tokenizeStatement);
     return new RoutineInvocation(
         template, tokens.slice(0, tokens.findTopLevel(index -> tokens.get(index).isSymbol(";"))));
   }

@@ -7,7 +7,6 @@ import dev.lockstep.shard.backend.ConnectionPool;
 import dev.lockstep.shard.backend.ServingAuthority;
 import dev.lockstep.sql.Lexer;
 import dev.lockstep.sql.SqlException;
-import dev.lockstep.sql.Token;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.StatementTemplate;
@@ -74,10 +73,10 @@ public record UndeclaredTableCheck(ConnectionPool pool, ServingAuthority authori
       return List.of();
     }
     Set<String> names =
-        Lexer.tokenize(template.sql()).stream()
-            .filter(Token::isIdentifier)
-            .map(Token::value)
-            .collect(Collectors.toSet());
+        Lexer.findIdentifiers(
+            template.sql(),
+            undeclared.stream().map(StoredState.StoredTable::name).collect(Collectors.toSet())
+                ::contains);
     undeclared.removeIf(table -> !names.contains(table.name()));
     return undeclared;
   }

@@ -3,6 +3,7 @@ package dev.lockstep.shard.session;
 import dev.lockstep.core.ClientLogin;
 import dev.lockstep.postgres.table.RoutineRole;
 import dev.lockstep.shard.backend.BackendConnection;
+import dev.lockstep.shard.backend.ParserMemory;
 import dev.lockstep.shard.resources.ShardResources;
 import dev.lockstep.shard.routine.DependencyGuard;
 import dev.lockstep.shard.routine.IndirectAccessGuard;
@@ -100,7 +101,7 @@ final class RoutineIsolation {
               && connection.isInTransaction()
               && (guard != null
                   || !SharedObjectStatement.preservesDependents(
-                      TokenRange.tokenize(template.sql()))))) {
+                      ParserMemory.parseStatement(template.sql(), TokenRange::tokenize))))) {
         guardDependencies(connection);
       }
       if (guard != null) {

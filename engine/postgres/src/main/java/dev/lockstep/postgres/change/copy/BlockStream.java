@@ -14,13 +14,15 @@ import java.util.concurrent.atomic.AtomicLong;
  * snapshot.
  *
  * @param maxChunkBytes the converted size of one chunk above which the stream fails with 54000
+ * @param hasLargeRows whether rows can have out-of-line values, and so any size
  */
 record BlockStream(
     ChangeConnections source,
     String table,
     Projection conversion,
     Throttle throttle,
-    long maxChunkBytes) {
+    long maxChunkBytes,
+    boolean hasLargeRows) {
   static final long BLOCK_BYTES = 8_192;
 
   /**
@@ -68,6 +70,11 @@ record BlockStream(
           target.importRows(file);
         };
     return source.callWithConnection(
-        connection -> BinaryCopy.exportBatches(connection, query, BATCH_BYTES, consumer));
+        connection ->
+            BinaryCopy.exportBatches(
+                connection,
+                hasLargeRows ? BinaryCopy.limitRowSize(query) : query,
+                BATCH_BYTES,
+                consumer));
   }
 }

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 record ChangeApplier(ChangeConnections connections, String table, MoveTemplate template) {
   private static final int BATCH_BYTES = 128 << 10;
   private static final int STAGED_BATCH_BYTES = 48 << 10;
+  private static final int MAX_QUEUED_BATCH_BYTES = 1 << 20;
   private static final int WORKER_COUNT = 6;
   private static final Batch END_OF_STREAM = new Batch(new byte[0], false);
   private static final String STAGING_TABLE = "pg_temp.lockstep_staged_rows";
@@ -46,13 +47,13 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
                     source,
                     newRowQuery,
                     BATCH_BYTES,
-                    (file, _) -> batches.put(new Batch(file, false))));
+                    (file, _) -> submitBatch(batches, new Batch(file, false))));
             rowCount.addAndGet(
                 BinaryCopy.exportBatches(
                     source,
                     changeQuery,
                     STAGED_BATCH_BYTES,
-                    (file, _) -> batches.put(new Batch(file, true))));
+                    (file, _) -> submitBatch(batches, new Batch(file, true))));
           } else {
             for (Batch batch = batches.take(); batch.file().length > 0; batch = batches.take()) {
               applyBatch(batch);
@@ -61,6 +62,16 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
           batches.put(END_OF_STREAM);
         });
     return rowCount.get();
+  }
+
+  /** The queue and the workers would multiply the memory of wide rows. */
+  private void submitBatch(BlockingQueue<Batch> batches, Batch batch)
+      throws SQLException, InterruptedException {
+    if (batch.file().length > MAX_QUEUED_BATCH_BYTES) {
+      applyBatch(batch);
+    } else {
+      batches.put(batch);
+    }
   }
 
   /**

@@ -179,7 +179,8 @@ final class FrozenCopier {
             partition.getLiveTable(),
             context.mapping().row(),
             context.throttle(),
-            MAX_CONVERTED_CHUNK_BYTES);
+            MAX_CONVERTED_CHUNK_BYTES,
+            false);
     long blockCount;
     String columns = joinIdentifiers(context.mapping().row().columns());
     try (BinaryCopy copy = new BinaryCopy(connection, table + " (" + columns + ")")) {

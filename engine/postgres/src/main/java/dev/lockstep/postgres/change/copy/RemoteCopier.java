@@ -75,7 +75,8 @@ record RemoteCopier(IncomingContext context, RemoteReplay replay, AtomicLong cop
             source.getTable(),
             source.template().row(),
             throttle,
-            Long.MAX_VALUE);
+            Long.MAX_VALUE,
+            true);
     try (BinaryCopy copy = context.getApplier().startCopy(target, freezes)) {
       copiedBlockCount.set(
           stream.copyBlocks(range, copy, block -> admitChunk(block, range, deadlineNanos)));

@@ -103,7 +103,8 @@ record SourcePartition(
 
   /** Returns a query for the converted rows that satisfy {@code condition}. */
   String buildRowQuery(String condition) {
-    return template.row().applyTo("SELECT * FROM " + getTable() + " live WHERE " + condition);
+    return BinaryCopy.limitRowSize(
+        template.row().applyTo("SELECT * FROM " + getTable() + " live WHERE " + condition));
   }
 
   /**

@@ -1,0 +1,23 @@
+# known-4: `REVOKE … FROM PUBLIC` let a routine leak a revoked table
+
+**Found by** a model tester of the known issues.
+
+**Symptom.** After PostgreSQL's usual hardening, or a grant of another overload, `application` read a revoked table through a function.
+A function on `pg_stats` returned its values too.
+
+**Cause.** Every GRANT or REVOKE whose text had the routine's name and "public" or "application" exempted the routine from the check of
+its caller's privileges. The default grant is to `application`, so the REVOKE itself removed nothing.
+
+**Fix.** The routines of a statement are those whose `pg_proc` tuple it replaced. Only a GRANT exempts one. A statement that names PUBLIC
+removes the default grant, also in `ALTER DEFAULT PRIVILEGES`. The statistics views count as privileged.
+
+**Rejected.** Comparing ACLs alone: a GRANT to `application` equals the default grant, and a REVOKE from PUBLIC changes nothing, so the
+grantees still come from the statement's last clause. Replacing the view in place: a prepared transaction can hold a lock on it, and the
+primary would never start.
+
+**Stored damage.** A wrong exemption equals an intended one, so neither a repair nor `verify` can tell them apart. The changelog has a query.
+
+**Tests.** `known/routine_reaches_revoked_table.py`, `RoutineGrantsTest`. One case of the script passed only because its set-up was
+refused; the script now fails on that.
+
+**Cost.** After `REVOKE … FROM PUBLIC`, `application` needs its own grant, as in PostgreSQL.
