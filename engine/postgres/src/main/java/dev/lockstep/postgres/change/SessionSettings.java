@@ -4,6 +4,7 @@ import static dev.lockstep.core.Sql.quoteIdentifier;
 import static dev.lockstep.core.Sql.quoteLiteral;
 import static java.util.stream.Collectors.joining;
 
+import dev.lockstep.common.Json;
 import dev.lockstep.postgres.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -39,6 +40,9 @@ public record SessionSettings(Map<String, String> values) {
           "xmlbinary",
           "xmloption");
 
+  /** Has the JSON object of {@link #selectExtraValues}, in the sessions of a change. */
+  private static final String EXTRA_VALUES = "lockstep.extra_settings";
+
   /**
    * Applies a client's settings to {@code connection}, and returns the effective value of every
    * setting that matters. The output format of DateStyle is always ISO, which the driver requires.
@@ -48,7 +52,9 @@ public record SessionSettings(Map<String, String> values) {
       throws SQLException {
     Map<String, String> requested = new HashMap<>();
     clientSettings.forEach((name, value) -> requested.put(name.toLowerCase(Locale.ROOT), value));
+    Map<String, String> values = selectExtraValues(requested);
     requested.keySet().retainAll(NAMES);
+    requested.putAll(values);
     // The driver starts each session in the JVM's time zone; gateway sessions start in UTC.
     requested.putIfAbsent("timezone", "UTC");
     requested.computeIfPresent(
@@ -68,9 +74,43 @@ public record SessionSettings(Map<String, String> values) {
                 + " pg_catalog.unnest(?::pg_catalog.text[]) name",
             row -> Map.entry(row.getString(1), row.getString(2)),
             (Object) NAMES.toArray(String[]::new));
-    return new SessionSettings(
-        effective.stream()
-            .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue)));
+    effective.forEach(setting -> values.put(setting.getKey(), setting.getValue()));
+    return new SessionSettings(Map.copyOf(values));
+  }
+
+  /**
+   * Returns the settings that are recorded only if the client has set them. Only a superuser can
+   * name a custom setting in a function's SET clause, and the abbreviations are read from a file at
+   * each assignment.
+   */
+  private static Map<String, String> selectExtraValues(Map<String, String> settings) {
+    Map<String, String> extraValues = new HashMap<>(settings);
+    extraValues
+        .keySet()
+        .removeIf(name -> !isCustom(name) && !name.equals("timezone_abbreviations"));
+    return extraValues;
+  }
+
+  private static boolean isCustom(String name) {
+    return name.contains(".") && !name.toLowerCase(Locale.ROOT).startsWith("lockstep.");
+  }
+
+  /** Custom settings can hold secrets, so only DDL that calls a function on rows records them. */
+  public static Map<String, String> omitCustomSettings(Map<String, String> clientSettings) {
+    Map<String, String> remaining = new HashMap<>(clientSettings);
+    remaining.keySet().removeIf(SessionSettings::isCustom);
+    return remaining;
+  }
+
+  /** Returns those settings of the session that {@link #buildFunctionClauses} omits. */
+  public static Map<String, String> readExtraValues(Connection connection) throws SQLException {
+    return Jdbc.queryList(
+            connection,
+            "SELECT * FROM json_each_text(nullif(current_setting(?, true), '')::json)",
+            row -> Map.entry(row.getString(1), row.getString(2)),
+            EXTRA_VALUES)
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   /** Returns whether {@code clientSettings} select a date output format other than ISO. */
@@ -92,8 +132,10 @@ public record SessionSettings(Map<String, String> values) {
 
   /** Returns a statement that applies these settings for the rest of a session. */
   public String buildApplyStatement() {
+    Map<String, String> applied = new HashMap<>(values);
+    applied.put(EXTRA_VALUES, Json.toText(selectExtraValues(values)));
     return "SELECT pg_catalog.set_config('standard_conforming_strings', 'on', false)"
-        + values.entrySet().stream()
+        + applied.entrySet().stream()
             .map(
                 setting ->
                     ", pg_catalog.set_config(%s, %s, false)"

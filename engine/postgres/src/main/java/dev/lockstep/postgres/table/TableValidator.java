@@ -57,7 +57,8 @@ public final class TableValidator {
     // Closing the connection rolls the transaction back.
     try (Connection connection = source.openConnection()) {
       SessionSettings settings =
-          SessionSettings.resolveSettings(connection, clientSettings, "public");
+          SessionSettings.resolveSettings(
+              connection, SessionSettings.omitCustomSettings(clientSettings), "public");
       connection.setAutoCommit(false);
       // The last shard has the start value that is most likely to exceed a sequence's limit.
       SequenceStride stride = new SequenceStride(shardCount - 1, shardCount);

@@ -279,6 +279,26 @@ class DdlEquivalenceTest {
     }
   }
 
+  @Test
+  void copyAndMirrorUseTheCustomSettingsOfThePlan() throws Exception {
+    try (TableFixture table = TableFixture.createStandardTable(POSTGRES, 30)) {
+      ChangeExecution change =
+          table.beginChange(
+              table.planChange(
+                  "ALTER TABLE t ALTER v TYPE text USING current_setting('app.region', true)",
+                  Map.of("app.region", "10% 'eu'")));
+      table.prepareChange(change);
+      assertThat(
+              table.queryValues(
+                  "SET app.region = 'us'; INSERT INTO t VALUES (0, 0); SHOW app.region"))
+          .containsExactly("us");
+      change.swap(TableFixture.NO_HOOK, SwapGate.NONE);
+      table.cleanUpChange(change);
+      assertThat(table.queryValues("SELECT v || count(*) FROM t GROUP BY v"))
+          .containsExactly("10% 'eu'31");
+    }
+  }
+
   /** Writes once through the log and once through the mirror. */
   private static void runChangeWithWrites(TableFixture table, String ddl) throws Exception {
     ChangeExecution change = table.buildChange(ddl);

@@ -3,11 +3,14 @@ package dev.lockstep.gateway.schema;
 import dev.lockstep.client.ChangeRequest;
 import dev.lockstep.client.DdlTransactionId;
 import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.session.ClientErrors;
 import dev.lockstep.gateway.session.Session;
+import dev.lockstep.gateway.session.SessionSettings;
 import dev.lockstep.gateway.session.Transaction;
+import dev.lockstep.gateway.session.Transaction.QueuedStatement;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.Lexer;
 import dev.lockstep.sql.Parameter;
@@ -21,6 +24,7 @@ import dev.lockstep.sql.query.NameResolver;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.route.Router;
 import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.ShardSession;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -38,6 +42,13 @@ import java.util.stream.Stream;
  * consecutive ALTER TABLE and index statements one change.
  */
 public record SchemaExecutor(Session session) {
+  /** Statements that take effect atomically, under {@code settings}. */
+  private record Group(List<QueuedStatement> statements, SessionSettings settings) {
+    boolean isChange() {
+      return SchemaExecutor.isChange(statements.getFirst().statement());
+    }
+  }
+
   /** Returns the command tag, or empty if the statement concerns no managed relation. */
   public Optional<String> enqueueIfManaged(Statement statement) {
     Transaction transaction = session.getTransaction();
@@ -75,9 +86,31 @@ public record SchemaExecutor(Session session) {
           "cannot execute " + commandTag + " in a read-only transaction",
           null);
     }
+    switch (statement) {
+      case Statement.CreatePartitionedTable create -> checkNameUnmodified(create.table().name());
+      case Statement.CreatePartition create -> checkNameUnmodified(create.partition().name());
+      default -> {}
+    }
     new SharedObjectExecutor(session).deferDependencies(statement);
     transaction.addSchemaStatement(statement);
     return Optional.of(commandTag);
+  }
+
+  /** Queued DDL does not see that its transaction has freed or taken {@code name} on shard 0. */
+  private void checkNameUnmodified(String name) {
+    String query =
+        "SELECT WHERE pg_catalog.to_regclass(%s) IS NOT NULL"
+            .formatted(Sql.quoteLiteral(Sql.qualifyName("public", name)));
+    for (ShardSession shard : session.getTransaction().getParticipants().getWrittenSessions()) {
+      if (shard.getShardId() == Session.HOME_SHARD_ID
+          && shard.executeSql(query).awaitCompletion().equals("SELECT 0")
+              != new CatalogEditor(session).findUnshardedNames(List.of(name)).isEmpty()) {
+        throw SqlException.createUnsupported(
+            "a sharded relation cannot have the name \"%s\" of a relation that its transaction has created, renamed or dropped"
+                .formatted(name),
+            "DDL on sharded tables takes effect at COMMIT. Use separate transactions.");
+      }
+    }
   }
 
   private static String getCommandTag(Statement statement) {
@@ -127,10 +160,23 @@ public record SchemaExecutor(Session session) {
             .isPresent()
         || (name.isInPublicSchema()
             && session.getTransaction().getSchemaStatements().stream()
-                .anyMatch(
-                    queued ->
-                        queued instanceof Statement.CreateIndex create
-                            && name.name().equals(create.indexName())));
+                .anyMatch(queued -> definesIndexName(queued, name.name())));
+  }
+
+  private static boolean definesIndexName(Statement statement, String name) {
+    return switch (statement) {
+      case Statement.CreateIndex create -> name.equals(create.indexName());
+      case Statement.AlterIndex alter ->
+          alter.action().matchesWords(0, "rename") && alter.action().get(2).value().equals(name);
+      case Statement.AlterTable alter ->
+          alter.actions().stream()
+              .anyMatch(
+                  action ->
+                      action.matchesWords(0, "add", "constraint")
+                          && action.get(2).value().equals(name)
+                          && action.get(3).isAnyWord(Set.of("unique", "primary")));
+      default -> false;
+    };
   }
 
   private Set<String> getQueuedRelationNames() {
@@ -188,7 +234,7 @@ public record SchemaExecutor(Session session) {
     if (transaction.getSchemaStatements().isEmpty()) {
       return;
     } else if (!transaction.isExplicit() && !isUnshardedWrite(statement)) {
-      List<List<Statement>> groups = removeQueuedGroups(transaction::hasPinnedTable);
+      List<Group> groups = removeQueuedGroups(transaction::hasPinnedTable);
       applyGroups(groups, generateId(groups.getLast()));
       return;
     }
@@ -261,8 +307,8 @@ public record SchemaExecutor(Session session) {
     if (transaction.getSchemaStatements().isEmpty()) {
       return;
     }
-    List<List<Statement>> groups = removeQueuedGroups(transaction::hasUsedTable);
-    if (groups.stream().anyMatch(group -> isChange(group.getFirst()))
+    List<Group> groups = removeQueuedGroups(transaction::hasUsedTable);
+    if (groups.stream().anyMatch(Group::isChange)
         && transaction.hasUsedAnyTable()
         && !transaction.getParticipants().getWrittenSessions().isEmpty()) {
       // No swap of that table could remove the locks of a prepared transaction.
@@ -272,15 +318,15 @@ public record SchemaExecutor(Session session) {
           "It would lock that table until the change ends. Use separate transactions.");
     }
     String lastId = generateId(groups.getLast());
-    new DdlCommit(session, new DdlTransactionId(isChange(groups.getLast().getFirst()), lastId))
+    new DdlCommit(session, new DdlTransactionId(groups.getLast().isChange(), lastId))
         .commitWithWrites(commandId -> applyGroups(groups, commandId));
   }
 
-  private static String generateId(List<Statement> group) {
-    return isChange(group.getFirst()) ? ChangeRequest.generateId() : UUID.randomUUID().toString();
+  private static String generateId(Group group) {
+    return group.isChange() ? ChangeRequest.generateId() : UUID.randomUUID().toString();
   }
 
-  private List<List<Statement>> removeQueuedGroups(LongPredicate isInUse) {
+  private List<Group> removeQueuedGroups(LongPredicate isInUse) {
     Transaction transaction = session.getTransaction();
     Set<String> names = getQueuedRelationNames();
     for (Table table : getRouter().getCatalog().tables()) {
@@ -288,17 +334,17 @@ public record SchemaExecutor(Session session) {
         throw createMixedUseError(table.name());
       }
     }
-    List<List<Statement>> groups = groupStatements(transaction.getSchemaStatements());
-    transaction.getSchemaStatements().clear();
-    return groups;
+    return groupStatements(transaction.removeSchemaStatements());
   }
 
   /** Each group is atomic; the sequence of groups is not. */
-  private void applyGroups(List<List<Statement>> groups, String lastId) {
+  private void applyGroups(List<Group> groups, String lastId) {
+    SessionSettings currentSettings = session.getSessionSettings();
     int appliedCount = 0;
     for (int index = 0; index < groups.size(); index++) {
-      List<Statement> group = groups.get(index);
+      Group group = groups.get(index);
       try {
+        session.setSessionSettings(group.settings());
         applyGroup(group, index == groups.size() - 1 ? lastId : generateId(group));
       } catch (SqlException
           | PostgresException
@@ -311,39 +357,45 @@ public record SchemaExecutor(Session session) {
                     PostgresException.HINT_FIELD,
                     "The first %d DDL statements on sharded tables have taken effect."
                         .formatted(appliedCount));
+      } finally {
+        session.setSessionSettings(currentSettings);
       }
-      appliedCount += group.size();
+      appliedCount += group.statements().size();
       session.getTransaction().markDdlApplied();
     }
   }
 
-  private static List<List<Statement>> groupStatements(List<Statement> statements) {
-    List<List<Statement>> groups = new ArrayList<>();
-    List<Statement> sharedStatements = new ArrayList<>();
-    for (Statement statement : statements) {
-      if (SharedObjectExecutor.isShared(statement)) {
-        sharedStatements.add(statement);
+  private List<Group> groupStatements(List<QueuedStatement> statements) {
+    List<List<QueuedStatement>> lists = new ArrayList<>();
+    List<QueuedStatement> sharedStatements = new ArrayList<>();
+    for (QueuedStatement queued : statements) {
+      if (SharedObjectExecutor.isShared(queued.statement())) {
+        sharedStatements.add(queued);
         continue;
       }
-      if (groups.isEmpty() || !canShareGroup(groups.getLast().getLast(), statement)) {
-        groups.add(new ArrayList<>());
+      if (lists.isEmpty() || !canShareGroup(lists.getLast().getLast(), queued)) {
+        lists.add(new ArrayList<>());
       }
-      groups.getLast().add(statement);
+      lists.getLast().add(queued);
     }
+    List<Group> groups = new ArrayList<>();
     if (!sharedStatements.isEmpty()) {
-      groups.addFirst(sharedStatements);
+      groups.add(new Group(sharedStatements, sharedStatements.getFirst().settings()));
     }
+    lists.forEach(
+        list -> groups.add(new Group(list, new DdlSettings(session).selectSettings(list))));
     return groups;
   }
 
-  private static boolean canShareGroup(Statement first, Statement second) {
-    if (first instanceof Statement.CreatePartition one
-        && second instanceof Statement.CreatePartition other) {
+  private static boolean canShareGroup(QueuedStatement first, QueuedStatement second) {
+    if (first.statement() instanceof Statement.CreatePartition one
+        && second.statement() instanceof Statement.CreatePartition other) {
       return one.parent().toString().equals(other.parent().toString())
           && one.key() == null
-          && other.key() == null;
+          && other.key() == null
+          && first.settings().hasSameDdlValues(second.settings());
     }
-    return isChange(first) && isChange(second);
+    return isChange(first.statement()) && isChange(second.statement());
   }
 
   private static boolean isChange(Statement statement) {
@@ -352,7 +404,8 @@ public record SchemaExecutor(Session session) {
         || statement instanceof Statement.DropTable);
   }
 
-  private void applyGroup(List<Statement> group, String commandId) {
+  private void applyGroup(Group queued, String commandId) {
+    List<Statement> group = queued.statements().stream().map(QueuedStatement::statement).toList();
     CatalogEditor editor = new CatalogEditor(session, commandId);
     switch (group.getFirst()) {
       case Statement.CreatePartitionedTable create -> editor.createTable(create);
@@ -361,7 +414,7 @@ public record SchemaExecutor(Session session) {
               group.stream().map(Statement.CreatePartition.class::cast).toList());
       case Statement.DropTable drop -> editor.dropRelations(drop);
       case Statement.Utility utility when SharedObjectExecutor.isShared(utility) ->
-          new SharedObjectExecutor(session).commitStatements(group);
+          new SharedObjectExecutor(session).commitStatements(queued.statements());
       default -> new ChangeRunner(session).runChange(commandId, group);
     }
   }

@@ -1,11 +1,13 @@
 package dev.lockstep.gateway.schema;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.gateway.routing.PlannedQuery;
 import dev.lockstep.gateway.session.AtomicCommit;
 import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.gateway.session.Transaction.DeferrableDdl;
+import dev.lockstep.gateway.session.Transaction.QueuedStatement;
 import dev.lockstep.sql.SharedObjectStatement;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
@@ -22,6 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Selects the transaction for {@link SharedObjectDdl}. That is the client's, unless queued DDL on a
@@ -43,9 +47,12 @@ public record SharedObjectExecutor(Session session) {
     router.checkUnmanaged(utility);
     Transaction transaction = session.getTransaction();
     if (transaction.getSchemaStatements().stream().anyMatch(SharedObjectExecutor::isShared)) {
+      checkNoQueuedCaller(utility.tokens());
       transaction.addSchemaStatement(utility);
       return parsed.commandTag() == null ? getCommandTag(utility.tokens()) : parsed.commandTag();
     }
+    transaction.setReplacesRoutine(
+        transaction.replacesRoutine() || replacesRoutine(utility.tokens()));
     Participants participants = transaction.getParticipants();
     List<Integer> joiningIds =
         getShardIds().stream().filter(shardId -> !participants.hasJoined(shardId)).toList();
@@ -61,6 +68,59 @@ public record SharedObjectExecutor(Session session) {
     deferrable.statements().add(utility);
     transaction.setDeferrableDdl(deferrable);
     return commandTag;
+  }
+
+  /** Queued DDL on shared objects runs before all other queued statements. */
+  private void checkNoQueuedCaller(TokenRange ddl) {
+    if (isRoutineReplacement(ddl)
+        && session.getTransaction().getSchemaStatements().stream()
+            .anyMatch(
+                queued ->
+                    queued instanceof Statement.AlterTable
+                        && mayDefineName(ddl, TokenRange.tokenize(queued.sql())))) {
+      throw SqlException.createUnsupported(
+          "a function cannot be replaced after DDL on a sharded table that calls it",
+          "Replace it in a later transaction.");
+    }
+  }
+
+  private static boolean isRoutineReplacement(TokenRange ddl) {
+    return ddl.matchesWords(0, "create", "or", "replace", "function")
+        || ddl.matchesWords(0, "alter", "function")
+        || ddl.matchesWords(0, "alter", "routine");
+  }
+
+  /** Returns whether {@code ddl}, which has not run yet, modifies a committed function. */
+  private boolean replacesRoutine(TokenRange ddl) {
+    return isRoutineReplacement(ddl)
+        && hasRoutine(
+            List.of(
+                new TokenCursor(ddl.sliceFrom(ddl.matchesWords(0, "create") ? 4 : 2))
+                    .readName()
+                    .name()));
+  }
+
+  /** Returns whether {@code statement} can run a user's function, and so any other, on rows. */
+  private boolean callsRoutine(Statement statement) {
+    if (!(statement instanceof Statement.AlterTable
+        || statement instanceof Statement.CreateIndex)) {
+      return false;
+    }
+    TokenRange tokens = TokenRange.tokenize(statement.sql());
+    List<String> names =
+        IntStream.range(0, tokens.size())
+            .filter(
+                index -> tokens.get(index).isIdentifier() && tokens.get(index + 1).isSymbol("("))
+            .mapToObj(index -> tokens.get(index).value())
+            .toList();
+    return !names.isEmpty() && hasRoutine(names);
+  }
+
+  private boolean hasRoutine(List<String> names) {
+    String sql =
+        "SELECT proname FROM pg_catalog.pg_proc WHERE pronamespace = 'public'::regnamespace AND proname IN (%s)"
+            .formatted(names.stream().map(Sql::quoteLiteral).collect(Collectors.joining(",")));
+    return !session.evaluateQuery(sql, List.of(), true).isEmpty();
   }
 
   /** Must precede every statement that is neither queued nor DDL on a shared object. */
@@ -97,25 +157,28 @@ public record SharedObjectExecutor(Session session) {
   void deferDependencies(Statement dependent) {
     Transaction transaction = session.getTransaction();
     DeferrableDdl deferrable = transaction.removeDeferrableDdl();
-    if (deferrable == null) {
-      return;
+    if (!(transaction.replacesRoutine() && callsRoutine(dependent))) {
+      if (deferrable == null) {
+        return;
+      }
+      TokenRange tokens = TokenRange.tokenize(dependent.sql());
+      if (deferrable.statements().stream().noneMatch(ddl -> mayDefineName(ddl.tokens(), tokens))) {
+        transaction.setDeferrableDdl(deferrable);
+        return;
+      }
     }
-    TokenRange tokens = TokenRange.tokenize(dependent.sql());
-    if (deferrable.statements().stream().noneMatch(ddl -> mayDefineName(ddl.tokens(), tokens))) {
-      transaction.setDeferrableDdl(deferrable);
-      return;
-    }
-    if (transaction.retainsSharedDdl()) {
+    if (deferrable == null || transaction.retainsSharedDdl()) {
       // The queued statements would wait for the lock that the earlier ones hold until they end.
       throw SqlException.createUnsupported(
-          "DDL on a sharded table cannot use a new object after earlier DDL on types, routines,"
-              + " extensions or roles in its transaction",
+          "DDL on a sharded table cannot use a new or replaced object after earlier DDL on types,"
+              + " routines, extensions or roles in its transaction",
           "Create these objects in an earlier transaction, or all directly before the table's"
               + " DDL.");
     }
     transaction.getParticipants().broadcastSql("ROLLBACK TO lockstep_deferrable_ddl");
     transaction.getParticipants().rollBackShards(deferrable.joinedShardIds());
     deferrable.statements().forEach(transaction::addSchemaStatement);
+    transaction.setReplacesRoutine(false);
   }
 
   private static boolean mayDefineName(TokenRange ddl, TokenRange dependent) {
@@ -140,16 +203,17 @@ public record SharedObjectExecutor(Session session) {
         : Optional.empty();
   }
 
-  /** Runs queued {@code statements} in a transaction of their own. */
-  void commitStatements(List<Statement> statements) {
+  /** Runs {@code statements} in a transaction of their own. The caller restores the settings. */
+  void commitStatements(List<QueuedStatement> statements) {
     List<ShardSession> shards = new ArrayList<>();
     try {
       for (int shardId : getShardIds()) {
         shards.add(session.openShardSession(shardId));
         shards.getLast().executeSql("BEGIN ISOLATION LEVEL READ COMMITTED");
       }
-      for (Statement statement : statements) {
-        createDdl(shards).executeStatement(parseShared(statement).orElseThrow());
+      for (QueuedStatement queued : statements) {
+        session.setSessionSettings(queued.settings());
+        createDdl(shards).executeStatement(parseShared(queued.statement()).orElseThrow());
       }
       new AtomicCommit(session::openShardSession).commitSessions(shards);
     } finally {

@@ -1,14 +1,12 @@
 package dev.lockstep.gateway.session;
 
 import dev.lockstep.core.ClientLogin;
-import dev.lockstep.core.model.ChangePlan;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
-import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +25,24 @@ public final class SessionSettings {
           "search_path",
           "bytea_output",
           "client_min_messages");
+
+  /** The settings, besides custom ones, that affect the values which DDL computes. */
+  private static final Set<String> DDL_SETTINGS =
+      Set.of(
+          "array_nulls",
+          "bytea_output",
+          "datestyle",
+          "default_text_search_config",
+          "extra_float_digits",
+          "intervalstyle",
+          "lc_monetary",
+          "lc_numeric",
+          "lc_time",
+          "timezone",
+          "timezone_abbreviations",
+          "transform_null_equals",
+          "xmlbinary",
+          "xmloption");
 
   /** Disabled or at least one second, which is longer than a statement in a batch can run. */
   private static final Pattern LONG_TIMEOUT = Pattern.compile("0|\\d+(s|min|h|d)|\\d{4,}ms");
@@ -112,21 +128,16 @@ public final class SessionSettings {
     return batchValues;
   }
 
-  /** Returns the values that determine the meaning of constants and casts in DDL. */
+  /** Returns the values that determine the meaning of constants, casts and calls in DDL. */
   public Map<String, String> getDdlValues() {
-    Map<String, String> ddlValues = new HashMap<>();
-    for (String name :
-        List.of(
-            "TimeZone",
-            "DateStyle",
-            "IntervalStyle",
-            "extra_float_digits",
-            "bytea_output",
-            ChangePlan.GATEWAY_CLIENTS_ONLY)) {
-      ddlValues.compute(name, (_, _) -> values.get(name.toLowerCase(Locale.ROOT)));
-    }
-    ddlValues.putIfAbsent("TimeZone", "UTC");
+    Map<String, String> ddlValues = new TreeMap<>(values);
+    ddlValues.keySet().removeIf(name -> !DDL_SETTINGS.contains(name) && !name.contains("."));
+    ddlValues.putIfAbsent("timezone", "UTC");
     return ddlValues;
+  }
+
+  public boolean hasSameDdlValues(SessionSettings other) {
+    return values.equals(other.values) || getDdlValues().equals(other.getDdlValues());
   }
 
   /** Applies SET, or RESET if {@code value} is null. */

@@ -9,6 +9,7 @@ import dev.lockstep.sql.TokenRange;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Versions;
 import java.time.Instant;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,19 +36,23 @@ public final class Transaction {
    */
   public record DeferrableDdl(List<Statement.Utility> statements, List<Integer> joinedShardIds) {}
 
+  /** DDL that has not been applied yet, and the settings under which the client sent it. */
+  public record QueuedStatement(Statement statement, SessionSettings settings) {}
+
   private final Session session;
   private final Participants participants;
   private final SessionSettings initialSettings;
   private final Map<Long, Long> pinnedVersions = new HashMap<>();
   private final Set<Long> usedTableIds = new HashSet<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
-  private final List<Statement> schemaStatements = new ArrayList<>();
+  private final List<QueuedStatement> schemaStatements = new ArrayList<>();
   private final List<Runnable> endListeners = new ArrayList<>();
   private @Nullable Instant startTime;
   private @Nullable String isolationLevel;
   private @Nullable Boolean readOnly;
   private @Nullable DeferrableDdl deferrableDdl;
   private boolean retainsSharedDdl;
+  private boolean replacesRoutine;
   private boolean explicit;
   private boolean multiStatement;
   private boolean failed;
@@ -198,15 +203,31 @@ public final class Transaction {
         });
   }
 
-  /** Returns the mutable list of DDL on managed tables that has not been applied yet. */
+  /** Returns a view of the DDL on managed tables that has not been applied yet. */
   public List<Statement> getSchemaStatements() {
-    return schemaStatements;
+    return new AbstractList<>() {
+      @Override
+      public Statement get(int index) {
+        return schemaStatements.get(index).statement();
+      }
+
+      @Override
+      public int size() {
+        return schemaStatements.size();
+      }
+    };
+  }
+
+  public List<QueuedStatement> removeSchemaStatements() {
+    List<QueuedStatement> statements = List.copyOf(schemaStatements);
+    schemaStatements.clear();
+    return statements;
   }
 
   public void addSchemaStatement(Statement statement) {
     checkLimit(schemaStatements.size(), MAX_SCHEMA_STATEMENTS, "DDL statements");
     reserveMemory((long) statement.sql().length() * MemoryBudget.SQL_EXPANSION_FACTOR);
-    schemaStatements.add(statement);
+    schemaStatements.add(new QueuedStatement(statement, session.getSessionSettings()));
   }
 
   public void setDeferrableDdl(DeferrableDdl ddl) {
@@ -224,6 +245,15 @@ public final class Transaction {
 
   public boolean retainsSharedDdl() {
     return retainsSharedDdl;
+  }
+
+  /** Records whether the transaction has replaced a routine, whose old body the agents see. */
+  public void setReplacesRoutine(boolean replaces) {
+    replacesRoutine = replaces;
+  }
+
+  public boolean replacesRoutine() {
+    return replacesRoutine;
   }
 
   public @Nullable DeferrableDdl removeDeferrableDdl() {

@@ -9,6 +9,7 @@ import dev.lockstep.postgres.change.plan.RowMapping;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Makes the {@link CaptureTriggers} repeat each write on the shadow, in the writer's transaction.
@@ -164,27 +165,48 @@ record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
     return CaptureTriggers.buildFunction(
         partition.getTriggerFunction(),
         buildClauses(),
-        MIRROR_BODY.formatted(
-            buildRetirementCheck(),
-            CaptureTriggers.REFUSE_TRUNCATE,
-            defersConstraints(connection, partition)
-                ? DEFER_CONSTRAINTS.formatted(quoteLiteral(shadow))
-                : "",
-            new CaptureTriggers(lineage.mapping().loggedColumns()).buildSameKeyCondition(),
-            lineage.buildUpdate(
-                shadow,
-                locator,
-                keyMatch,
-                "SELECT NEW.*",
-                CaptureTriggers.buildToastUnchangedCondition(connection, partition)),
-            "DELETE FROM %s shadow USING %s WHERE %s".formatted(shadow, locator, keyMatch),
-            RECORD_MISSING_ROW.formatted(
-                transactionId,
-                partition.getLogTable(),
-                CaptureTriggers.RAISE_SERIALIZATION_FAILURE,
-                ADD_TO_MISSING_COUNT.formatted(1)),
-            SKIP_INSERT.formatted(ADD_TO_MISSING_COUNT.formatted(-1)),
-            mapping.buildInsert(shadow, "SELECT NEW.*")));
+        applySettings(MIRROR_BODY, SessionSettings.readExtraValues(connection))
+            .formatted(
+                buildRetirementCheck(),
+                CaptureTriggers.REFUSE_TRUNCATE,
+                defersConstraints(connection, partition)
+                    ? DEFER_CONSTRAINTS.formatted(quoteLiteral(shadow))
+                    : "",
+                new CaptureTriggers(lineage.mapping().loggedColumns()).buildSameKeyCondition(),
+                lineage.buildUpdate(
+                    shadow,
+                    locator,
+                    keyMatch,
+                    "SELECT NEW.*",
+                    CaptureTriggers.buildToastUnchangedCondition(connection, partition)),
+                "DELETE FROM %s shadow USING %s WHERE %s".formatted(shadow, locator, keyMatch),
+                RECORD_MISSING_ROW.formatted(
+                    transactionId,
+                    partition.getLogTable(),
+                    CaptureTriggers.RAISE_SERIALIZATION_FAILURE,
+                    ADD_TO_MISSING_COUNT.formatted(1)),
+                SKIP_INSERT.formatted(ADD_TO_MISSING_COUNT.formatted(-1)),
+                mapping.buildInsert(shadow, "SELECT NEW.*")));
+  }
+
+  /** Makes the template {@code body} run under {@code settings}, and then restore the writer's. */
+  private static String applySettings(String body, Map<String, String> settings) {
+    StringBuilder declarations = new StringBuilder();
+    StringBuilder assignments = new StringBuilder();
+    StringBuilder restorations = new StringBuilder();
+    settings.forEach(
+        (name, value) -> {
+          String variable = "lockstep_setting_" + declarations.length();
+          String literal = quoteLiteral(name);
+          declarations.append(
+              " %s text := current_setting(%s, true);".formatted(variable, literal));
+          assignments.append(
+              " PERFORM set_config(%s, %s, true);"
+                  .formatted(literal, quoteLiteral(value).replace("%", "%%")));
+          restorations.append("PERFORM set_config(%s, %s, true); ".formatted(literal, variable));
+        });
+    return body.replace("RETURN NULL;", restorations + "RETURN NULL;")
+        .replace("\nBEGIN", declarations + "\nBEGIN" + assignments);
   }
 
   private static String getRetiredFunction(TableLayout layout) {

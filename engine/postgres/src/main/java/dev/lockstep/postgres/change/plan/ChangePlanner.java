@@ -66,7 +66,12 @@ public final class ChangePlanner {
     // Closing the connection rolls the transaction back.
     try (Connection connection = connectionSource.openConnection()) {
       SessionSettings settings =
-          SessionSettings.resolveSettings(connection, clientSettings, layout.liveNamespace());
+          SessionSettings.resolveSettings(
+              connection,
+              callsFunction(statements)
+                  ? clientSettings
+                  : SessionSettings.omitCustomSettings(clientSettings),
+              layout.liveNamespace());
       Jdbc.execute(
           connection, ClientSearchPath.confineSettings(settings, layout).buildApplyStatement());
       connection.setAutoCommit(false);
@@ -121,8 +126,22 @@ public final class ChangePlanner {
     }
   }
 
-  /** Reads the schema of the partitioned table {@code table}, as clients see it. */
+  private static boolean callsFunction(List<DdlStatement> statements) {
+    return statements.stream()
+        .flatMap(statement -> statement.actions().stream())
+        .map(AlterAction::tokens)
+        .anyMatch(tokens -> tokens.containsIndex(index -> tokens.get(index).isSymbol("(")));
+  }
+
+  /**
+   * Reads the schema of the partitioned table {@code table}, as clients see it. For the rest of the
+   * transaction, constants are printed in a form that sessions with any settings read equally.
+   */
   public static TableSchema readSchema(Connection connection, String table) throws SQLException {
+    Jdbc.execute(
+        connection,
+        "SELECT set_config('IntervalStyle', 'postgres', true), set_config('extra_float_digits',"
+            + " '1', true)");
     return new TableSchema(
         ColumnDefinition.readColumns(connection, table).stream()
             .map(
