@@ -60,6 +60,11 @@ public interface ServingAuthority {
     return false;
   }
 
+  /** Returns whether the newest catalog that the shard has read contains the change. */
+  default boolean isChangeCommitted(String changeId) {
+    return false;
+  }
+
   /** Returns the live namespaces of all tables. Called for every statement. */
   List<String> getLiveNamespaces();
 

@@ -10,6 +10,7 @@ import dev.lockstep.shard.batch.WritePipeline.Failure;
 import dev.lockstep.shard.resources.ShardResources;
 import dev.lockstep.shard.routine.IndirectAccessGuard;
 import dev.lockstep.shard.routine.IndirectAccessGuard.CatalogVersion;
+import dev.lockstep.shard.transaction.CrossShardCommits;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
@@ -17,6 +18,7 @@ import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,6 +52,7 @@ final class WriteBatch {
   private static final String REDUCED_LOCK_TIMEOUT = "1ms";
 
   private static final int MAX_TABLE_LOCK_TIMEOUTS = 25;
+  private static final Duration PREPARED_COMMIT_TIMEOUT = Duration.ofMillis(500);
   private static final Message REQUIRES_SESSION =
       new LinkException(LinkException.Kind.REQUIRES_SESSION, "the write exceeds a limit of batches")
           .toMessage();
@@ -100,6 +103,7 @@ final class WriteBatch {
             ConnectionPool.ACQUIRE_TIMEOUT)) {
       resources.getAdmission().checkServing();
       returnUncheckedWrites();
+      awaitPrecedingCommits(tableIds);
       if (tableIds.stream().anyMatch(this::isSwapping)) {
         refuseOutdatedWrites();
       }
@@ -131,6 +135,26 @@ final class WriteBatch {
 
   boolean hasRowLockTimedOut() {
     return rowLockTimedOut;
+  }
+
+  /** A write must find the rows of a transaction that its client has seen on another shard. */
+  private void awaitPrecedingCommits(Set<Long> tableIds) throws InterruptedException {
+    CrossShardCommits commits = resources.getCommits();
+    if (commits.isIdle()
+        || unanswered.stream().noneMatch(this::readsRows)
+        || commits.awaitCommits(commits.findPrecedingIds(tableIds), PREPARED_COMMIT_TIMEOUT)) {
+      return;
+    }
+    for (int index = unanswered.size() - 1; index >= 0; index--) {
+      if (readsRows(unanswered.get(index))) {
+        returnToGateway(index);
+      }
+    }
+  }
+
+  /** On an external server, an INSERT can check a foreign key. */
+  private boolean readsRows(WriteRequest write) {
+    return write.locksExistingRows() || resources.getAccessGuard() != null;
   }
 
   /** On an external server, a write that can run a routine is checked in a session. */

@@ -3,6 +3,7 @@ package dev.lockstep.shard.control;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.SchemaRevision;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.core.participant.CatalogProgress;
@@ -36,12 +37,14 @@ final class CatalogVersions {
   private final Map<Long, Long> minimumVersions = new ConcurrentHashMap<>();
   private final Map<Long, Creation> creations = new ConcurrentHashMap<>();
   private final Map<Long, List<Partition>> overlappedPartitions = new ConcurrentHashMap<>();
+  private volatile Set<String> committedChangeIds;
 
   /**
    * The stored minimum version is that of all tables; {@code catalog} may be only partly applied.
    */
   CatalogVersions(int shardId, StoredState stored, Catalog catalog) {
     initialMinimumVersion = stored.minimumCatalogVersion();
+    committedChangeIds = collectChangeIds(catalog);
     catalogProgress = new CatalogProgress(shardId, stored.catalogVersion(), catalog);
     catalog.tables().forEach(table -> observeOverlaps(table, catalog.version()));
   }
@@ -56,9 +59,21 @@ final class CatalogVersions {
       tableIds.add(table.tableId());
       observeOverlaps(table, catalog.version());
     }
+    committedChangeIds = collectChangeIds(catalog);
     catalogProgress.observeCatalog(catalog);
     List.of(minimumVersions, creations, overlappedPartitions)
         .forEach(map -> map.keySet().retainAll(tableIds));
+  }
+
+  private static Set<String> collectChangeIds(Catalog catalog) {
+    return catalog.tables().stream()
+        .flatMap(table -> table.history().stream())
+        .map(SchemaRevision::changeId)
+        .collect(Collectors.toSet());
+  }
+
+  boolean isChangeCommitted(String changeId) {
+    return committedChangeIds.contains(changeId);
   }
 
   /** A gateway must learn that a partition of another server now overlaps a local one. */

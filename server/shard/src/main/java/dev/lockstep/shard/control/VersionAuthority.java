@@ -126,6 +126,11 @@ record VersionAuthority(
   }
 
   @Override
+  public boolean isChangeCommitted(String changeId) {
+    return state.getCatalogVersions().isChangeCommitted(changeId);
+  }
+
+  @Override
   public boolean confirmPrimary() {
     return views.holdsServingLease() || replication.confirmReplication(REPLICATION_TIMEOUT);
   }

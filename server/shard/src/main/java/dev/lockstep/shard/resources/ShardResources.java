@@ -20,6 +20,7 @@ import dev.lockstep.shard.transaction.PeerShards;
 import dev.lockstep.shard.transaction.PreparedTransactionResolver;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,7 @@ public final class ShardResources implements AutoCloseable {
   private final ConnectionPool batchPool;
   private final RequestMemory requestMemory;
   private final DecisionStore decisions;
-  private final CrossShardCommits commits = new CrossShardCommits();
+  private final CrossShardCommits commits;
   private final PreparedTransactionResolver resolver;
   private final AtomicLong ddlGeneration = new AtomicLong();
   private final DecisionCollector collector;
@@ -66,11 +67,13 @@ public final class ShardResources implements AutoCloseable {
       RequestMemory requestMemory,
       int batchConnectionCount)
       throws SQLException {
+    commits = new CrossShardCommits(authority::isChangeCommitted);
     int maxConnections;
     try (Connection connection = primary.agentLogin().openConnection()) {
       DecisionStore.createSchema(connection);
       DecisionStore.grantAccess(connection, primary);
-      DecisionStore.readPreparedIds(connection).forEach(commits::markPrepared);
+      DecisionStore.readPreparedIds(connection)
+          .forEach(globalId -> commits.markPrepared(globalId, Set.of()));
       maxConnections = Jdbc.queryOne(connection, "SHOW max_connections", row -> row.getInt(1));
       hostsUserObjects =
           primary.shardId() == 0
@@ -103,7 +106,8 @@ public final class ShardResources implements AutoCloseable {
     accessGuard = primary.isExternal() ? new IndirectAccessGuard(catalogPool, authority) : null;
     decisions = new DecisionStore(primary);
     PeerShards peers = new PeerShards(node);
-    resolver = new PreparedTransactionResolver(peers, primary, commits);
+    resolver =
+        new PreparedTransactionResolver(peers, primary, commits, authority::isChangeCommitted);
     collector = new DecisionCollector(shardId, decisions, peers);
     resolver.start();
     collector.start();

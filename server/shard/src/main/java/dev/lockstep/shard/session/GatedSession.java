@@ -341,6 +341,10 @@ public final class GatedSession implements AutoCloseable {
     return requiresReset;
   }
 
+  Set<Long> getWrittenTableIds() {
+    return Set.copyOf(writtenTableIds);
+  }
+
   boolean hasWrittenTables() {
     return !writtenTableIds.isEmpty();
   }

@@ -23,6 +23,10 @@ final class SessionBarrier implements AutoCloseable {
     this.session = session;
   }
 
+  boolean hasBarrier() {
+    return barrier != null;
+  }
+
   boolean isConnectionReserved() {
     return connectionReserved;
   }

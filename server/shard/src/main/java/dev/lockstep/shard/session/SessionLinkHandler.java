@@ -41,6 +41,7 @@ public final class SessionLinkHandler {
   private final GatedSession session;
   private final TransactionFinisher finisher;
   private final SessionBarrier barrier;
+  private final PrecedingCommits precedingCommits;
   private final ResponseRelay relay;
   private final MessageReader reader;
   private final MessageWriter writer;
@@ -54,6 +55,7 @@ public final class SessionLinkHandler {
     this.session = session;
     this.finisher = new TransactionFinisher(resources, session);
     this.barrier = new SessionBarrier(resources.getCommits(), session);
+    this.precedingCommits = new PrecedingCommits(resources, session, barrier);
     this.relay = new ResponseRelay(resources, session, reader, writer);
     this.reader = reader;
     this.writer = writer;
@@ -243,6 +245,7 @@ public final class SessionLinkHandler {
   private StatementTemplate admitTemplate(PayloadReader payload)
       throws IOException, InterruptedException {
     StatementTemplate template = StatementTemplate.decode(payload);
+    precedingCommits.awaitCommits(template, settings);
     barrier.beginStatement(template);
     session.admitStatement(template, settings, relay.hasExecutedDdl());
     relay.beginStatement(template);

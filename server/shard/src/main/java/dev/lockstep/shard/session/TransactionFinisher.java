@@ -16,6 +16,7 @@ import dev.lockstep.wire.link.TransactionAction;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Commits, prepares and rolls back the transactions of one session link. Not thread-safe. */
@@ -142,7 +143,12 @@ final class TransactionFinisher implements AutoCloseable {
       }
       throw error;
     } finally {
-      resources.getCommits().markPrepared(globalId);
+      // The triggers and foreign keys of an adopted table can write any other.
+      resources
+          .getCommits()
+          .markPrepared(
+              globalId,
+              resources.getAccessGuard() == null ? session.getWrittenTableIds() : Set.of());
       resources.getResolver().requestScan();
     }
   }

@@ -1,24 +1,33 @@
 package dev.lockstep.shard.transaction;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.lockstep.client.DdlTransactionId;
 import dev.lockstep.wire.link.BarrierReply;
 import dev.lockstep.wire.link.BarrierReply.State;
 import dev.lockstep.wire.link.BarrierRequest;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The two-phase commits in progress on one primary, by global id, and the shard's side of {@link
  * dev.lockstep.wire.link.SnapshotBarrier}. A commit is in progress from before its PREPARE or its
- * decision until its outcome is visible here. Thread-safe.
+ * decision until its outcome is visible here. Once it is prepared, a client may have seen it, or
+ * obtained its locks, on another shard, so later reads wait for its end. Thread-safe.
  */
 public final class CrossShardCommits {
   /** Twice this is below the age at which the resolver aborts a prepared transaction. */
@@ -30,13 +39,16 @@ public final class CrossShardCommits {
     private final BitSet shardIds;
     private final Set<String> deferredIds = new HashSet<>();
 
+    /** The commits that were prepared when the barrier was set, whichever shards they write. */
+    private final Set<String> precedingIds = new HashSet<>();
+
     private Barrier(BarrierRequest request) {
       priority = request.priority();
       shardIds = request.shardIds();
     }
   }
 
-  private static final class Commit {
+  private final class Commit {
     /** The written shards; empty if they are unknown, which conflicts with every barrier. */
     final BitSet shardIds;
 
@@ -46,20 +58,49 @@ public final class CrossShardCommits {
      */
     long maxPriority = Long.MIN_VALUE;
 
+    final @Nullable DdlTransactionId ddlId;
     boolean prepared;
 
-    Commit(BitSet shardIds) {
+    /** The written tables; empty if they are unknown, which includes every table. */
+    Set<Long> tableIds = Set.of();
+
+    /** When a statement first waited for the commit. */
+    @Nullable Long firstWaitNanos;
+
+    Commit(String globalId, BitSet shardIds) {
       this.shardIds = shardIds;
+      ddlId = DdlTransactionId.parse(globalId).orElse(null);
+    }
+
+    /** A transaction with a change stays prepared, and invisible everywhere, while that runs. */
+    boolean isWaitingForChange() {
+      return ddlId != null && ddlId.isChange() && !isChangeCommitted.test(ddlId.decisionId());
+    }
+
+    /** Returns whether it may be visible elsewhere and have written what a statement reads. */
+    boolean precedesRead(Collection<Long> readTableIds) {
+      if (ddlId != null) {
+        // The other writes of a change's transaction concern no sharded table.
+        return prepared && ddlId.isChange() && readTableIds.isEmpty() && !isWaitingForChange();
+      }
+      return prepared
+          && (tableIds.isEmpty()
+              || readTableIds.isEmpty()
+              || !Collections.disjoint(tableIds, readTableIds));
     }
 
     boolean conflictsWith(Barrier barrier) {
       BitSet commonIds = (BitSet) shardIds.clone();
       commonIds.and(barrier.shardIds);
-      return shardIds.isEmpty() || commonIds.cardinality() > 1;
+      return (shardIds.isEmpty() || commonIds.cardinality() > 1) && !isWaitingForChange();
     }
   }
 
-  private final Map<String, Commit> commits = new HashMap<>();
+  private final Predicate<String> isChangeCommitted;
+
+  /** Modified only under the monitor. */
+  private final Map<String, Commit> commits = new ConcurrentHashMap<>();
+
   private final Set<Barrier> barriers = new HashSet<>();
   private final AtomicLong endCount = new AtomicLong();
 
@@ -67,6 +108,16 @@ public final class CrossShardCommits {
   private final Map<Integer, Long> endCountsByShardId = new HashMap<>();
 
   private long endCountOfUnknownShards;
+
+  /** {@code isChangeCommitted} tests a change id against the shard's catalog without blocking. */
+  public CrossShardCommits(Predicate<String> isChangeCommitted) {
+    this.isChangeCommitted = isChangeCommitted;
+  }
+
+  /** Returns whether no commit is in progress. Does not block. */
+  public boolean isIdle() {
+    return commits.isEmpty();
+  }
 
   /** Returns the number of ended commits. A session reads it before it takes a snapshot. */
   public long getEndCount() {
@@ -76,7 +127,7 @@ public final class CrossShardCommits {
   /** Must precede PREPARE TRANSACTION, and the commit that records a decision. */
   public synchronized void beginCommit(String globalId, BitSet shardIds)
       throws InterruptedException {
-    Commit commit = new Commit(shardIds);
+    Commit commit = new Commit(globalId, shardIds);
     commits.put(globalId, commit);
     for (Barrier barrier : barriers) {
       if (commit.conflictsWith(barrier)) {
@@ -98,13 +149,47 @@ public final class CrossShardCommits {
     }
   }
 
-  /** Records that PREPARE TRANSACTION has ended, possibly under an earlier primary. */
-  public synchronized void markPrepared(String globalId) {
-    BitSet shardIds = new BitSet();
-    // A transaction that waits for a change has written only unpartitioned tables.
-    shardIds.set(
-        0, DdlTransactionId.parse(globalId).filter(DdlTransactionId::isChange).isPresent());
-    commits.computeIfAbsent(globalId, _ -> new Commit(shardIds)).prepared = true;
+  /**
+   * Records that PREPARE TRANSACTION has ended, possibly under an earlier primary.
+   *
+   * @param tableIds the written tables; empty if they are unknown
+   */
+  public synchronized void markPrepared(String globalId, Set<Long> tableIds) {
+    Commit commit = commits.computeIfAbsent(globalId, _ -> new Commit(globalId, new BitSet()));
+    commit.prepared = true;
+    commit.tableIds = tableIds;
+  }
+
+  /**
+   * Returns the commits that must end before a statement takes its snapshot.
+   *
+   * @param tableIds the tables that it reads; empty if it can read any, or an unpartitioned one
+   */
+  public synchronized List<String> findPrecedingIds(Collection<Long> tableIds) {
+    return commits.entrySet().stream()
+        .filter(entry -> entry.getValue().precedesRead(tableIds))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /**
+   * Returns whether {@code globalIds} have ended. {@code timeout} counts from the first wait for a
+   * commit, so that statements do not queue behind one that is in doubt.
+   */
+  public synchronized boolean awaitCommits(List<String> globalIds, Duration timeout)
+      throws InterruptedException {
+    long nowNanos = System.nanoTime();
+    long startNanos = nowNanos;
+    for (String globalId : globalIds) {
+      Commit commit = commits.get(globalId);
+      if (commit != null) {
+        commit.firstWaitNanos = requireNonNullElse(commit.firstWaitNanos, nowNanos);
+        startNanos = commit.firstWaitNanos - startNanos < 0 ? commit.firstWaitNanos : startNanos;
+      }
+    }
+    return waitUntil(
+        () -> globalIds.stream().noneMatch(commits::containsKey),
+        timeout.minusNanos(nowNanos - startNanos));
   }
 
   synchronized Set<String> getPreparedIds() {
@@ -142,6 +227,8 @@ public final class CrossShardCommits {
         (globalId, commit) -> {
           if (barrier.priority <= commit.maxPriority && commit.conflictsWith(barrier)) {
             barrier.deferredIds.add(globalId);
+          } else if (commit.prepared && commit.ddlId == null) {
+            barrier.precedingIds.add(globalId);
           }
         });
     barriers.add(barrier);
@@ -175,7 +262,8 @@ public final class CrossShardCommits {
         .allMatch(
             entry ->
                 barrier.deferredIds.contains(entry.getKey())
-                    || !entry.getValue().conflictsWith(barrier));
+                    || !(barrier.precedingIds.contains(entry.getKey())
+                        || entry.getValue().conflictsWith(barrier)));
   }
 
   /** Returns false if {@code barrier} had been revoked. */

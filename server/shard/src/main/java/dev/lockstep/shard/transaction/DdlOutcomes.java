@@ -4,6 +4,7 @@ import dev.lockstep.client.CatalogCache;
 import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.DdlTransactionId;
 import dev.lockstep.client.MetadataClient;
+import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.rpc.NodeContext;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,9 +25,14 @@ final class DdlOutcomes {
 
   private final MetadataClient metadata;
   private final ChangeClient changes;
+  private final Predicate<String> isChangeCommitted;
+  private final Runnable outcomeListener;
   private final Map<String, FutureTask<Optional<Boolean>>> lookups = new HashMap<>();
 
-  DdlOutcomes(NodeContext node) {
+  /** {@code outcomeListener} runs when {@link #pollOutcome} has a new outcome. */
+  DdlOutcomes(NodeContext node, Predicate<String> isChangeCommitted, Runnable outcomeListener) {
+    this.isChangeCommitted = isChangeCommitted;
+    this.outcomeListener = outcomeListener;
     metadata = new MetadataClient(node.cluster(), node.rpcClient());
     changes = new ChangeClient(metadata, node.rpcClient(), new CatalogCache(metadata));
   }
@@ -40,10 +47,34 @@ final class DdlOutcomes {
     } else if (lookup != null && lookup.resultNow().isPresent()) {
       return lookup.resultNow();
     }
-    lookup = new FutureTask<>(() -> transactionId.resolveOutcome(metadata, changes));
-    lookups.put(transactionId.toString(), lookup);
-    Thread.startVirtualThread(lookup);
+    FutureTask<Optional<Boolean>> started = new FutureTask<>(() -> readOutcome(transactionId));
+    lookups.put(transactionId.toString(), started);
+    Thread.startVirtualThread(
+        () -> {
+          started.run();
+          if (started.state() == Future.State.SUCCESS && started.resultNow().isPresent()) {
+            outcomeListener.run();
+          }
+        });
     return Optional.empty();
+  }
+
+  /**
+   * The metadata reports a commit once no shard serves the old schema. Without a quorum, that holds
+   * after the query's timeout, which exceeds the serving leases.
+   */
+  private Optional<Boolean> readOutcome(DdlTransactionId transactionId)
+      throws InterruptedException {
+    boolean committed =
+        transactionId.isChange() && isChangeCommitted.test(transactionId.decisionId());
+    try {
+      return transactionId.resolveOutcome(metadata, changes);
+    } catch (MetadataUnavailableException failure) {
+      if (committed) {
+        return Optional.of(true);
+      }
+      throw failure;
+    }
   }
 
   void retainLookups(Set<String> globalIds) {

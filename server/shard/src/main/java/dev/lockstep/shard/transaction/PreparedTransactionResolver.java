@@ -21,6 +21,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,16 +58,19 @@ public final class PreparedTransactionResolver implements AutoCloseable {
   private final Map<String, Long> firstSeenNanos = new HashMap<>();
 
   public PreparedTransactionResolver(
-      PeerShards peers, PrimaryContext primary, CrossShardCommits commits) {
+      PeerShards peers,
+      PrimaryContext primary,
+      CrossShardCommits commits,
+      Predicate<String> isChangeCommitted) {
     this.commits = commits;
     this.peers = peers;
-    ddlOutcomes = new DdlOutcomes(peers.node());
     this.primary = primary;
     task =
         new PeriodicTask(
             "shard=" + primary.shardId() + " transaction resolution",
             SCAN_INTERVAL,
             this::resolveExpiredTransactions);
+    ddlOutcomes = new DdlOutcomes(peers.node(), isChangeCommitted, task::trigger);
   }
 
   public void start() {

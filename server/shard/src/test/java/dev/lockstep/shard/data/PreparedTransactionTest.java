@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.GlobalTransactionId;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.ShardSession;
@@ -33,6 +34,7 @@ class PreparedTransactionTest {
     participant = SHARD.openSession("BEGIN");
     SHARD.queryValue(decider, WRITE, "UPDATE items SET value = 1 WHERE id = 1");
     SHARD.queryValue(participant, WRITE, "UPDATE items SET value = 1 WHERE id = 2");
+    SHARD.queryValue(participant, WRITE, "INSERT INTO items VALUES (11, 0)");
     participant.endTransaction(TransactionAction.PREPARE, globalId.toString()).awaitCompletion();
   }
 
@@ -109,6 +111,36 @@ class PreparedTransactionTest {
     decider.endTransaction(TransactionAction.ROLLBACK, "").awaitCompletion();
     assertThatThrownBy(this::commitDecision).isInstanceOf(LinkException.class);
     assertUpdatedRowCount(0);
+  }
+
+  @Test
+  void showsADecidedTransactionToALaterRead() throws Exception {
+    storeDecisionOfAnotherShard();
+    try (ShardSession reader = SHARD.openSession()) {
+      assertThat(SHARD.queryValue(reader, Access.READ, "SELECT sum(value) FROM items"))
+          .isEqualTo("1");
+    }
+  }
+
+  @Test
+  void runsNoBatchedUpdateThatMissesTheRowOfADecidedTransaction() throws Exception {
+    storeDecisionOfAnotherShard();
+    assertThat(SHARD.executeWrite(Access.APPEND, "INSERT INTO items VALUES (12, 0)"))
+        .isEqualTo("INSERT 0 1");
+    assertThat(SHARD.executeWrite(WRITE, "UPDATE items SET value = 0 WHERE id = 11"))
+        .isIn("REQUIRES_SESSION", "UPDATE 1");
+    participant.close();
+    SHARD.awaitValue("SELECT count(*) FROM pg_prepared_xacts", 0);
+    assertThat(SHARD.executeWrite(WRITE, "UPDATE items SET value = 0 WHERE id = 11"))
+        .isEqualTo("UPDATE 1");
+  }
+
+  /** The agent does not learn of this decision until its resolver asks for it. */
+  private void storeDecisionOfAnotherShard() throws SQLException {
+    decider.endTransaction(TransactionAction.ROLLBACK, "").awaitCompletion();
+    SHARD.executeAsAdmin(
+        "INSERT INTO lockstep_transaction.decision_v1 VALUES ('%s', true)"
+            .formatted(globalId.tokenHash()));
   }
 
   private String getDecisionCountQuery() {

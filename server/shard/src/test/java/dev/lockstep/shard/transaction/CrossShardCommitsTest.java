@@ -2,11 +2,14 @@ package dev.lockstep.shard.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.client.DdlTransactionId;
 import dev.lockstep.shard.transaction.CrossShardCommits.Barrier;
 import dev.lockstep.wire.link.BarrierReply.State;
 import dev.lockstep.wire.link.BarrierRequest;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +17,8 @@ import org.junit.jupiter.api.Test;
 class CrossShardCommitsTest {
   private static final BarrierRequest REQUEST = createRequest(List.of());
 
-  private final CrossShardCommits commits = new CrossShardCommits();
+  private final Set<String> committedChangeIds = new HashSet<>();
+  private final CrossShardCommits commits = new CrossShardCommits(committedChangeIds::contains);
 
   @Test
   void waitsOnlyForCommitsThatShareTwoShardsOrHaveUnknownShards() throws Exception {
@@ -26,7 +30,7 @@ class CrossShardCommitsTest {
     assertThat(pollState(barrier, REQUEST)).isEqualTo(State.DRAINED);
     assertThat(commits.removeBarrier(barrier)).isTrue();
 
-    commits.markPrepared("recovered");
+    commits.markPrepared("recovered", Set.of());
     assertThat(pollState(commits.addBarrier(REQUEST), REQUEST)).isEqualTo(State.DRAINING);
   }
 
@@ -51,6 +55,41 @@ class CrossShardCommitsTest {
     commits.awaitBarriers("prepared");
 
     assertThat(commits.removeBarrier(barrier)).isFalse();
+  }
+
+  @Test
+  void waitsForEveryCommitThatWasPreparedBeforeTheBarrier() throws Exception {
+    commits.beginCommit("earlier", toBitSet(1, 2));
+    commits.markPrepared("earlier", Set.of(1L));
+    commits.beginCommit("later", toBitSet(1, 2));
+    Barrier barrier = commits.addBarrier(REQUEST);
+    commits.markPrepared("later", Set.of(1L));
+    assertThat(pollState(barrier, REQUEST)).isEqualTo(State.DRAINING);
+    commits.endCommit("earlier");
+    assertThat(pollState(barrier, REQUEST)).isEqualTo(State.DRAINED);
+  }
+
+  @Test
+  void delaysOnlyTheReadersOfTheWrittenTables() throws Exception {
+    commits.beginCommit("writer", toBitSet(0, 1));
+    assertThat(commits.findPrecedingIds(List.of(1L))).isEmpty();
+    commits.markPrepared("writer", Set.of(1L));
+    assertThat(commits.findPrecedingIds(List.of(1L, 2L))).containsExactly("writer");
+    assertThat(commits.findPrecedingIds(List.of())).containsExactly("writer");
+    assertThat(commits.findPrecedingIds(List.of(2L))).isEmpty();
+  }
+
+  @Test
+  void ignoresTheTransactionOfAChangeUntilThatHasCommitted() throws Exception {
+    String globalId = new DdlTransactionId(true, "migration").toString();
+    commits.beginCommit(globalId, toBitSet(0, 1));
+    commits.markPrepared(globalId, Set.of());
+    assertThat(pollState(commits.addBarrier(REQUEST), REQUEST)).isEqualTo(State.DRAINED);
+    assertThat(commits.findPrecedingIds(List.of())).isEmpty();
+    committedChangeIds.add("migration");
+    assertThat(pollState(commits.addBarrier(REQUEST), REQUEST)).isEqualTo(State.DRAINING);
+    assertThat(commits.findPrecedingIds(List.of())).containsExactly(globalId);
+    assertThat(commits.findPrecedingIds(List.of(1L))).isEmpty();
   }
 
   private State pollState(Barrier barrier, BarrierRequest request) throws InterruptedException {

@@ -1,0 +1,90 @@
+package dev.lockstep.shard.session;
+
+import dev.lockstep.client.DdlTransactionId;
+import dev.lockstep.shard.resources.ShardResources;
+import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.StatementTemplate;
+import dev.lockstep.wire.link.Versions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * Delays the statements of one session link until the prepared transactions have ended that their
+ * client may already have seen on another shard. Not thread-safe.
+ */
+final class PrecedingCommits {
+  /** Exceeds the time in which the resolver finishes the transaction of a paused gateway. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Pattern SNAPSHOT_ISOLATION =
+      Pattern.compile("repeatable|serializable", Pattern.CASE_INSENSITIVE);
+  private static final Pattern SUBQUERY =
+      Pattern.compile("\\b(select|table)\\b", Pattern.CASE_INSENSITIVE);
+
+  private final ShardResources resources;
+  private final GatedSession session;
+  private final SessionBarrier barrier;
+
+  /** Whether the snapshot of the next statement may serve the rest of its transaction. */
+  private boolean startsTransactionSnapshot;
+
+  PrecedingCommits(ShardResources resources, GatedSession session, SessionBarrier barrier) {
+    this.resources = resources;
+    this.session = session;
+    this.barrier = barrier;
+  }
+
+  /**
+   * Must precede the admission of each statement.
+   *
+   * @throws LinkException SNAPSHOT_LOST if such a transaction is in doubt
+   */
+  void awaitCommits(StatementTemplate template, Map<String, String> settings)
+      throws InterruptedException {
+    Versions versions = template.versions();
+    if (!session.isInTransaction()) {
+      String level = settings.get("default_transaction_isolation");
+      startsTransactionSnapshot = level != null && SNAPSHOT_ISOLATION.matcher(level).find();
+    }
+    if (!versions.dependsOnCatalog()) {
+      startsTransactionSnapshot |= SNAPSHOT_ISOLATION.matcher(template.sql()).find();
+      return;
+    }
+    // A barrier has waited for the earlier commits, and the later ones may be waiting for it.
+    if (!barrier.hasBarrier()
+        && !resources.getCommits().isIdle()
+        && (startsTransactionSnapshot || readsRows(template))) {
+      // The statement's catalog can contain a change that the shard has not read yet.
+      resources.getAdmission().awaitVersions(new Versions(versions.catalogVersion(), List.of()));
+      awaitWriters(
+          startsTransactionSnapshot
+              ? List.of()
+              : versions.tables().stream().map(Versions.TableVersion::tableId).toList());
+    }
+    startsTransactionSnapshot = false;
+  }
+
+  /** On an adopted server, triggers and foreign keys read rows for any INSERT. */
+  private boolean readsRows(StatementTemplate template) {
+    return template.access() != Access.APPEND
+        || resources.getAccessGuard() != null
+        || SUBQUERY.matcher(template.sql()).find();
+  }
+
+  private void awaitWriters(List<Long> tableIds) throws InterruptedException {
+    List<String> globalIds = resources.getCommits().findPrecedingIds(tableIds);
+    // The gateway of a committed change would notice its outcome only at its next poll.
+    globalIds.stream()
+        .filter(globalId -> DdlTransactionId.parse(globalId).isPresent())
+        .forEach(resources.getResolver()::expireTransaction);
+    if (!resources.getCommits().awaitCommits(globalIds, TIMEOUT)) {
+      throw new LinkException(
+          LinkException.Kind.SNAPSHOT_LOST,
+          "a cross-shard transaction has not finished its commit on shard "
+              + resources.getShardId());
+    }
+  }
+}
