@@ -24,10 +24,10 @@ import dev.lockstep.sql.TokenRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -73,12 +73,12 @@ public final class AdoptCommand implements Callable<Integer> {
   @Option(names = "--allow-data-loss", description = "Lets --converge-to drop and narrow columns.")
   boolean allowsDataLoss;
 
-  static TableDdl parseTableName(String text) {
+  static QualifiedName parseTableName(String text) {
     try {
       TokenCursor cursor = new TokenCursor(TokenRange.tokenize(text));
       QualifiedName name = cursor.readName();
       cursor.expectEnd();
-      return new TableDdl(Objects.requireNonNullElse(name.schema(), "public"), name.name());
+      return name;
     } catch (SqlException invalid) {
       throw new IllegalArgumentException("invalid table name: " + invalid.getMessage(), invalid);
     }
@@ -91,7 +91,8 @@ public final class AdoptCommand implements Callable<Integer> {
     boolean clusterExists =
         (!dryRun || cluster.isPresent())
             && Files.isRegularFile(ClusterConfig.resolveFile(cluster.getPath()));
-    TableDdl table = parseTableName(tableName);
+    QualifiedName name = parseTableName(tableName);
+    TableDdl table = new TableDdl(Objects.requireNonNullElse(name.schema(), "public"), name.name());
     FleetCheck check =
         FleetCheck.checkFleet(
             fleet, clusterExists ? readClusterId(fleet) : "", table, targetShardId != null);
@@ -99,8 +100,13 @@ public final class AdoptCommand implements Callable<Integer> {
         targetShardId == null
             ? Convergence.NONE
             : Convergence.planConvergence(check, table, targetShardId, allowsDataLoss);
-    List<String> problems =
-        Stream.concat(check.problems().stream(), convergence.problems().stream()).toList();
+    List<String> problems = new ArrayList<>(check.problems());
+    problems.addAll(convergence.problems());
+    if (clusterExists) {
+      try (ClusterConnection connection = cluster.openConnection()) {
+        problems.addAll(new Adoption(connection).findReplacedDatabases(fleet, check));
+      }
+    }
     boolean adopts = problems.isEmpty() && !dryRun;
     ChangeStatus change = adopts ? adoptTable(fleet, check, convergence, clusterExists) : null;
     int exitCode = change == null ? 0 : ExitCodes.getExitCode(change.state());

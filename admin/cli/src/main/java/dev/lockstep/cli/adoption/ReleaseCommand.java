@@ -24,7 +24,7 @@ public final class ReleaseCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (ClusterConnection connection = cluster.openConnection()) {
-      new Adoption(connection).releaseTable(AdoptCommand.parseTableName(tableName).tableName());
+      new Adoption(connection).releaseTable(AdoptCommand.parseTableName(tableName));
     }
     output.printReport(
         new Report(tableName, true), _ -> System.out.println(tableName + " is released"));

@@ -13,8 +13,11 @@ import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.external.ExternalServer;
+import dev.lockstep.postgres.external.Fleet;
 import dev.lockstep.postgres.external.TableSurvey;
 import dev.lockstep.rpc.RpcException;
+import dev.lockstep.sql.QualifiedName;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -62,6 +65,32 @@ public record Adoption(ClusterConnection cluster) {
     syncShards(shards);
   }
 
+  /**
+   * Returns a problem for each new URL of {@code fleet} that does not lead to the database, or a
+   * complete copy of the database, that has the shard's part of the adopted tables.
+   */
+  public List<String> findReplacedDatabases(Fleet fleet, FleetCheck check) throws IOException {
+    List<ExternalServer> storedServers =
+        Fleet.readStored(cluster.credentials().getDirectory()).servers();
+    List<String> problems =
+        check.surveys().stream()
+            .filter(survey -> !survey.isAttached())
+            .map(TableSurvey::shardId)
+            .filter(
+                id ->
+                    !storedServers
+                        .get(id)
+                        .formatUrl(false)
+                        .equals(fleet.servers().get(id).formatUrl(false)))
+            .map(
+                id ->
+                    ("shard %d: the database lacks the schema \"lockstep\" of the one that it would"
+                            + " replace; copy all schemas, or release the adopted tables first")
+                        .formatted(id))
+            .toList();
+    return problems.isEmpty() || readCatalog().tables().isEmpty() ? List.of() : problems;
+  }
+
   private void syncShards(ShardClient shards) throws IOException, InterruptedException {
     long catalogVersion = readCatalog().version();
     Parallel.forEach(
@@ -102,17 +131,23 @@ public record Adoption(ClusterConnection cluster) {
   }
 
   /** Stops managing a table. After the last one, waits until no server has Lockstep state. */
-  public void releaseTable(String tableName) throws IOException, InterruptedException {
-    Table table =
+  public void releaseTable(QualifiedName name) throws IOException, InterruptedException {
+    releaseTable(
         cluster
             .metadata()
             .query(new Query.GetCatalog())
-            .findTable(tableName)
+            .findTable(name.name())
             .filter(Table::isAdopted)
+            .filter(table -> name.schema() == null || name.schema().equals(table.getNamespace()))
             .orElseThrow(
                 () ->
                     new IllegalArgumentException(
-                        "no adopted table is named \"" + tableName + "\""));
+                        "no adopted table is named \"%s%s\""
+                            .formatted(
+                                name.schema() == null ? "" : name.schema() + ".", name.name()))));
+  }
+
+  private void releaseTable(Table table) throws IOException, InterruptedException {
     executeCommand(new CatalogCommand.DropTable(UUID.randomUUID().toString(), table.tableId()));
     if (cluster.metadata().query(new Query.GetCatalog()).tables().isEmpty()) {
       Parallel.forEach(getShardIds(), this::awaitStateRemoval);
@@ -121,8 +156,9 @@ public record Adoption(ClusterConnection cluster) {
 
   /** Releases the table, unless a concurrent command has converged it. */
   void releaseUnconverged(String tableName) throws IOException, InterruptedException {
-    if (readCatalog().findTable(tableName).filter(Table::awaitsConvergence).isPresent()) {
-      releaseTable(tableName);
+    Table table = readCatalog().findTable(tableName).orElse(null);
+    if (table != null && table.awaitsConvergence()) {
+      releaseTable(table);
     }
   }
 

@@ -24,12 +24,14 @@ import java.util.Set;
 /**
  * What one external server holds of a table that is to be adopted.
  *
+ * @param isAttached whether the database has the cluster's state for this shard
  * @param relations the parent, then its partitions
  * @param platform the properties of the server that must be equal on all shards
  * @param problems the reasons, local to this server, why the table cannot be adopted
  */
 public record TableSurvey(
     int shardId,
+    boolean isAttached,
     TableDefinition definition,
     TableSchema schema,
     List<RelationDescription> relations,
@@ -102,7 +104,7 @@ public record TableSurvey(
     try (Connection connection = login.openConnection()) {
       Jdbc.execute(connection, "SET default_transaction_read_only = on; SET lock_timeout = '10s'");
       Jdbc.execute(connection, "SET standard_conforming_strings = on");
-      attachment.isInstalled(connection);
+      boolean isAttached = attachment.isInstalled(connection);
       String name = table.getTable();
       List<String> problems =
           new ArrayList<>(
@@ -137,6 +139,7 @@ public record TableSurvey(
       }
       return new TableSurvey(
           attachment.shardId(),
+          isAttached,
           definition,
           schema,
           RelationDescription.omitLocalObjects(TableInspector.readDescriptions(connection, table)),

@@ -10,6 +10,7 @@ import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.SessionSettings;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.QualifiedName;
+import dev.lockstep.sql.SearchPath;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.TokenRange;
@@ -23,12 +24,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Qualifies the names of adopted relations with the schema that the session's search path selects.
+ * Qualifies the names of sharded relations with the schema that the session's search path selects.
  * Routing ignores the search path, and an adopted server can have the same name in other schemas.
  */
 record SearchPathResolver(Session session) {
   /**
-   * Shard 0 lacks the partitions of other shards, so the adopted schema, $2, always matches. A name
+   * Shard 0 lacks the partitions of other shards, so the table's schema, $2, always matches. A name
    * that is not on the path gets a schema in which PostgreSQL reports it as missing.
    */
   private static final String FIND_SCHEMA =
@@ -53,25 +54,25 @@ record SearchPathResolver(Session session) {
       session.refreshCatalog();
     }
     Router router = statements.getRouter();
-    if (router.getCatalog().tables().stream().noneMatch(Table::isAdopted)) {
-      return analyzed;
-    }
-    String firstSchema = TokenRange.tokenize(searchPath).get(0).value();
+    // A shard resolves the names in a query on a table of Lockstep's own servers by itself.
+    boolean resolvesQuery =
+        statement instanceof Statement.CopyFrom
+            || router.getCatalog().tables().stream().anyMatch(Table::isAdopted);
+    List<QualifiedName> accessed = resolvesQuery ? findAccessedRelations(statement) : List.of();
     String sql = statement.sql();
     for (QualifiedName name :
-        Stream.concat(ddlTargets.stream(), findAccessedRelations(statement).stream())
+        Stream.concat(ddlTargets.stream(), accessed.stream())
             .filter(candidate -> candidate.schema() == null)
             .sorted(Comparator.comparingInt(QualifiedName::start).reversed())
             .toList()) {
       Table table = findTable(router, name);
-      if (table != null && table.isAdopted() && !table.getNamespace().equals(firstSchema)) {
-        sql =
-            name.replaceIn(
-                sql,
-                " "
-                    + Sql.quoteIdentifier(findSchema(name.name(), table))
-                    + "."
-                    + sql.substring(name.start(), name.end()));
+      if (table == null && !(statement instanceof Statement.CreatePartitionedTable)) {
+        continue;
+      }
+      String tableSchema = table != null && table.isAdopted() ? table.getNamespace() : "public";
+      if (SearchPath.parseSchemas(searchPath).indexOf(tableSchema) != 0) {
+        String schema = Sql.quoteIdentifier(findSchema(name.name(), tableSchema));
+        sql = name.replaceIn(sql, " " + schema + "." + sql.substring(name.start(), name.end()));
       }
     }
     return sql.equals(statement.sql()) ? analyzed : statements.analyzeStatement(sql);
@@ -84,19 +85,19 @@ record SearchPathResolver(Session session) {
         : router.getCatalog().findTableByIndex(name.name()).orElse(null);
   }
 
-  private String findSchema(String relationName, Table table) {
+  private String findSchema(String relationName, String tableSchema) {
     List<Parameter> parameters =
-        List.of(Parameter.ofText(relationName), Parameter.ofText(table.getNamespace()));
+        List.of(Parameter.ofText(relationName), Parameter.ofText(tableSchema));
     // Only the transaction's own session sees the tables that it has created or dropped.
     List<@Nullable String> values =
         session.getTransaction().getParticipants().hasWritten(Session.HOME_SHARD_ID)
             ? session.runWithRetry(_ -> session.evaluateVolatileQuery(FIND_SCHEMA, parameters))
             : session.evaluateQuery(FIND_SCHEMA, parameters, true);
     String schema = requireNonNull(values.getFirst());
-    if (schema.equals("public") && !table.getNamespace().equals("public")) {
+    if (schema.equals("public") && !tableSchema.equals("public")) {
       throw SqlException.createUnsupported(
           "relation \"%s\" exists in both public and the adopted schema \"%s\""
-              .formatted(relationName, table.getNamespace()),
+              .formatted(relationName, tableSchema),
           "Qualify the adopted relation with its schema, or rename the one in public.");
     }
     return schema;
@@ -104,6 +105,8 @@ record SearchPathResolver(Session session) {
 
   private static List<QualifiedName> findDdlTargets(Statement statement) {
     return switch (statement) {
+      case Statement.CreatePartitionedTable create -> List.of(create.table());
+      case Statement.TriggerDdl trigger -> List.of(trigger.table());
       case Statement.CreatePartition create -> List.of(create.parent());
       case Statement.AlterTable alter -> List.of(alter.table());
       case Statement.CreateIndex create -> List.of(create.table());

@@ -116,6 +116,8 @@ record SettingExecutor(Session session) {
       }
       session.assignSetting(
           name, DataRows.decodeText(row, 1), "t".equals(DataRows.decodeText(row, 2)));
+      // The agent applies differences, so it must know this value before the client restores one.
+      shardSession.executeSql("").awaitCompletion();
     }
   }
 

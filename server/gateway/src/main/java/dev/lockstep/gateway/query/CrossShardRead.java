@@ -133,6 +133,6 @@ record CrossShardRead(
     } else {
       session.executeSql("SET TRANSACTION READ ONLY");
     }
-    return new ShardPortal(session, statement, batchSize);
+    return scratch.openPortal(session, statement, batchSize);
   }
 }

@@ -189,7 +189,7 @@ final class MergeRead {
           .awaitCompletion();
     }
     RowCursor cursor =
-        createCursor(new ShardPortal(tables.getSession(), statement, read.fetchSize()));
+        createCursor(scratch.openPortal(tables.getSession(), statement, read.fetchSize()));
     if (readsMergeShard && !context.hasLostSnapshot()) {
       // This replaces the final query as the statement of the client session's barrier.
       scratch.sendEmptyQuery(context.getSession(mergeShardId, false)).awaitCompletion();

@@ -1,6 +1,7 @@
 package dev.lockstep.gateway.query;
 
 import dev.lockstep.wire.Formats;
+import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
@@ -55,6 +56,13 @@ final class ScratchTransactions implements AutoCloseable {
   /** Returns the session that {@link #synchronizeSnapshots} has opened on a shard, or null. */
   @Nullable ShardSession findSnapshotSession(int shardId) {
     return snapshotSessions.get(shardId);
+  }
+
+  /** Starts {@code statement} in {@code session}, which can also be the client's. */
+  ShardPortal openPortal(ShardSession session, BoundStatement statement, int batchSize) {
+    return snapshotSessions.containsValue(session)
+        ? ShardPortal.openAfterSnapshot(session, statement, batchSize)
+        : new ShardPortal(session, statement, batchSize);
   }
 
   private ShardSession openSession(int shardId) {

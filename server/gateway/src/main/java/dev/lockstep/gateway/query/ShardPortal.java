@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.LinkProtocol;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
@@ -21,12 +22,23 @@ final class ShardPortal {
 
   private static final AtomicLong NEXT_PORTAL_ID = new AtomicLong();
 
+  /** pg_class follows the snapshot, and pg_relation_filenode does not. */
+  private static final String QUERY_REPLACED_RELATIONS =
+      """
+      SELECT FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND relation >= 16384
+        AND NOT EXISTS (SELECT FROM pg_catalog.pg_class
+          WHERE oid = relation AND relfilenode = coalesce(pg_catalog.pg_relation_filenode(oid), 0))
+      """;
+
+  private record SnapshotCheck(Response bind, Response replacedRelations) {}
+
   private final ShardSession session;
   private final String name;
   private int batchSize;
   private final RowSpool bufferedRows = new RowSpool();
   private Response response;
   private boolean requiresClose;
+  private @Nullable SnapshotCheck snapshotCheck;
 
   /** Starts the statement. A {@code batchSize} of 0 requests all rows at once. */
   ShardPortal(ShardSession session, BoundStatement statement, int batchSize) {
@@ -44,6 +56,35 @@ final class ShardPortal {
     ShardPortal portal = new ShardPortal(session, statement, LinkProtocol.BIND_ONLY);
     portal.requiresClose = true;
     return portal;
+  }
+
+  /**
+   * Starts the statement in a transaction that took its snapshot before the statement's locks. The
+   * portal fails with SNAPSHOT_LOST if a relation was truncated, rewritten or created in between,
+   * because that snapshot would see it as empty.
+   */
+  static ShardPortal openAfterSnapshot(
+      ShardSession session, BoundStatement statement, int batchSize) {
+    ShardPortal portal = bindPortal(session, statement);
+    portal.snapshotCheck =
+        new SnapshotCheck(portal.response, session.executeSql(QUERY_REPLACED_RELATIONS));
+    portal.batchSize = batchSize;
+    portal.response = session.fetchRows(portal.name, batchSize);
+    session.flush();
+    return portal;
+  }
+
+  private void awaitSnapshotCheck() {
+    SnapshotCheck check = snapshotCheck;
+    snapshotCheck = null;
+    if (check != null) {
+      check.bind().awaitCompletion();
+      if (check.replacedRelations().readRow() != null) {
+        throw new LinkException(
+            LinkException.Kind.SNAPSHOT_LOST, "a table was truncated or rewritten during the read");
+      }
+      check.replacedRelations().awaitCompletion();
+    }
   }
 
   /** Runs a statement that returns one value in text format, which must not be NULL. */
@@ -65,7 +106,11 @@ final class ShardPortal {
 
   /** Waits until the shard has bound the statement, which pins its schema version. */
   void awaitPin() {
-    response.awaitRowDescription();
+    if (snapshotCheck == null) {
+      response.awaitRowDescription();
+    } else {
+      awaitSnapshotCheck();
+    }
   }
 
   /** Returns the next row, or null after the last. */
@@ -76,6 +121,7 @@ final class ShardPortal {
 
   /** Returns the next row, or null at the end of the current batch. */
   @Nullable Message readBatchRow() {
+    awaitSnapshotCheck();
     return bufferedRows.getRowCount() == 0 ? response.readRow() : bufferedRows.removeRow();
   }
 

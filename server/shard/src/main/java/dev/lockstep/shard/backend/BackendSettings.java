@@ -2,8 +2,7 @@ package dev.lockstep.shard.backend;
 
 import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.Sql;
-import dev.lockstep.sql.Lexer;
-import dev.lockstep.sql.Token;
+import dev.lockstep.sql.SearchPath;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -118,11 +117,9 @@ final class BackendSettings {
   /** Clients see managed tables in schema public, so their namespaces follow it in the path. */
   private static String formatSearchPath(String clientPath, List<String> namespaces) {
     List<String> schemas = new ArrayList<>();
-    for (Token token : Lexer.tokenize(clientPath)) {
-      if (token.isIdentifier()) {
-        schemas.add(token.value());
-        schemas.addAll(token.value().equals("public") ? namespaces : List.of());
-      }
+    for (String schema : SearchPath.parseSchemas(clientPath)) {
+      schemas.add(schema);
+      schemas.addAll(schema.equals("public") ? namespaces : List.of());
     }
     return schemas.isEmpty()
         ? "''"
