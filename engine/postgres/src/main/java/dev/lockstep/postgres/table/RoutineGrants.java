@@ -147,8 +147,7 @@ final class RoutineGrants {
           IF tg_tag = 'ALTER DEFAULT PRIVILEGES' THEN
             IF 'public' = ANY (lockstep_isolation.parse_grantees(current_query(), 'revoke'))
               AND current_query() !~* '\\min\\s+schema\\M' THEN
-              ALTER DEFAULT PRIVILEGES FOR ROLE lockstep_routine, lockstep_procedure
-                REVOKE EXECUTE ON ROUTINES FROM application;
+              ALTER DEFAULT PRIVILEGES FOR ROLE lockstep_routine REVOKE EXECUTE ON ROUTINES FROM application;
             END IF;
           ELSIF tg_tag IN ('GRANT', 'REVOKE') THEN
             grantees := lockstep_isolation.parse_grantees(current_query(), tg_tag);
