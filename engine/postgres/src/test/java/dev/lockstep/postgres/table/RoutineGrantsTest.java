@@ -36,7 +36,11 @@ class RoutineGrantsTest {
 
   @Test
   void grantsOnAPrivilegedRoutineHavePostgresResult() throws SQLException {
-    record Case(boolean isCallable, String... commands) {}
+    record Case(boolean isCallable, List<String> commands) {
+      Case(boolean isCallable, String... commands) {
+        this(isCallable, List.of(commands));
+      }
+    }
     List<Case> cases =
         List.of(
             new Case(false),
@@ -61,7 +65,7 @@ class RoutineGrantsTest {
         execute(replacement);
 
         assertThat(List.of(isCallable("read(int)"), isCallable("read()")))
-            .as("%s, privileged first: %s", List.of(testCase.commands()), isPrivilegedFirst)
+            .as("%s, privileged first: %s", testCase.commands(), isPrivilegedFirst)
             .containsExactly(testCase.isCallable(), false);
         execute("DROP FUNCTION read(), read(int)");
       }
