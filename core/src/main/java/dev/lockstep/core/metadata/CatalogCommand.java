@@ -62,12 +62,45 @@ public sealed interface CatalogCommand extends Command {
       implements CatalogCommand {}
 
   /**
-   * Drops a partition, or a partitioned range with its leaves. Rejected with VOTE_OPEN during a
-   * vote.
+   * Drops a partition, or a partitioned range with its leaves, and does not reserve their bounds.
+   * Rejected with VOTE_OPEN during a vote.
+   *
+   * @param keepsRelation a direct client has removed the partition, so its shard drops nothing
    */
   @TypeName("DropPartition")
-  record DropPartition(String requestId, long tableId, long partitionId)
-      implements CatalogCommand {}
+  record DropPartition(
+      String requestId, long tableId, long partitionId, @OptionalField boolean keepsRelation)
+      implements CatalogCommand {
+    public DropPartition(String requestId, long tableId, long partitionId) {
+      this(requestId, tableId, partitionId, false);
+    }
+  }
+
+  /**
+   * Drops all of {@code targets} or none. Until {@link ConfirmDrops}, the name and bounds of each
+   * partition stay reserved.
+   */
+  @TypeName("DropRelations")
+  record DropRelations(String requestId, List<RelationId> targets) implements CatalogCommand {}
+
+  /** A partition or partitioned range, or the table itself if {@code partitionId} is null. */
+  record RelationId(long tableId, @Nullable Long partitionId) {}
+
+  /**
+   * Reports that a shard has applied and replicated the drops of these partitions. It is
+   * idempotent.
+   */
+  @TypeName("ConfirmDrops")
+  record ConfirmDrops(List<Long> partitionIds) implements CatalogCommand {
+    @Override
+    public String requestId() {
+      return "";
+    }
+  }
+
+  /** Makes the shards refuse every earlier catalog, once they have read the resulting one. */
+  @TypeName("RaiseMinimumVersion")
+  record RaiseMinimumVersion(String requestId) implements CatalogCommand {}
 
   /** Replaces the rejected partitions that an adopted table has on {@code shardId}. */
   @TypeName("SetRejectedPartitions")
@@ -120,7 +153,8 @@ public sealed interface CatalogCommand extends Command {
 
     /** Returns whether {@code partition} has this name and these bounds. */
     public boolean matchesPartition(Partition partition) {
-      return toPartition(partition.partitionId(), partition.shardId()).equals(partition);
+      return toPartition(partition.partitionId(), partition.shardId())
+          .equals(partition.withFoundOnServer(false));
     }
   }
 }

@@ -1,7 +1,9 @@
 package dev.lockstep.core.metadata;
 
 import dev.lockstep.core.metadata.CatalogCommand.NewPartition;
+import dev.lockstep.core.metadata.CatalogCommand.RelationId;
 import dev.lockstep.core.metadata.CommandResult.Rejected;
+import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Change;
 import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.ChangeState;
@@ -14,15 +16,12 @@ import dev.lockstep.core.model.TableSchema;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Creates and drops tables and partitions. Runs on the state machine's thread. */
+/** Applies catalog commands. Runs on the state machine's thread. */
 final class CatalogHandler {
   private static final int MAX_RECENT_REQUESTS = 4_096;
 
@@ -33,17 +32,23 @@ final class CatalogHandler {
   }
 
   CommandResult apply(CatalogCommand command) {
-    if (state.recentRequests.contains(command.requestId())) {
+    DropHandler drops = new DropHandler(state);
+    if (command instanceof CatalogCommand.ConfirmDrops confirmation) {
+      return drops.confirmDrops(confirmation.partitionIds());
+    } else if (state.recentRequests.contains(command.requestId())) {
       return state.acceptCommand();
     } else if (RequestDecisions.resolveAbort(state, command)) {
       return RequestDecisions.rejectAborted();
     }
     CommandResult result =
         switch (command) {
-          case CatalogCommand.DecideRequest _ -> state.acceptCommand();
+          case CatalogCommand.DecideRequest _, CatalogCommand.ConfirmDrops _ ->
+              state.acceptCommand();
           case CatalogCommand.CreateTable create -> createTable(create);
           case CatalogCommand.AdoptTable adopt -> adoptTable(adopt);
-          case CatalogCommand.DropTable drop -> applyToTable(drop.tableId(), this::dropTable);
+          case CatalogCommand.DropTable drop ->
+              drops.dropRelations(
+                  List.of(new RelationId(drop.tableId(), null)), DropHandler.Mode.DROP);
           case CatalogCommand.CreatePartitions create ->
               modifyPartitions(
                   create.tableId(), table -> createPartitions(table, create.partitions()));
@@ -52,7 +57,12 @@ final class CatalogHandler {
           case CatalogCommand.SetRejectedPartitions update ->
               applyToTable(update.tableId(), table -> setRejectedPartitions(table, update));
           case CatalogCommand.DropPartition drop ->
-              modifyPartitions(drop.tableId(), table -> dropPartition(table, drop.partitionId()));
+              drops.dropRelations(
+                  List.of(new RelationId(drop.tableId(), drop.partitionId())),
+                  drop.keepsRelation() ? DropHandler.Mode.KEEP : DropHandler.Mode.DROP);
+          case CatalogCommand.DropRelations drop ->
+              drops.dropRelations(drop.targets(), DropHandler.Mode.DROP_AND_CONFIRM);
+          case CatalogCommand.RaiseMinimumVersion _ -> raiseMinimumVersion();
         };
     if (result instanceof CommandResult.Accepted) {
       if (state.catalog.tables().stream()
@@ -93,6 +103,12 @@ final class CatalogHandler {
   }
 
   private CommandResult modifyPartitions(long tableId, Function<Table, CommandResult> operation) {
+    Rejected frozen = checkPartitionsUnfrozen(tableId);
+    return frozen == null ? applyToTable(tableId, operation) : frozen;
+  }
+
+  /** Returns why no partition of a table can be created or dropped, or null if one can. */
+  @Nullable Rejected checkPartitionsUnfrozen(long tableId) {
     Change running = state.findRunningChange(tableId).orElse(null);
     if (running != null && running.phase() == ChangePhase.VOTING) {
       return new Rejected(
@@ -100,7 +116,7 @@ final class CatalogHandler {
           "the partitions of table \"%s\" are frozen while change %s is voting"
               .formatted(running.tableName(), running.changeId()));
     }
-    return applyToTable(tableId, operation);
+    return null;
   }
 
   private CommandResult createTable(CatalogCommand.CreateTable command) {
@@ -143,12 +159,10 @@ final class CatalogHandler {
         command.partitions());
   }
 
-  private CommandResult dropTable(Table table) {
-    Optional<Change> running = state.findRunningChange(table.tableId());
-    if (running.isPresent()) {
-      return rejectRunningChange(running.get());
-    }
-    state.removeTable(table.tableId());
+  private CommandResult raiseMinimumVersion() {
+    long version = state.catalog.version() + 1;
+    state.catalog = new Catalog(version, state.catalog.tables(), state.catalog.drops(), version);
+    state.raiseFormatVersion(MetadataSnapshot.DROP_RECORD_FORMAT_VERSION);
     return state.acceptCommand();
   }
 
@@ -173,6 +187,10 @@ final class CatalogHandler {
                   : names.add(request.name()))
               ? layout.validatePartition(request)
               : rejectDuplicateName(request.name());
+      if (rejection == null) {
+        rejection =
+            new DropHandler(state).checkNotReserved(table.tableId(), request.toPartition(0, 0));
+      }
       if (rejection != null) {
         return rejection;
       }
@@ -193,18 +211,23 @@ final class CatalogHandler {
     PartitionLayout layout =
         new PartitionLayout(table.partitions(), table.partitionedRanges(), moves, state.placements);
     layout.excludeShards(state.membership.states().keySet());
+    layout.setAdopted(table.isAdopted());
     return layout;
   }
 
   private CommandResult createPartitionedRange(
       Table table, CatalogCommand.CreatePartitionedRange command) {
     PartitionedRange range = command.range();
+    NewPartition request =
+        new NewPartition(range.name(), range.lowerBound(), range.upperBound(), null);
     Rejected rejection =
         collectRelationNames().contains(range.name())
             ? rejectDuplicateName(range.name())
-            : createLayout(table)
-                .validatePartition(
-                    new NewPartition(range.name(), range.lowerBound(), range.upperBound(), null));
+            : createLayout(table).validatePartition(request);
+    if (rejection == null) {
+      rejection =
+          new DropHandler(state).checkNotReserved(table.tableId(), request.toPartition(0, 0));
+    }
     if (rejection == null) {
       rejection = validateSubpartitionKey(table, range.key(), command.schemaVersion());
     }
@@ -254,35 +277,6 @@ final class CatalogHandler {
     state.putTable(
         table.withRejectedPartitions(
             Stream.concat(retained, command.partitions().stream()).toList()));
-    return state.acceptCommand();
-  }
-
-  private CommandResult dropPartition(Table table, long partitionId) {
-    Map<Boolean, List<Partition>> byRemoval =
-        table.partitions().stream()
-            .collect(
-                Collectors.partitioningBy(
-                    partition ->
-                        partition.partitionId() == partitionId
-                            || (partition.parent() != null
-                                && partition.parent().partitionId() == partitionId)));
-    List<Partition> dropped = byRemoval.getOrDefault(true, List.of());
-    List<PartitionedRange> ranges = new ArrayList<>(table.partitionedRanges());
-    if (!ranges.removeIf(range -> range.partitionId() == partitionId) && dropped.isEmpty()) {
-      return new Rejected(
-          RejectionCode.UNKNOWN_RELATION,
-          "table \"%s\" has no partition with id %d".formatted(table.name(), partitionId));
-    }
-    state.putTable(
-        table
-            .withPartitions(byRemoval.getOrDefault(false, List.of()))
-            .withPartitionedRanges(ranges));
-    for (Partition partition : dropped) {
-      state
-          .findRunningChange(table.tableId())
-          .filter(change -> change.decision() == null)
-          .ifPresent(change -> new MoveHandler(state).cancelMove(change, partition.partitionId()));
-    }
     return state.acceptCommand();
   }
 

@@ -46,7 +46,10 @@ public record MetadataSnapshot(
   /** The version from the first added or removed shard on. */
   public static final int MEMBERSHIP_FORMAT_VERSION = 4;
 
-  public static final int FORMAT_VERSION = MEMBERSHIP_FORMAT_VERSION;
+  /** The version from the first pending drop or minimum catalog version on. */
+  public static final int DROP_RECORD_FORMAT_VERSION = 5;
+
+  public static final int FORMAT_VERSION = DROP_RECORD_FORMAT_VERSION;
 
   public static final MetadataSnapshot EMPTY =
       new MetadataSnapshot(

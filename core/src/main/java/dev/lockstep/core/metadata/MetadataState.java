@@ -99,15 +99,14 @@ final class MetadataState {
   /** Adds or replaces a table and raises the catalog version. */
   void putTable(Table table) {
     catalog =
-        new Catalog(
-            catalog.version() + 1,
+        catalog.withTables(
             Stream.concat(streamOtherTables(table.tableId()), Stream.of(table))
                 .sorted(Comparator.comparingLong(Table::tableId))
                 .toList());
   }
 
   void removeTable(long tableId) {
-    catalog = new Catalog(catalog.version() + 1, streamOtherTables(tableId).toList());
+    catalog = catalog.withTables(streamOtherTables(tableId).toList());
   }
 
   private Stream<Table> streamOtherTables(long tableId) {

@@ -32,6 +32,7 @@ final class PartitionLayout {
   private final int[] partitionCounts;
   private final List<ShardPlacement> placements;
   private Set<Integer> excludedShardIds = Set.of();
+  private boolean adopted;
 
   /** {@code moves} are those of the table's running change. */
   PartitionLayout(
@@ -44,6 +45,11 @@ final class PartitionLayout {
     this.placements = placements;
     partitionCounts = new int[placements.size()];
     partitions.forEach(this::putPartition);
+  }
+
+  /** Takes a request with a shard for a partition that a direct client has created. */
+  void setAdopted(boolean adopted) {
+    this.adopted = adopted;
   }
 
   /** Assigns no new partition to {@code shardIds}. */
@@ -111,7 +117,10 @@ final class PartitionLayout {
 
   void addPartition(long partitionId, NewPartition request) {
     int shardId = request.shardId() != null ? request.shardId() : selectShard(request);
-    putPartition(request.toPartition(partitionId, shardId));
+    putPartition(
+        request
+            .toPartition(partitionId, shardId)
+            .withFoundOnServer(adopted && request.shardId() != null));
   }
 
   List<Partition> getPartitions() {

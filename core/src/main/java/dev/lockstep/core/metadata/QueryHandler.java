@@ -8,6 +8,7 @@ import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.Topology;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ final class QueryHandler {
 
   Object answerQuery(Query<?> query) {
     return switch (query) {
-      case Query.GetCatalog _ -> state.catalog;
+      case Query.GetCatalog _ -> state.catalog.withDrops(state.catalog.listPendingDrops());
       case Query.GetTopology _ -> new Topology(List.copyOf(state.placements), state.membership);
       case Query.GetSummary _ ->
           new MetadataSummary(
@@ -70,9 +71,20 @@ final class QueryHandler {
       return new ShardView(state.position, state.lease.epoch(), placement, 0, null, List.of());
     }
     Catalog catalog =
-        query.knownCatalogVersion() < state.catalog.version() ? buildShardCatalog(shardId) : null;
+        query.knownCatalogVersion() < state.catalog.version()
+            ? state.catalog.restrictToShard(shardId)
+            : null;
     return new ShardView(
-        state.position, state.lease.epoch(), placement, state.catalog.version(), catalog, changes);
+        state.position,
+        state.lease.epoch(),
+        placement,
+        state.catalog.version(),
+        catalog,
+        changes,
+        state.catalog.listPendingDrops().stream()
+            .filter(drop -> drop.concernsShard(shardId))
+            .toList(),
+        catalog != null && shardId == 0 ? state.catalog.collectPartitionIds() : Map.of());
   }
 
   private ShardChange buildShardChange(Change change, int shardId) {
@@ -85,14 +97,6 @@ final class QueryHandler {
         change.decision(),
         active == null ? 0 : active.voteAttempt(),
         active != null && active.isHandoffOpen(state.lease.epoch()));
-  }
-
-  private Catalog buildShardCatalog(int shardId) {
-    return new Catalog(
-        state.catalog.version(),
-        state.catalog.tables().stream()
-            .map(table -> table.withPartitions(table.getPartitionsOnShard(shardId)))
-            .toList());
   }
 
   /** A finished change yields an intent for every shard, so that a late shard can settle it. */

@@ -17,6 +17,8 @@ public enum RejectionCode {
   INVALID_PARTITION_BOUNDS(SqlState.INVALID_OBJECT_DEFINITION),
   UNSUPPORTED(SqlState.FEATURE_NOT_SUPPORTED),
   CHANGE_IN_PROGRESS(SqlState.OBJECT_IN_USE),
+  /** A shard may still have a dropped partition with that name or those bounds. */
+  DROP_PENDING(SqlState.OBJECT_IN_USE),
   /** The plan was computed against a schema version that is no longer current. */
   STALE_SCHEMA_VERSION(SqlState.SERIALIZATION_FAILURE),
   /** The partition set is frozen until the decision; the sender retries. */

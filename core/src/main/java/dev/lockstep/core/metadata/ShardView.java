@@ -1,8 +1,11 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.DropRecord;
 import dev.lockstep.core.model.ShardPlacement;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  *     version
  * @param changes the unfinished changes and the requested ones, in order of target version; a
  *     requested id is absent if the metadata does not know it
+ * @param pendingDrops those that this shard has to confirm
+ * @param partitionIds by name, for the partitions of all shards. It accompanies the catalog of
+ *     shard 0, which receives the statements on unknown names.
  */
 public record ShardView(
     long position,
@@ -22,7 +28,19 @@ public record ShardView(
     @Nullable ShardPlacement placement,
     long catalogVersion,
     @Nullable Catalog catalog,
-    List<ShardChange> changes) {
+    List<ShardChange> changes,
+    @OptionalField List<DropRecord> pendingDrops,
+    @OptionalField Map<String, Long> partitionIds) {
+  public ShardView(
+      long position,
+      long epoch,
+      @Nullable ShardPlacement placement,
+      long catalogVersion,
+      @Nullable Catalog catalog,
+      List<ShardChange> changes) {
+    this(position, epoch, placement, catalogVersion, catalog, changes, List.of(), Map.of());
+  }
+
   public Optional<ShardChange> findChange(String changeId) {
     return changes.stream().filter(change -> change.changeId().equals(changeId)).findFirst();
   }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param upperBound exclusive; {@link Long#MAX_VALUE} means MAXVALUE
  * @param discreteBound null for a range partition
  * @param parent null for a direct partition of the table
+ * @param foundOnServer a direct client of an adopted server has created it, so no agent does
  */
 public record Partition(
     long partitionId,
@@ -21,7 +22,19 @@ public record Partition(
     long upperBound,
     int shardId,
     @OptionalField @Nullable DiscreteBound discreteBound,
-    @OptionalField @Nullable PartitionedRange parent) {
+    @OptionalField @Nullable PartitionedRange parent,
+    @OptionalField boolean foundOnServer) {
+  public Partition(
+      long partitionId,
+      String name,
+      long lowerBound,
+      long upperBound,
+      int shardId,
+      @Nullable DiscreteBound discreteBound,
+      @Nullable PartitionedRange parent) {
+    this(partitionId, name, lowerBound, upperBound, shardId, discreteBound, parent, false);
+  }
+
   /** Creates a range partition. */
   public Partition(long partitionId, String name, long lowerBound, long upperBound, int shardId) {
     this(partitionId, name, lowerBound, upperBound, shardId, null, null);
@@ -49,6 +62,11 @@ public record Partition(
   /** Returns whether both are leaves of one partitioned range, which cannot share a shard. */
   public boolean hasSameParent(Partition other) {
     return parent != null && parent.equals(other.parent);
+  }
+
+  public Partition withFoundOnServer(boolean found) {
+    return new Partition(
+        partitionId, name, lowerBound, upperBound, shardId, discreteBound, parent, found);
   }
 
   public Partition withLocation(long newPartitionId, int newShardId) {

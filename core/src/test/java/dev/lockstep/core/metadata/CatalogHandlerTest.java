@@ -3,9 +3,12 @@ package dev.lockstep.core.metadata;
 import static dev.lockstep.core.metadata.MetadataFixture.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.core.metadata.CatalogCommand.DropRelations;
 import dev.lockstep.core.metadata.CatalogCommand.NewPartition;
+import dev.lockstep.core.metadata.CatalogCommand.RelationId;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.DropRecord;
 import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Strategy;
@@ -104,6 +107,55 @@ class CatalogHandlerTest {
     assertThat(metadata.getTable().partitions()).isEmpty();
     metadata.apply(createPartitions("recreate-p0", createRange(0, 10)));
     assertThat(metadata.getTable().partitions().getFirst().partitionId()).isGreaterThan(firstId);
+  }
+
+  @Test
+  void refusedDropOfSeveralRelationsDropsNone() {
+    metadata.apply(createPartitions("create-p0", createRange(0, 10)));
+    RelationId partition = getFirstPartitionId();
+    metadata.startCopy("a");
+    metadata.assertRejected(
+        new DropRelations("r1", List.of(partition, new RelationId(TABLE_ID, null))),
+        RejectionCode.CHANGE_IN_PROGRESS);
+    metadata.assertRejected(
+        new DropRelations("r2", List.of(partition, new RelationId(TABLE_ID, 99L))),
+        RejectionCode.UNKNOWN_RELATION);
+  }
+
+  @Test
+  void droppedPartitionIsReservedUntilItsShardConfirms() {
+    metadata.apply(createPartitions("create-p0", createRange(0, 10)));
+    metadata.apply(new DropRelations("drop-p0", List.of(getFirstPartitionId())));
+    Command overlapping = createPartitions("r1", createRange(5, 15));
+    metadata.assertRejected(overlapping, RejectionCode.DROP_PENDING);
+    metadata.assertRejected(
+        createPartitions("r2", new NewPartition("p0", 50, 60, null)), RejectionCode.DROP_PENDING);
+    assertThat(getShardView(1).pendingDrops()).isEmpty();
+
+    metadata.apply(
+        new CatalogCommand.ConfirmDrops(
+            getShardView(0).pendingDrops().stream().map(DropRecord::getRelationId).toList()));
+
+    assertThat(metadata.apply(overlapping)).isInstanceOf(CommandResult.Accepted.class);
+    assertThat(getShardView(0).pendingDrops()).isEmpty();
+    assertThat(getShardView(0).catalog().drops()).as("for an older copy of the shard").hasSize(1);
+  }
+
+  @Test
+  void directRemovalLeavesNoDropRecord() {
+    metadata.apply(createPartitions("create-p0", createRange(0, 10)));
+    long partitionId = metadata.getTable().partitions().getFirst().partitionId();
+    metadata.apply(new CatalogCommand.DropPartition("remove-p0", TABLE_ID, partitionId, true));
+    assertThat(metadata.getTable().partitions()).isEmpty();
+    assertThat(getShardView(0).catalog().drops()).isEmpty();
+  }
+
+  private RelationId getFirstPartitionId() {
+    return new RelationId(TABLE_ID, metadata.getTable().partitions().getFirst().partitionId());
+  }
+
+  private ShardView getShardView(int shardId) {
+    return metadata.machine.query(new Query.GetShardView(shardId, List.of(), 0));
   }
 
   @Test

@@ -34,14 +34,20 @@ public final class CatalogCache {
     catalogRead =
         new SharedRead<>(
             () -> {
+              Catalog newest = catalog;
               if (staleVersion == catalog.version()) {
                 staleVersion = NO_VERSION;
-                catalog = metadata.query(new Query.GetCatalog(), timeout);
+                newest = metadata.query(new Query.GetCatalog(), timeout);
               } else if (metadata.query(new Query.GetSummary(), timeout).catalogVersion()
                   != catalog.version()) {
-                catalog = metadata.query(new Query.GetCatalog());
+                newest = metadata.query(new Query.GetCatalog());
               }
-              return catalog;
+              if (newest.minimumVersion() != catalog.minimumVersion()) {
+                // The shards take this catalog as proof that its user knows the joining shards.
+                var _ = metadata.query(new Query.GetTopology(), timeout);
+              }
+              catalog = newest;
+              return newest;
             });
     topologyRead =
         new SharedRead<>(

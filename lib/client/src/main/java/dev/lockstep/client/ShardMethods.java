@@ -147,8 +147,13 @@ public final class ShardMethods {
     }
   }
 
-  /** {@code refusal} is PostgreSQL's error for a relation of the catalog that it cannot create. */
-  public record SyncResult(@Nullable Refusal refusal) {}
+  /**
+   * The state of a shard that has stored the requested catalog.
+   *
+   * @param refusal PostgreSQL's error for a relation of the catalog that it cannot create
+   * @param catalogVersion the newest version that the shard has read
+   */
+  public record SyncResult(@Nullable Refusal refusal, @OptionalField long catalogVersion) {}
 
   public record ExportRequest(int shardId) {}
 

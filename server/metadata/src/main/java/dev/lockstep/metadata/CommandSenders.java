@@ -19,6 +19,7 @@ final class CommandSenders {
   static Set<NodeRole> getRoles(Command command) {
     return switch (command) {
       case CatalogCommand.AdoptTable _,
+          CatalogCommand.RaiseMinimumVersion _,
           ChangeCommand.SetPaused _,
           ChangeCommand.SetThrottle _,
           ChangeCommand.Cutover _,
@@ -28,6 +29,7 @@ final class CommandSenders {
       case CatalogCommand.CreateTable _,
           CatalogCommand.CreatePartitionedRange _,
           CatalogCommand.DropTable _,
+          CatalogCommand.DropRelations _,
           ChangeCommand.Submit _,
           ChangeCommand.Cancel _ ->
           Set.of(NodeRole.GATEWAY);
@@ -48,6 +50,7 @@ final class CommandSenders {
       case PlacementCommand.RecordPositions _ -> Set.of(NodeRole.COORDINATOR, NodeRole.SHARD);
       case HandoffCommand _,
           PlacementCommand.RequireStandby _,
+          CatalogCommand.ConfirmDrops _,
           CatalogCommand.SetRejectedPartitions _ ->
           Set.of(NodeRole.SHARD);
       case TimerCommand _ -> Set.of(NodeRole.METADATA);

@@ -13,6 +13,7 @@ import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.CoordinatorLease;
 import dev.lockstep.core.model.Decision;
+import dev.lockstep.core.model.DropRecord;
 import dev.lockstep.core.model.Intent;
 import dev.lockstep.core.model.Membership;
 import dev.lockstep.core.model.Move;
@@ -121,7 +122,15 @@ final class SnapshotRebuilder {
         0,
         Map.of(),
         placements,
-        new Catalog(newestCatalog.version() + COUNTER_GAP, tables),
+        new Catalog(
+            newestCatalog.version() + Catalog.RECOVERY_VERSION_GAP,
+            tables,
+            shards.stream()
+                .flatMap(shard -> shard.catalog().drops().stream())
+                .distinct()
+                .sorted(Comparator.comparingLong(DropRecord::catalogVersion))
+                .toList(),
+            newestCatalog.minimumVersion()),
         lastId,
         lastSchemaVersion,
         changes,

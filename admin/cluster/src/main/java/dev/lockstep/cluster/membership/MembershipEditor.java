@@ -8,6 +8,7 @@ import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.Parallel;
+import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.MembershipCommand;
 import dev.lockstep.core.metadata.Query;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Predicate;
 
 /** Modifies the membership in the metadata, and distributes it to the nodes. */
@@ -51,6 +53,14 @@ record MembershipEditor(ClusterConnection cluster) {
       throws IOException, InterruptedException {
     if (!shardIds.isEmpty()) {
       executeCommand(new MembershipCommand.SetShardStates(shardIds, state));
+      if (state == ShardState.JOINING) {
+        // The members must apply this before a partition can be placed on a shard that a gateway
+        // does not know.
+        cluster
+            .metadata()
+            .execute(
+                new CatalogCommand.RaiseMinimumVersion(UUID.randomUUID().toString()), CALL_TIMEOUT);
+      }
     }
   }
 

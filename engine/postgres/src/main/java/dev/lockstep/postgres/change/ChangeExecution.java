@@ -83,6 +83,12 @@ public interface ChangeExecution extends AutoCloseable {
       throws SQLException, InterruptedException;
 
   /**
+   * Sets whether the mask of hidden objects covers the name of a partition. Partitions inherit them
+   * until the cleanup, also those that are created after an abort.
+   */
+  default void setPartitionMasked(String partitionName, boolean masked) {}
+
+  /**
    * Drops every object of a swapped or aborted change. Idempotent. A later change of the same table
    * may begin before it has succeeded.
    *

@@ -7,6 +7,7 @@ import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -107,8 +108,40 @@ public final class CatalogRecords {
   public static void unlinkPartition(Connection connection, long partitionId) throws SQLException {
     Jdbc.update(
         connection,
-        "UPDATE lockstep.managed_partition SET partition_name = 'lockstep_removed_' || partition_id"
-            + " WHERE partition_id = ?",
+        "UPDATE lockstep.managed_partition SET partition_name = ? WHERE partition_id = ?",
+        getUnlinkedName(partitionId),
         partitionId);
+  }
+
+  /** Returns a name that no relation has. */
+  public static String getUnlinkedName(long partitionId) {
+    return "lockstep_removed_" + partitionId;
+  }
+
+  /**
+   * Replaces the partition records of adopted tables by those of an older {@code catalog}, so that
+   * every later difference counts as direct DDL.
+   */
+  public static void rewindCatalog(Connection connection, Catalog catalog, long epoch)
+      throws SQLException {
+    Jdbc.execute(connection, "DELETE FROM lockstep.managed_partition");
+    List<Long> tableIds =
+        Jdbc.queryList(
+            connection, "SELECT table_id FROM lockstep.managed_table", row -> row.getLong(1));
+    for (Table table : catalog.tables()) {
+      if (tableIds.contains(table.tableId())) {
+        for (Partition partition : table.partitions()) {
+          insertPartition(connection, table.tableId(), partition);
+        }
+      }
+    }
+    Jdbc.update(
+        connection,
+        """
+        UPDATE lockstep.shard_state
+        SET catalog_version = 0, minimum_catalog_version = 0, catalog = ?::json, epoch = least(epoch, ?)
+        """,
+        Json.toText(catalog),
+        epoch);
   }
 }

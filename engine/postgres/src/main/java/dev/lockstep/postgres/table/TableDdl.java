@@ -99,11 +99,10 @@ public record TableDdl(String namespace, String tableName) {
     }
   }
 
-  /** Creates a partition of an adopted table, with the parent's owner, unless it exists. */
+  /** Creates a partition of an adopted table, with the parent's owner, unless it has existed. */
   public void ensureAdoptedPartition(Connection connection, Partition partition, KeyType keyType)
       throws SQLException {
-    if (!hasPartition(connection, partition.name())
-        && !hasPartitionInOtherNamespace(connection, partition.name())) {
+    if (!partition.foundOnServer() && !hasPartitionInAnyNamespace(connection, partition.name())) {
       // A list bound can contain backslashes.
       Jdbc.execute(connection, "SET LOCAL standard_conforming_strings = on");
       AttachLock.lockParent(connection, getTable());
@@ -131,11 +130,12 @@ public record TableDdl(String namespace, String tableName) {
         getTable());
   }
 
-  private boolean hasPartitionInOtherNamespace(Connection connection, String partitionName)
+  public boolean hasPartitionInAnyNamespace(Connection connection, String partitionName)
       throws SQLException {
-    return PartitionNamespaces.readNamespaces(connection, namespace, tableName)
-        .otherNamespaces()
-        .containsKey(partitionName);
+    return hasPartition(connection, partitionName)
+        || PartitionNamespaces.readNamespaces(connection, namespace, tableName)
+            .otherNamespaces()
+            .containsKey(partitionName);
   }
 
   private void attachNewPartition(

@@ -1,6 +1,7 @@
 package dev.lockstep.sql.route;
 
 import dev.lockstep.core.Sql;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.key.KeyEvaluator;
@@ -47,6 +48,18 @@ record KeyAssignment(Table table, Map<String, KeyExpression> values) {
     return values.values().stream().allMatch(KeyExpression::isConstant)
         && shardIds.cardinality() > 1
         && table.rejectedPartitions().isEmpty();
+  }
+
+  /** Throws 23514 for a constant key without a partition, which a dropped one could accept. */
+  void checkDestinationExists(PartitionFilter filter, KeyEvaluator evaluator) {
+    if (table.rejectedPartitions().isEmpty()
+        && values.values().stream().allMatch(KeyExpression::isConstant)
+        && filter.selectDestinations(values, evaluator).isEmpty()) {
+      throw new SqlException(
+          SqlState.CHECK_VIOLATION,
+          "no partition of relation \"%s\" found for row".formatted(table.name()),
+          null);
+    }
   }
 
   /** Refuses the UPDATE if a row on one of {@code shardIds} could move to another shard. */

@@ -34,6 +34,11 @@ public interface RoutingContext extends CatalogContext {
     return confirmCatalog();
   }
 
+  /** Returns whether a shard may still have a partition that was dropped from {@code table}. */
+  default boolean mayHavePendingDrop(Table table) {
+    return false;
+  }
+
   /**
    * Has PostgreSQL analyze the INSERT {@code sql} without executing it, and throws its error.
    *

@@ -16,13 +16,14 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** Determines the shards that each managed relation of a query has to be read on. Immutable. */
 final class SourceFilters {
   private final ResolvedQuery query;
   private final List<Source> sources;
-  private final List<Function<KeyEvaluator, Selection>> filters = new ArrayList<>();
+  private final List<BiFunction<KeyEvaluator, RoutingContext, Selection>> filters =
+      new ArrayList<>();
 
   SourceFilters(ResolvedQuery query, List<Source> sources) {
     this.query = query;
@@ -52,18 +53,23 @@ final class SourceFilters {
     return repeated;
   }
 
-  private Function<KeyEvaluator, Selection> createFilter(
+  private BiFunction<KeyEvaluator, RoutingContext, Selection> createFilter(
       Source source, Set<Integer> repeatedParameters) {
     Partition partition = source.relation().partition();
     if (partition != null) {
       BitSet shardIds = new BitSet();
       shardIds.set(partition.shardId());
-      return _ -> new Selection(shardIds, false, null);
+      return (_, _) -> new Selection(shardIds, false, null);
     }
     PartitionFilter filter = analyzeCondition(query, source, repeatedParameters);
     KeyAssignment assignment = KeyAssignment.findAssignment(source);
-    return evaluator -> {
+    return (evaluator, context) -> {
       Selection selection = filter.selectShards(evaluator);
+      if (assignment != null
+          && !selection.shardIds().isEmpty()
+          && context.mayHavePendingDrop(assignment.table())) {
+        assignment.checkDestinationExists(filter, evaluator);
+      }
       if (assignment != null && !assignment.isCheckedByShards(selection.shardIds())) {
         assignment.checkDestination(selection.shardIds(), filter, evaluator);
       }
@@ -85,7 +91,7 @@ final class SourceFilters {
   List<BitSet> findShards(KeyEvaluator evaluator, RoutingContext context) {
     List<BitSet> shardIdsBySource = new ArrayList<>(filters.size());
     for (int index = 0; index < filters.size(); index++) {
-      Selection selection = filters.get(index).apply(evaluator);
+      Selection selection = filters.get(index).apply(evaluator, context);
       if (selection.overlapped() != null) {
         checkNoOverlap(sources.get(index).relation().table(), selection.overlapped(), context);
       }

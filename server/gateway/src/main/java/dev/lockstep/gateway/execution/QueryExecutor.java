@@ -128,6 +128,12 @@ final class QueryExecutor {
     if (query.plan().readsOnlyCatalog()) {
       new SchemaExecutor(session)
           .checkCatalogQuery(execution.statement().getStatement().sql(), execution.parameters());
+    } else if (!session.getTransaction().isSingleStatement()) {
+      session
+          .getTransaction()
+          .getParticipants()
+          .getSnapshot()
+          .checkNotMoved(query.plan().getTables());
     }
     StatementContext context = new StatementContext(session, query.versions());
     Route route =

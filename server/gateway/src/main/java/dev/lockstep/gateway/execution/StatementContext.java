@@ -114,6 +114,12 @@ record StatementContext(Session session, Versions versions) implements QueryCont
   }
 
   @Override
+  public boolean mayHavePendingDrop(Table table) {
+    return session.getServices().statements().getRouter().getCatalog().drops().stream()
+        .anyMatch(drop -> drop.pending() && drop.tableId() == table.tableId());
+  }
+
+  @Override
   public List<Parameter> analyzeInsert(String sql, List<Parameter> parameters) {
     return session
         .getServices()

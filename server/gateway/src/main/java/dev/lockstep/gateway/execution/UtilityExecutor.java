@@ -4,6 +4,7 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.routing.PlannedQuery;
+import dev.lockstep.gateway.schema.CatalogEditor;
 import dev.lockstep.gateway.schema.SchemaExecutor;
 import dev.lockstep.gateway.schema.SharedObjectExecutor;
 import dev.lockstep.gateway.session.ClientErrors;
@@ -43,7 +44,9 @@ record UtilityExecutor(Session session) {
     Statement statement = execution.statement().getStatement();
 
     new SchemaExecutor(session).prepareForDataAccess(statement);
-    if (statement instanceof Statement.Utility utility) {
+    if (statement instanceof Statement.DropTable drop && drop.ifExists()) {
+      new CatalogEditor(session).awaitPendingDrops(drop);
+    } else if (statement instanceof Statement.Utility utility) {
       Optional<Result> result =
           MaintenanceStatement.parseStatement(utility.tokens())
               .flatMap(

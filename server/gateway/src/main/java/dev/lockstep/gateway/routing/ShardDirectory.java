@@ -47,16 +47,30 @@ public final class ShardDirectory implements AutoCloseable {
     Thread.startVirtualThread(this::pollMetadata);
   }
 
-  /** Returns the shards that have every table, in order of id. */
+  /**
+   * Returns the shards that have every table, in order of id. A shard that was joining may have
+   * received partitions since, so then this throws {@link LinkException} without a quorum.
+   */
   public List<Integer> listShardIds() {
+    if (node.cluster().membership().states().containsValue(ShardState.JOINING)) {
+      try {
+        catalogs.refreshTopology();
+      } catch (MetadataUnavailableException unavailable) {
+        throw new LinkException(
+            LinkException.Kind.ABORTED,
+            "a shard is being added, and the metadata cannot confirm the members");
+      }
+    }
     return node.cluster().listMemberIds();
   }
 
   /** Returns a shard for a statement that any can run; each {@code attempt} selects the next. */
   public int selectAnyShardId(int attempt) {
-    return attempt == 0
-        ? 0
-        : listShardIds().stream().skip(attempt % listShardIds().size()).findFirst().orElse(0);
+    if (attempt == 0) {
+      return 0;
+    }
+    List<Integer> shardIds = node.cluster().listMemberIds();
+    return shardIds.get(attempt % shardIds.size());
   }
 
   public int getSequenceStride() {

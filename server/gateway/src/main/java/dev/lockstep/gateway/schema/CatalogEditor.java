@@ -2,13 +2,17 @@ package dev.lockstep.gateway.schema;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.metadata.CatalogCommand;
+import dev.lockstep.core.metadata.CatalogCommand.RelationId;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.RejectionCode;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.DropRecord;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionedRange;
 import dev.lockstep.core.model.Table;
@@ -27,10 +31,13 @@ import dev.lockstep.sql.route.Router;
 import dev.lockstep.wire.link.ShardSession;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -47,23 +54,26 @@ import org.slf4j.LoggerFactory;
  * Creates and drops managed tables and partitions in the metadata, and waits for their shards.
  *
  * @param lastRequestId the id of the command that completes the operation
+ * @param startVersion the catalog version before the operation
  */
-record CatalogEditor(Session session, String lastRequestId) {
+public record CatalogEditor(Session session, String lastRequestId, long startVersion) {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogEditor.class);
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration VOTE_POLL_INTERVAL = Duration.ofMillis(50);
 
-  private record DropTarget(
-      Kind kind, String name, long tableId, long partitionId, List<Integer> shardIds) {
-    /** In the order of execution, in which a partition precedes its parent. */
-    enum Kind {
-      LEAF,
-      RANGE,
-      TABLE
-    }
+  /** No table has this id, so a shard that has read the catalog is synchronized for it. */
+  private static final long NO_TABLE_ID = 0;
+
+  private record DropTarget(RelationId id, List<Integer> shardIds) {}
+
+  CatalogEditor(Session session, String lastRequestId) {
+    this(
+        session,
+        lastRequestId,
+        session.getServices().statements().getRouter().getCatalog().version());
   }
 
-  CatalogEditor(Session session) {
+  public CatalogEditor(Session session) {
     this(session, generateRequestId());
   }
 
@@ -117,13 +127,14 @@ record CatalogEditor(Session session, String lastRequestId) {
         }
       }
     }
-    getRouter()
-        .getCatalog()
-        .findTable(name)
-        .ifPresent(
-            table ->
-                syncShards(
-                    table.tableId(), getAllShardIds(), /* ignoresDrops= */ true, SYNC_TIMEOUT));
+    Table table = getRouter().getCatalog().findTable(name).orElse(null);
+    // A recovery of the metadata reads the table from any shard.
+    if (table != null
+        && countSyncedShards(
+                table.tableId(), getAllShardIds(), /* ignoresDrops= */ true, SYNC_TIMEOUT)
+            == 0) {
+      throw createUnappliedError("table \"" + name + "\"", SYNC_TIMEOUT);
+    }
   }
 
   private ShardMethods.ValidateResult validateTable(Statement create, int shardId) {
@@ -175,8 +186,10 @@ record CatalogEditor(Session session, String lastRequestId) {
     } while (!partitions.isEmpty() && !executeCreation(command));
     if (command instanceof CatalogCommand.CreatePartitionedRange) {
       // A recovery of the metadata reads the ranges from the shards.
-      syncShards(
-          table.tableId(), List.of(Session.HOME_SHARD_ID), /* ignoresDrops= */ true, SYNC_TIMEOUT);
+      if (!syncShards(NO_TABLE_ID, List.of(Session.HOME_SHARD_ID), /* ignoresDrops= */ true)) {
+        throw createUnappliedError(
+            "a new partition of \"" + table.name() + "\"", Backoff.RETRY_TIMEOUT);
+      }
       return;
     }
     Set<String> names =
@@ -189,18 +202,22 @@ record CatalogEditor(Session session, String lastRequestId) {
             .distinct()
             .toList();
     CreationProgress progress = new CreationProgress(session, table);
-    Duration timeout = table.isAdopted() ? Backoff.RETRY_TIMEOUT : SYNC_TIMEOUT;
     long catalogVersion = getRouter().getCatalog().version();
     boolean applied;
     do {
-      applied = syncShards(table.tableId(), shardIds, /* ignoresDrops= */ true, timeout);
+      applied = syncShards(table.tableId(), shardIds, /* ignoresDrops= */ true);
     } while (!applied
         && !session.getCancellation().isRequested()
         && progress.pollProgress(shardIds));
-    if (applied) {
-      session.getServices().statements().markPartitionsApplied(table.tableId(), catalogVersion);
-    } else if (table.isAdopted()) {
-      throw createUnappliedError("a new partition of \"" + table.name() + "\"");
+    if (!applied) {
+      throw createUnappliedError(
+          "a new partition of \"" + table.name() + "\"", Backoff.RETRY_TIMEOUT);
+    }
+    session.getServices().statements().markPartitionsApplied(table.tableId(), catalogVersion);
+    if (!shardIds.isEmpty() && !shardIds.contains(Session.HOME_SHARD_ID)) {
+      // A gateway that does not know the names sends their statements there, and must be refused.
+      countSyncedShards(
+          NO_TABLE_ID, List.of(Session.HOME_SHARD_ID), /* ignoresDrops= */ true, SYNC_TIMEOUT);
     }
   }
 
@@ -242,23 +259,87 @@ record CatalogEditor(Session session, String lastRequestId) {
     return partitions;
   }
 
+  /** Drops all named relations with one command. */
   void dropRelations(Statement.DropTable drop) {
+    Set<QualifiedName> missingNames = new LinkedHashSet<>();
+    List<DropTarget> targets = resolveDropTargets(drop, missingNames);
+    while (!targets.isEmpty()) {
+      try {
+        executeCommand(
+            new CatalogCommand.DropRelations(
+                lastRequestId, targets.stream().map(DropTarget::id).distinct().toList()));
+        break;
+      } catch (SqlException refusal) {
+        if (!refusal.getSqlState().equals(SqlState.UNDEFINED_TABLE)) {
+          throw refusal;
+        }
+        // A move has given a partition another id, or a concurrent command has dropped it.
+        session.getServices().statements().refreshRouter();
+        List<DropTarget> refusedTargets = targets;
+        targets = resolveDropTargets(drop, missingNames);
+        if (targets.equals(refusedTargets)) {
+          throw refusal;
+        }
+      }
+    }
+    for (QualifiedName name : missingNames) {
+      session.sendNotice(
+          "NOTICE",
+          SqlState.SUCCESSFUL_COMPLETION,
+          "table \"" + name.name() + "\" does not exist, skipping");
+    }
+    Map<Long, Set<Integer>> shardIdsByTable = new TreeMap<>();
+    for (DropTarget target : targets) {
+      shardIdsByTable
+          .computeIfAbsent(target.id().tableId(), _ -> new TreeSet<>())
+          .addAll(target.shardIds());
+    }
+    shardIdsByTable.forEach((tableId, shardIds) -> awaitDrop(drop, tableId, List.copyOf(shardIds)));
+    awaitPendingDrops(drop);
+  }
+
+  /** Waits until the shards have applied earlier drops of the names in {@code drop}. */
+  public void awaitPendingDrops(Statement.DropTable drop) {
+    Set<String> names = drop.tables().stream().map(QualifiedName::name).collect(Collectors.toSet());
+    for (DropRecord pending : getRouter().getCatalog().listPendingDrops()) {
+      Partition partition = pending.partition();
+      if (partition != null
+          && (names.contains(partition.name())
+              || (partition.parent() != null && names.contains(partition.parent().name())))
+          && getAllShardIds().contains(partition.shardId())) {
+        awaitDrop(drop, pending.tableId(), List.of(partition.shardId()));
+      }
+    }
+  }
+
+  private void awaitDrop(Statement.DropTable drop, long tableId, List<Integer> shardIds) {
+    if (!syncShards(tableId, shardIds, /* ignoresDrops= */ false)) {
+      throw createUnappliedError(
+          drop.tables().stream()
+              .map(name -> "\"" + name.name() + "\"")
+              .collect(Collectors.joining(", ", "the drop of ", "")),
+          Backoff.RETRY_TIMEOUT);
+    }
+  }
+
+  /** Adds the names that IF EXISTS skips to {@code missingNames}. */
+  private List<DropTarget> resolveDropTargets(
+      Statement.DropTable drop, Set<QualifiedName> missingNames) {
     List<DropTarget> targets = new ArrayList<>();
     for (QualifiedName name : drop.tables()) {
       NameResolver.RangeRelation range = getRouter().findRange(name);
       ManagedRelation relation = range == null ? getRouter().findRelation(name) : null;
       if (range != null) {
-        List<Integer> shardIds =
+        List<Integer> leafShardIds =
             range.table().findPartitions(range.range().lowerBound()).stream()
                 .map(Partition::shardId)
                 .toList();
+        // A recovery of the metadata reads the ranges from any one shard.
+        List<Integer> shardIds =
+            leafShardIds.isEmpty() ? List.of(Session.HOME_SHARD_ID) : leafShardIds;
         targets.add(
             new DropTarget(
-                DropTarget.Kind.RANGE,
-                name.name(),
-                range.table().tableId(),
-                range.range().partitionId(),
-                shardIds));
+                new RelationId(range.table().tableId(), range.range().partitionId()), shardIds));
       } else if (relation != null) {
         if (relation.partition() == null && relation.table().isAdopted()) {
           throw SqlException.createUnsupported(
@@ -270,28 +351,17 @@ record CatalogEditor(Session session, String lastRequestId) {
         long tableId = relation.table().tableId();
         targets.add(
             partition == null
-                ? new DropTarget(DropTarget.Kind.TABLE, name.name(), tableId, 0, getAllShardIds())
+                ? new DropTarget(new RelationId(tableId, null), getAllShardIds())
                 : new DropTarget(
-                    DropTarget.Kind.LEAF,
-                    name.name(),
-                    tableId,
-                    partition.partitionId(),
+                    new RelationId(tableId, partition.partitionId()),
                     List.of(partition.shardId())));
       } else if (drop.ifExists()) {
-        session.sendNotice(
-            "NOTICE",
-            SqlState.SUCCESSFUL_COMPLETION,
-            "table \"" + name.name() + "\" does not exist, skipping");
+        missingNames.add(name);
       } else {
         throw createUndefinedRelation(name);
       }
     }
-    List<DropTarget> sorted =
-        targets.stream().distinct().sorted(Comparator.comparing(DropTarget::kind)).toList();
-    sorted.forEach(
-        target ->
-            dropRelation(
-                target, target.equals(sorted.getLast()) ? lastRequestId : generateRequestId()));
+    return targets;
   }
 
   /** The catalog lacks the schema of a partition, and an agent drops only those in its table's. */
@@ -318,22 +388,11 @@ record CatalogEditor(Session session, String lastRequestId) {
     }
   }
 
-  private void dropRelation(DropTarget target, String requestId) {
-    executeCommand(
-        target.kind() == DropTarget.Kind.TABLE
-            ? new CatalogCommand.DropTable(requestId, target.tableId())
-            : new CatalogCommand.DropPartition(requestId, target.tableId(), target.partitionId()));
-    if (!syncShards(
-        target.tableId(), target.shardIds(), /* ignoresDrops= */ false, Backoff.RETRY_TIMEOUT)) {
-      throw createUnappliedError("the drop of \"" + target.name() + "\"");
-    }
-  }
-
-  private static SqlException createUnappliedError(String subject) {
+  private static SqlException createUnappliedError(String subject, Duration timeout) {
     return new SqlException(
         SqlState.STATEMENT_COMPLETION_UNKNOWN,
         "%s is recorded, but a shard has not applied it within %d s"
-            .formatted(subject, Backoff.RETRY_TIMEOUT.toSeconds()),
+            .formatted(subject, timeout.toSeconds()),
         "It completes when the shard is available and no transaction uses the table.");
   }
 
@@ -361,6 +420,9 @@ record CatalogEditor(Session session, String lastRequestId) {
       executeCommand(command);
       return true;
     } catch (SqlException refusal) {
+      if (ClientErrors.isUnknownOutcome(refusal)) {
+        throw refusal;
+      }
       session.getServices().statements().refreshRouter();
       Stream<String> names =
           switch (command) {
@@ -376,28 +438,68 @@ record CatalogEditor(Session session, String lastRequestId) {
     }
   }
 
-  /** Waits while a change's vote has frozen the partition set. */
+  /**
+   * Waits while a change's vote has frozen the partition set, and briefly for a pending drop. On
+   * return, the router has the effect of {@code command}.
+   */
   private void executeCommand(CatalogCommand command) {
+    MetadataClient metadata = session.getServices().metadata();
+    long dropDeadline = System.nanoTime() + SYNC_TIMEOUT.toNanos();
     try {
-      while (session.getServices().metadata().execute(command, Backoff.RETRY_TIMEOUT)
+      while (metadata.execute(command, Backoff.RETRY_TIMEOUT)
           instanceof CommandResult.Rejected(RejectionCode code, String message)) {
-        if (code != RejectionCode.VOTE_OPEN) {
-          throw new SqlException(code.getSqlState(), message, null);
+        if (code != RejectionCode.VOTE_OPEN
+            && (code != RejectionCode.DROP_PENDING || System.nanoTime() - dropDeadline > 0)) {
+          // The cause can be an earlier attempt of this command, which a recovery has kept.
+          refreshAfterCommand();
+          throw new SqlException(
+              code.getSqlState(),
+              message,
+              code == RejectionCode.DROP_PENDING
+                  ? "That drop completes when the shard is available and no transaction uses the"
+                      + " table."
+                  : null);
         }
         session.getCancellation().checkNotRequested();
         LockSupport.parkNanos(VOTE_POLL_INTERVAL.toNanos());
       }
+      refreshAfterCommand();
     } catch (MetadataUnavailableException failure) {
       throw ClientErrors.createUnknownOutcome(failure);
     }
-    session.refreshCatalog();
+  }
+
+  private void refreshAfterCommand() {
+    long deadline = System.nanoTime() + Backoff.RETRY_TIMEOUT.toNanos();
+    while (System.nanoTime() - deadline < 0 && !session.getCancellation().isRequested()) {
+      if (session.refreshCatalog()) {
+        checkNoRecovery(getRouter().getCatalog().version());
+        return;
+      }
+    }
+    checkNoRecovery(session.getServices().statements().refreshRouter().getCatalog().version());
+  }
+
+  /** A recovery of the metadata keeps a command only if a shard has stored its effect. */
+  private void checkNoRecovery(long catalogVersion) {
+    if (catalogVersion - startVersion > Catalog.RECOVERY_VERSION_GAP / 2) {
+      throw new SqlException(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "the metadata was recovered during the statement, which may or may not have taken effect",
+          "Check whether the relation exists.");
+    }
   }
 
   /**
    * Returns whether all shards have applied the catalog. The others create its relations before
    * they serve a statement routed by it.
    */
-  private boolean syncShards(
+  private boolean syncShards(long tableId, List<Integer> shardIds, boolean ignoresDrops) {
+    return countSyncedShards(tableId, shardIds, ignoresDrops, Backoff.RETRY_TIMEOUT)
+        == shardIds.size();
+  }
+
+  private long countSyncedShards(
       long tableId, List<Integer> shardIds, boolean ignoresDrops, Duration timeout) {
     long catalogVersion = getRouter().getCatalog().version();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -413,7 +515,8 @@ record CatalogEditor(Session session, String lastRequestId) {
                       executor))
           .toList()
           .stream()
-          .allMatch(CompletableFuture::join);
+          .filter(CompletableFuture::join)
+          .count();
     } catch (CompletionException failure) {
       throw failure.getCause() instanceof SqlException refusal ? refusal : failure;
     }
@@ -422,12 +525,13 @@ record CatalogEditor(Session session, String lastRequestId) {
   private boolean syncShard(ShardMethods.SyncRequest request, Duration timeout) {
     int shardId = request.shardId();
     try {
-      ShardMethods.Refusal refusal =
+      ShardMethods.SyncResult result =
           session
               .getServices()
               .shardClient()
-              .call(shardId, ShardMethods.SYNC_CATALOG, request, timeout)
-              .refusal();
+              .call(shardId, ShardMethods.SYNC_CATALOG, request, timeout);
+      checkNoRecovery(result.catalogVersion());
+      ShardMethods.Refusal refusal = result.refusal();
       if (refusal != null) {
         throw new SqlException(
             refusal.sqlState(),

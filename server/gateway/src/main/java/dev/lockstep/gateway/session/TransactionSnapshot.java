@@ -1,5 +1,9 @@
 package dev.lockstep.gateway.session;
 
+import dev.lockstep.core.SqlState;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.sql.SqlException;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.Response;
@@ -28,6 +32,9 @@ public final class TransactionSnapshot {
 
   /** The members that a statement has used, as opposed to the predicted ones. */
   private final Set<Integer> usedIds = new HashSet<>();
+
+  /** A catalog that was current before the first of those snapshots. */
+  private Catalog initialCatalog = Catalog.EMPTY;
 
   TransactionSnapshot(Session session, Participants participants) {
     this.session = session;
@@ -73,7 +80,36 @@ public final class TransactionSnapshot {
     }
   }
 
+  /**
+   * Throws 40001 if a partition of {@code tables} has moved since the first snapshot. Its rows have
+   * reached their shard without a cross-shard commit, so a later snapshot there can be too new.
+   */
+  public void checkNotMoved(List<Table> tables) {
+    if (memberIds.isEmpty()) {
+      return;
+    }
+    for (Table table : tables) {
+      long initialVersion =
+          initialCatalog.findTable(table.tableId()).map(Table::schemaVersion).orElse(0L);
+      if (table.schemaVersion() > initialVersion
+          && table.history().stream()
+              .anyMatch(
+                  revision ->
+                      revision.schemaVersion() > initialVersion
+                          && !revision.plan().moves().isEmpty())) {
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access: a partition of \"%s\" has moved since the snapshot"
+                .formatted(table.name()),
+            "Retry the transaction.");
+      }
+    }
+  }
+
   private void extendSnapshot(Set<Integer> allIds) {
+    if (memberIds.isEmpty()) {
+      initialCatalog = session.getServices().statements().getRouter().getCatalog();
+    }
     Set<Integer> joiningIds = new HashSet<>(allIds);
     joiningIds.removeAll(memberIds);
     memberIds.addAll(joiningIds);

@@ -1,7 +1,9 @@
 package dev.lockstep.shard.control;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.DropRecord;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.participant.CatalogPlanner;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Creates and drops local tables and partitions until they match the catalog. Each table proceeds
- * by itself.
+ * by itself. Only a {@link DropRecord} deletes rows.
  *
  * @param store has its own connection, because these transactions wait for table locks
  * @param unrefreshedTables the tables with a new partition that some backend may not see
@@ -42,6 +44,7 @@ record CatalogReconciler(
     PrimaryEnvironment environment,
     DataService dataService,
     OperationScheduler scheduler,
+    UnrecordedRelations unrecordedRelations,
     Set<String> unrefreshedTables,
     Map<Long, Long> indexedVersions) {
   @FunctionalInterface
@@ -54,8 +57,17 @@ record CatalogReconciler(
       StateStore store,
       PrimaryEnvironment environment,
       DataService dataService,
-      OperationScheduler scheduler) {
-    this(state, store, environment, dataService, scheduler, new HashSet<>(), new HashMap<>());
+      OperationScheduler scheduler,
+      UnrecordedRelations unrecordedRelations) {
+    this(
+        state,
+        store,
+        environment,
+        dataService,
+        scheduler,
+        unrecordedRelations,
+        new HashSet<>(),
+        new HashMap<>());
   }
 
   /**
@@ -72,8 +84,7 @@ record CatalogReconciler(
     List<Modification> operations = new ArrayList<>();
     for (StoredTable stored : state.getStored().tables().values()) {
       if (catalog.findTable(stored.tableId()).isEmpty()) {
-        operations.add(
-            () -> modifyTable(stored.tableId(), () -> dropTable(stored, catalog.version())));
+        operations.add(() -> modifyTable(stored.tableId(), () -> dropTable(stored, catalog)));
       }
     }
     catalog.tables().forEach(table -> operations.add(() -> applyTable(table, catalog)));
@@ -163,7 +174,8 @@ record CatalogReconciler(
     }
     plan.created().forEach(partition -> creations.add(() -> createPartition(table, partition)));
     namesById.keySet().retainAll(plan.droppedIds());
-    SQLException dropFailure = dropPartitions(table, namesById, catalog.version());
+    checkUnrecordedPartitions(table, namesById, catalog);
+    SQLException dropFailure = dropPartitions(table, namesById, catalog);
     SQLException creationFailure = null;
     for (Modification creation : creations) {
       try {
@@ -212,12 +224,34 @@ record CatalogReconciler(
     }
   }
 
+  /** The table is not served by a catalog that lacks some of its rows. */
+  private void checkUnrecordedPartitions(Table table, Map<Long, String> namesById, Catalog catalog)
+      throws SQLException {
+    for (Map.Entry<Long, String> partition : namesById.entrySet()) {
+      String name = partition.getValue();
+      if (!table.isAdopted() && !hasDropRecord(catalog, partition.getKey(), name)) {
+        store.runTransaction(
+            connection -> {
+              if (getDdl(table).hasPartition(connection, name)) {
+                unrecordedRelations.checkEmpty(
+                    connection, table.tableId(), Sql.qualifyName(table.getNamespace(), name));
+              }
+            });
+      }
+    }
+    unrecordedRelations.clearTable(table.tableId());
+  }
+
+  private static boolean hasDropRecord(Catalog catalog, long partitionId, String name) {
+    return catalog.drops().stream().anyMatch(drop -> drop.matchesPartition(partitionId, name));
+  }
+
   /** Returns the first failure; each further attempt would delay the table's clients again. */
   private @Nullable SQLException dropPartitions(
-      Table table, Map<Long, String> namesById, long catalogVersion) throws InterruptedException {
+      Table table, Map<Long, String> namesById, Catalog catalog) throws InterruptedException {
     try {
       for (Map.Entry<Long, String> partition : namesById.entrySet()) {
-        dropPartition(table, partition.getKey(), partition.getValue(), catalogVersion);
+        dropPartition(table, partition.getKey(), partition.getValue(), catalog);
       }
       return null;
     } catch (SQLException failure) {
@@ -248,14 +282,22 @@ record CatalogReconciler(
         });
   }
 
-  private void dropTable(StoredTable table, long catalogVersion) throws SQLException {
+  private void dropTable(StoredTable table, Catalog catalog) throws SQLException {
+    boolean recorded =
+        catalog.drops().stream()
+            .anyMatch(drop -> drop.tableId() == table.tableId() && drop.partition() == null);
     store.runTransaction(
         connection -> {
-          CatalogRecords.raiseMinimumVersion(connection, catalogVersion);
+          TableDdl ddl = TableDdl.ofManagedTable(table.tableId(), table.name());
+          if (!table.isAdopted() && !recorded) {
+            unrecordedRelations.lockEmpty(connection, table.tableId(), ddl.getTable());
+          }
+          unrecordedRelations.clearTable(table.tableId());
+          CatalogRecords.raiseMinimumVersion(connection, catalog.version());
           CatalogRecords.deleteTable(connection, table.tableId());
           indexedVersions.remove(table.tableId());
           if (!table.isAdopted()) {
-            TableDdl.ofManagedTable(table.tableId(), table.name()).dropTable(connection);
+            ddl.dropTable(connection);
           }
         });
   }
@@ -263,6 +305,17 @@ record CatalogReconciler(
   private void createPartition(Table table, Partition partition)
       throws SQLException, InterruptedException {
 
+    if (partition.foundOnServer()
+        && !store.callWithConnection(
+            connection -> getDdl(table).hasPartitionInAnyNamespace(connection, partition.name()))) {
+      // A direct client has removed or renamed it since, which the agent then follows.
+      store.runTransaction(
+          connection -> {
+            CatalogRecords.insertPartition(connection, table.tableId(), partition);
+            CatalogRecords.unlinkPartition(connection, partition.partitionId());
+          });
+      return;
+    }
     TransactionHook creation =
         connection -> {
           CatalogRecords.insertPartition(connection, table.tableId(), partition);
@@ -275,6 +328,7 @@ record CatalogReconciler(
           }
           unrefreshedTables.add(getDdl(table).getTable());
         };
+    setPartitionMasked(table, partition.name(), true);
     Optional<ChangeExecution> change = findRunningChange(table);
     if (change.isPresent()) {
       change.get().addPartition(partition.name(), creation);
@@ -283,14 +337,24 @@ record CatalogReconciler(
     }
   }
 
-  private void dropPartition(Table table, long partitionId, String name, long catalogVersion)
+  private void dropPartition(Table table, long partitionId, String storedName, Catalog catalog)
       throws SQLException, InterruptedException {
+    long catalogVersion = catalog.version();
+    boolean recorded = hasDropRecord(catalog, partitionId, storedName);
+    // The relation stays on an adopted server, whose agent adds it to the catalog if it is
+    // attached.
+    String name =
+        table.isAdopted() && !recorded ? CatalogRecords.getUnlinkedName(partitionId) : storedName;
     TransactionHook removal =
         connection -> {
           CatalogRecords.raiseMinimumVersion(connection, catalogVersion);
           CatalogRecords.deletePartition(connection, partitionId);
           // The operator of an external server may have detached or dropped it.
           if (getDdl(table).hasPartition(connection, name)) {
+            if (!recorded) {
+              unrecordedRelations.lockEmpty(
+                  connection, table.tableId(), Sql.qualifyName(table.getNamespace(), name));
+            }
             getDdl(table).dropPartition(connection, name);
           }
           state.getCatalogVersions().raiseMinimumVersion(table.tableId(), catalogVersion);
@@ -301,6 +365,14 @@ record CatalogReconciler(
     } else {
       store.runTransaction(removal);
     }
+    setPartitionMasked(table, name, false);
+  }
+
+  /** Informs the changes that await their cleanup; a running one takes part in the DDL. */
+  private void setPartitionMasked(Table table, String name, boolean masked) {
+    state.getChanges().stream()
+        .filter(change -> !change.isRunning() && change.getIntent().tableId() == table.tableId())
+        .forEach(change -> change.getExecution().setPartitionMasked(name, masked));
   }
 
   private Optional<ChangeExecution> findRunningChange(Table table) {

@@ -1,6 +1,7 @@
 package dev.lockstep.shard.control;
 
 import dev.lockstep.core.metadata.ShardChange;
+import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.core.participant.ObservedTable;
 import dev.lockstep.postgres.change.PeerServers;
@@ -31,6 +32,7 @@ final class LocalState {
   private final Object progressMonitor = new Object();
   private final Map<String, LocalChange> changes = new ConcurrentHashMap<>();
   private final CatalogVersions catalogVersions;
+  private final CatalogObserver catalogObserver;
   private volatile StoredState stored;
   private volatile List<String> liveNamespaces = List.of();
 
@@ -42,7 +44,9 @@ final class LocalState {
     // A transaction of the previous agent process may still be committing.
     store.runTransaction(StepLog::lockAll);
     this.stored = store.readState();
-    this.catalogVersions = new CatalogVersions(shardId, stored, store.readCatalog());
+    Catalog storedCatalog = store.readCatalog();
+    this.catalogVersions = new CatalogVersions(shardId, stored, storedCatalog);
+    this.catalogObserver = new CatalogObserver(shardId, catalogVersions, storedCatalog);
     reloadState();
   }
 
@@ -60,6 +64,10 @@ final class LocalState {
 
   CatalogVersions getCatalogVersions() {
     return catalogVersions;
+  }
+
+  CatalogObserver getCatalogObserver() {
+    return catalogObserver;
   }
 
   ObservedTable observeTable(long tableId) {

@@ -27,6 +27,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The services that run while a replica is the primary of its shard in one term. */
@@ -46,6 +47,8 @@ final class ShardPrimary implements AutoCloseable {
   private final PreflightHandler preflight;
   private final MaintenanceRunner maintenance;
   private final PeriodicTask leaseRenewal;
+  private final PeriodicTask dropConfirmation;
+  private final UnrecordedRelations unrecordedRelations;
   private final OperationScheduler scheduler;
   private final OperationDispatcher dispatcher;
   private final @Nullable AutovacuumCanceller canceller;
@@ -71,6 +74,13 @@ final class ShardPrimary implements AutoCloseable {
     dataService = dataServer.startService(primary, authority, environment.latencyMonitor());
     scheduler = new OperationScheduler(primary.shardId());
     catalogStore = store.openSibling();
+    unrecordedRelations = new UnrecordedRelations(primary.shardId());
+    dropConfirmation =
+        new PeriodicTask(
+            name + " drop confirmation",
+            RENEWAL_INTERVAL,
+            new DropConfirmer(state.getCatalogVersions(), views, primary.replication(), metadata)
+                ::confirmDrops);
     dispatcher =
         new OperationDispatcher(
             new OperationExecutor(
@@ -81,7 +91,8 @@ final class ShardPrimary implements AutoCloseable {
                 dataService::getSwapGate,
                 new SourceHandoff(primary.shardId(), peers, views, store)),
             views,
-            new CatalogReconciler(state, catalogStore, environment, dataService, scheduler));
+            new CatalogReconciler(
+                state, catalogStore, environment, dataService, scheduler, unrecordedRelations));
     steps = new StepHandler(primary, state, store, views, scheduler, dispatcher);
     preflight = new PreflightHandler(environment, engine, state, views, dispatcher);
     maintenance =
@@ -106,6 +117,7 @@ final class ShardPrimary implements AutoCloseable {
                             .isPresent());
     dispatcher.startDispatching();
     leaseRenewal.start();
+    dropConfirmation.start();
     if (partitionFollower != null) {
       partitionFollower.startPolling();
     }
@@ -140,9 +152,14 @@ final class ShardPrimary implements AutoCloseable {
       throw new RequestDeclinedException(
           "the shard does not serve catalog " + request.catalogVersion());
     }
+    if (state.getStored().catalogVersion() < request.catalogVersion()) {
+      storeLatestCatalog();
+    }
+    dropConfirmation.trigger();
     SQLException failure = versions.findCreationFailure(request).orElse(null);
     return new ShardMethods.SyncResult(
-        failure == null ? null : PreflightHandler.convertToRefusal(failure));
+        failure == null ? null : PreflightHandler.convertToRefusal(failure),
+        state.getCatalogObserver().getNewestCatalog().version());
   }
 
   ShardMethods.FollowResult followPartitions() {
@@ -151,16 +168,23 @@ final class ShardPrimary implements AutoCloseable {
   }
 
   List<BlockedOperation> listBlockedOperations() {
-    return scheduler.listBlockedOperations(OperationDispatcher.getMonotonicMillis());
+    long nowMillis = OperationDispatcher.getMonotonicMillis();
+    return Stream.concat(
+            scheduler.listBlockedOperations(nowMillis).stream(),
+            unrecordedRelations.listBlockedOperations(nowMillis).stream())
+        .toList();
   }
 
   /** A COMMIT that the primary has read must be in the export, because its swap may still run. */
   ShardMethods.ExportedState exportState() throws SQLException, InterruptedException {
-    Catalog catalog = views.findLatest().map(leased -> leased.view().catalog()).orElse(null);
-    if (catalog != null) {
-      store.runTransaction(connection -> CatalogRecords.storePendingCatalog(connection, catalog));
-    }
+    storeLatestCatalog();
     return StateExporter.exportState(store);
+  }
+
+  /** Stores the newest catalog that the shard has read, for a recovery of the metadata. */
+  private void storeLatestCatalog() throws SQLException {
+    Catalog catalog = state.getCatalogObserver().getNewestCatalog();
+    store.runTransaction(connection -> CatalogRecords.storePendingCatalog(connection, catalog));
   }
 
   /**
@@ -206,6 +230,7 @@ final class ShardPrimary implements AutoCloseable {
       }
       maintenance.close();
       leaseRenewal.close();
+      dropConfirmation.close();
       dispatcher.close();
     } finally {
       state.getChanges().forEach(change -> change.getExecution().close());

@@ -105,7 +105,11 @@ record VersionAuthority(
 
   @Override
   public boolean mayNameNewerTable(long catalogVersion, String sql) {
-    return state.getCatalogVersions().mayNameNewerTable(catalogVersion, sql);
+    return state.getCatalogVersions().mayNameNewerTable(catalogVersion, sql)
+        || state
+            .getCatalogObserver()
+            .getPartitionNames()
+            .mayNameNewerPartition(catalogVersion, sql);
   }
 
   @Override

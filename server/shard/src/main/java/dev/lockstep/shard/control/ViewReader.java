@@ -89,7 +89,7 @@ final class ViewReader {
     }
     LeasedView leased = new LeasedView(view, changeIds, sentNanos);
     state.getChanges().forEach(change -> change.observeView(leased));
-    state.getCatalogVersions().observeCatalog(view.catalog());
+    state.getCatalogObserver().observeView(view);
     latest = leased;
     state.signalProgress();
     return leased;

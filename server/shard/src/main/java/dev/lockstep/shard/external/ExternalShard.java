@@ -1,6 +1,7 @@
 package dev.lockstep.shard.external;
 
 import dev.lockstep.client.MetadataClient;
+import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.client.ReplicaMethods;
 import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.core.Sql;
@@ -8,6 +9,7 @@ import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.failover.ReplicaState;
 import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Catalog;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.external.Attachment;
 import dev.lockstep.postgres.external.ExternalServer;
@@ -22,6 +24,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +50,9 @@ public final class ExternalShard implements AutoCloseable {
   private volatile @Nullable AutoCloseable services;
   private volatile @Nullable String problem;
   private boolean closed;
+
+  /** Not null while the services run on a state that was not compared with the metadata. */
+  private @Nullable RestoredMetadataCheck pendingCheck;
 
   /** Starts supervising the only shard of the node. */
   public ExternalShard(NodeContext context, MetadataClient metadata, PrimaryLifecycle lifecycle) {
@@ -84,6 +90,8 @@ public final class ExternalShard implements AutoCloseable {
         return;
       } else if (monitor == null) {
         attachServer();
+      } else if (pendingCheck != null && findOlderCatalog(pendingCheck).isPresent()) {
+        detachServer();
       } else if (isReleased(monitor)) {
         stopServices();
         Attachment.removeState(monitor);
@@ -112,6 +120,13 @@ public final class ExternalShard implements AutoCloseable {
     }
     String instanceCheck = buildInstanceCheck(connection);
     PostgresLogin login = primary.withConnectScript(primary.connectScript() + instanceCheck);
+    RestoredMetadataCheck check = new RestoredMetadataCheck(attachment.shardId(), metadata, login);
+    Catalog olderCatalog = findOlderCatalog(check).orElse(null);
+    if (olderCatalog != null) {
+      check.rewindState(olderCatalog);
+      LOG.warn(
+          "shard={} returned to catalog version {}", attachment.shardId(), olderCatalog.version());
+    }
     services =
         lifecycle.start(
             new PrimaryContext(
@@ -123,6 +138,17 @@ public final class ExternalShard implements AutoCloseable {
                 null,
                 new ExternalReplication(login)));
     LOG.info("shard={} attached to {}", attachment.shardId(), login);
+  }
+
+  /** Without a quorum the check stays pending, because a recovery needs the services. */
+  private Optional<Catalog> findOlderCatalog(RestoredMetadataCheck check) throws SQLException {
+    try {
+      pendingCheck = null;
+      return check.findOlderCatalog();
+    } catch (MetadataUnavailableException unavailable) {
+      pendingCheck = check;
+      return Optional.empty();
+    }
   }
 
   /**

@@ -175,7 +175,10 @@ public final class PartitionFollower implements AutoCloseable {
             });
         executeCommand(
             new CatalogCommand.DropPartition(
-                UUID.randomUUID().toString(), drift.tableId(), partition.partitionId()));
+                UUID.randomUUID().toString(),
+                drift.tableId(),
+                partition.partitionId(),
+                /* keepsRelation= */ true));
       }
     }
     resolveMinimumVersions(catalogs.refreshCatalog());
@@ -240,7 +243,8 @@ public final class PartitionFollower implements AutoCloseable {
   /** Returns whether the metadata accepted {@code command}; throws if it must be repeated later. */
   private boolean executeCommand(CatalogCommand command) {
     if (metadata.execute(command) instanceof CommandResult.Rejected rejection) {
-      if (rejection.code() == RejectionCode.VOTE_OPEN) {
+      if (rejection.code() == RejectionCode.VOTE_OPEN
+          || rejection.code() == RejectionCode.DROP_PENDING) {
         throw new RequestDeclinedException(rejection.message());
       }
       LOG.warn("shard={} cannot follow direct partition DDL: {}", shardId, rejection.message());

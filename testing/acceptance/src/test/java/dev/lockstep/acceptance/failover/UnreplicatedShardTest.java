@@ -12,6 +12,7 @@ import dev.lockstep.client.MetadataClient;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.core.Namespaces;
+import dev.lockstep.core.Sql;
 import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Table;
@@ -172,6 +173,34 @@ class UnreplicatedShardTest {
     assertThat(recovery.exitCode()).as(recovery.stderr()).isZero();
     cluster.getCluster().waitUntilServing();
     assertThat(countRows()).isOne();
+  }
+
+  @Test
+  void keepsTheRowsOfAPartitionThatLeavesTheCatalogWithoutADropRecord() throws Exception {
+    cluster.getCluster().start();
+    MetadataClient metadata = cluster.getConnection().metadata();
+    try (Connection client = cluster.connectToGateway();
+        Connection shard = cluster.connectToShard(0)) {
+      Jdbc.execute(client, "CREATE TABLE events (id int PRIMARY KEY) PARTITION BY RANGE (id)");
+      Jdbc.execute(client, "CREATE TABLE absent PARTITION OF events FOR VALUES FROM (0) TO (10)");
+      Jdbc.execute(client, "CREATE TABLE present PARTITION OF events FOR VALUES FROM (10) TO (20)");
+      Jdbc.execute(client, "INSERT INTO events VALUES (0), (10)");
+      Table table = metadata.query(new Query.GetCatalog()).findTable("events").orElseThrow();
+      String relation = Sql.qualifyName(table.getNamespace(), "absent");
+
+      metadata.execute(
+          new CatalogCommand.DropPartition(
+              "remove", table.tableId(), table.partitions().getFirst().partitionId(), true));
+
+      awaitStatusText("relation " + relation + " has rows");
+      assertThat(Jdbc.queryList(shard, "TABLE " + relation, row -> row.getInt(1)))
+          .containsExactly(0);
+      Jdbc.execute(shard, "TRUNCATE " + relation);
+      await()
+          .atMost(LoadedCluster.TIMEOUT)
+          .until(() -> !cluster.runCli("cluster", "status").stdout().contains("BLOCKED"));
+      assertThat(countRows()).isOne();
+    }
   }
 
   private void restoreDisk(String backupName) throws Exception {

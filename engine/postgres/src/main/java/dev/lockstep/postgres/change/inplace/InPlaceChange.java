@@ -204,6 +204,15 @@ public final class InPlaceChange implements ChangeExecution {
   }
 
   @Override
+  public void setPartitionMasked(String partitionName, boolean masked) {
+    if (masked) {
+      mask.addPartition(partitionName);
+    } else {
+      mask.removePartition(partitionName);
+    }
+  }
+
+  @Override
   public synchronized void cleanUp() throws SQLException, InterruptedException {
     build.stopBuild();
     indexes.awaitBuilderExit();

@@ -50,6 +50,11 @@ public final class ReplaceableChange implements ChangeExecution {
   }
 
   @Override
+  public void setPartitionMasked(String partitionName, boolean masked) {
+    inPlace.setPartitionMasked(partitionName, masked);
+  }
+
+  @Override
   public void close() {
     inPlace.close();
     copy.close();

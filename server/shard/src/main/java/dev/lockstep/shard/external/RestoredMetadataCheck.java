@@ -1,0 +1,50 @@
+package dev.lockstep.shard.external;
+
+import dev.lockstep.client.MetadataClient;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.postgres.ConnectionSource;
+import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.state.CatalogRecords;
+import dev.lockstep.postgres.state.StateStore;
+import dev.lockstep.postgres.state.StoredState.StoredTable;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * Handles an external server that has stored a newer catalog than the metadata's, as after a
+ * restore of all nodes from a copy.
+ */
+record RestoredMetadataCheck(int shardId, MetadataClient metadata, ConnectionSource server) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** Returns the metadata's catalog if it is older than the server's. */
+  Optional<Catalog> findOlderCatalog() throws SQLException {
+    try (StateStore store = new StateStore(server)) {
+      long storedVersion = store.readCatalog().version();
+      return metadata.query(new Query.GetSummary(), TIMEOUT).catalogVersion() < storedVersion
+          ? Optional.of(metadata.query(new Query.GetCatalog()))
+          : Optional.empty();
+    }
+  }
+
+  /** Makes the stopped agent start from {@code catalog}; throws if that lacks a schema change. */
+  void rewindState(Catalog catalog) throws SQLException {
+    try (StateStore store = new StateStore(server)) {
+      for (Table table : catalog.tables()) {
+        StoredTable stored = store.readState().tables().get(table.tableId());
+        if (stored != null && stored.schemaVersion() > table.schemaVersion()) {
+          throw SqlFailures.createRefusal(
+              "table \"%s\" has schema version %d on the server, but %d in the metadata: restore a newer copy of the cluster, or empty the metadata and run metadata recover"
+                  .formatted(table.name(), stored.schemaVersion(), table.schemaVersion()));
+        }
+      }
+      long epoch = metadata.query(new Query.GetSummary()).lease().epoch();
+      store.runTransaction(
+          connection ->
+              CatalogRecords.rewindCatalog(connection, catalog.restrictToShard(shardId), epoch));
+    }
+  }
+}
