@@ -10,7 +10,7 @@ import java.util.List;
 public record TypeTranslator(SessionOwner owner, int shardId) {
   private static final int FIRST_USER_OID = 16_384;
 
-  private static boolean isUserDefined(int oid) {
+  public static boolean isUserDefined(int oid) {
     return Integer.compareUnsigned(oid, FIRST_USER_OID) >= 0;
   }
 

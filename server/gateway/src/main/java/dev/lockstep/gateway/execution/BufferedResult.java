@@ -37,7 +37,12 @@ class BufferedResult implements Result {
         default -> {}
       }
     }
-    return new BufferedResult(rowDescription, rows, messages.getLast().openPayload().readString());
+    return new BufferedResult(rowDescription, rows, messages.getLast().openPayload().readString()) {
+      @Override
+      public boolean isCommitted() {
+        return true;
+      }
+    };
   }
 
   @Override

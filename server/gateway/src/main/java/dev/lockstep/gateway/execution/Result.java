@@ -18,6 +18,11 @@ public interface Result extends AutoCloseable {
    */
   @Nullable String readRows(int rowLimit, Consumer<Message> consumer);
 
+  /** Returns whether no rollback can undo the statement, so that no error may invite a retry. */
+  default boolean isCommitted() {
+    return false;
+  }
+
   /** Closes the shards' portals while the transaction remains open. */
   default void discardRows() {}
 

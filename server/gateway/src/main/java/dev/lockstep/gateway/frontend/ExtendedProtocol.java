@@ -256,6 +256,8 @@ final class ExtendedProtocol {
     applyDeallocation(prepared.statement.getStatement());
     if (describes) {
       sendRowDescription(prepared, requireNonNull(result).getRowDescription(), catalogVersion);
+    } else if (result != null && result.isCommitted()) {
+      prepared.checkCommittedDescription(result.getRowDescription());
     } else if (result != null) {
       prepared.checkDescription(result.getRowDescription());
       prepared.recordDescription(result.getRowDescription(), catalogVersion);

@@ -6,6 +6,7 @@ import dev.lockstep.gateway.routing.AnalyzedStatement;
 import dev.lockstep.wire.Field;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.TypeTranslator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that a client has parsed, and what the client has been told about it. */
 final class PreparedStatement {
-  /** PostgreSQL's FirstUnpinnedObjectId. A type with a higher OID can differ between shards. */
-  private static final int FIRST_LOCAL_OID = 12_000;
-
   final AnalyzedStatement statement;
   final boolean named;
   final long reservedBytes;
@@ -45,10 +43,7 @@ final class PreparedStatement {
 
   /** Fixes the types that the client has been told, by which it encodes binary values. */
   void fixParameterTypes(List<Integer> describedTypes) {
-    parameterTypes =
-        describedTypes.stream()
-            .map(oid -> Integer.compareUnsigned(oid, FIRST_LOCAL_OID) < 0 ? oid : 0)
-            .toList();
+    parameterTypes = describedTypes;
   }
 
   long getDescribedCatalogVersion() {
@@ -71,6 +66,34 @@ final class PreparedStatement {
         && !getColumns(rowDescription).equals(getColumns(description))) {
       throw createResultTypeError();
     }
+  }
+
+  /**
+   * Like {@link #checkDescription} for a write that has committed, which a driver would repeat
+   * after that error. The OID of a user-defined type can differ because shard 0 is unavailable.
+   */
+  void checkCommittedDescription(@Nullable Message description) {
+    if (rowDescription != null
+        && description != null
+        && !Arrays.equals(rowDescription.body(), description.body())
+        && !getBuiltInColumns(rowDescription).equals(getBuiltInColumns(description))) {
+      // No catalog has this version, so the next execution is not batched.
+      describedCatalogVersion = Long.MAX_VALUE;
+      throw new PostgresException(
+              SqlState.STATEMENT_COMPLETION_UNKNOWN,
+              "the statement has committed, but its result type differs from its description")
+          .withField(PostgresException.HINT_FIELD, "Prepare the statement again.");
+    }
+  }
+
+  private static List<Map.Entry<String, Integer>> getBuiltInColumns(Message description) {
+    return getColumns(description).stream()
+        .map(
+            column ->
+                TypeTranslator.isUserDefined(column.getValue())
+                    ? Map.entry(column.getKey(), 0)
+                    : column)
+        .toList();
   }
 
   /**

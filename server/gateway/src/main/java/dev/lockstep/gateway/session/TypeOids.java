@@ -9,6 +9,7 @@ import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,13 +19,19 @@ import org.jspecify.annotations.Nullable;
 public final class TypeOids {
   private record Key(int oid, int sourceShardId, int targetShardId) {}
 
-  private final Cache<Key, Integer> oids = Caffeine.newBuilder().maximumSize(100_000).build();
+  private final Cache<Key, Integer> ownOids = Caffeine.newBuilder().maximumSize(100_000).build();
+
+  /** A direct client can create a type again on one adopted server only. */
+  private final Cache<Key, Integer> adoptedOids =
+      Caffeine.newBuilder().maximumSize(100_000).expireAfterWrite(Duration.ofSeconds(10)).build();
 
   /** Returns {@code oid} itself unless both shards answer and have committed the type. */
   int translateOid(Session session, int oid, int sourceShardId, int targetShardId) {
-    if (sourceShardId == targetShardId || session.getServices().shards().hasExternalShards()) {
+    if (sourceShardId == targetShardId) {
       return oid;
     }
+    Cache<Key, Integer> oids =
+        session.getServices().shards().hasExternalShards() ? adoptedOids : ownOids;
     Key key = new Key(oid, sourceShardId, targetShardId);
     Integer cachedOid = oids.getIfPresent(key);
     if (cachedOid != null) {
@@ -45,6 +52,7 @@ public final class TypeOids {
     }
     int targetOid = Integer.parseUnsignedInt(text);
     oids.put(key, targetOid);
+    oids.put(new Key(targetOid, targetShardId, sourceShardId), oid);
     return targetOid;
   }
 
