@@ -60,6 +60,15 @@ record ChangeRunner(Session session) {
     changes.submitChange(
         request,
         () -> {
+          // The submission requires the schema version of a catalog that the gateway has by now.
+          if (session.getTransaction().getParticipants().hasPreparedWrites()) {
+            session
+                .getKnownRevisions()
+                .checkNotRepeated(
+                    session.getServices().statements().getRouter().getCatalog(),
+                    request.statements());
+          }
+          session.getKnownRevisions().addChange(request.changeId());
           session.sendNotice(
               "NOTICE", SqlState.SUCCESSFUL_COMPLETION, "change id: " + request.changeId());
           session.getChannel().flush();

@@ -57,6 +57,7 @@ public final class Participants {
   private int attempt;
   private int attemptWriteCount;
   private boolean attemptUndoable = true;
+  private boolean writesPrepared;
 
   Participants(Session session) {
     this.session = session;
@@ -347,12 +348,17 @@ public final class Participants {
         new PreparedWrites(
             session::openShardSession, sessions, globalId, ShardSession.collectShardIds(sessions));
     prepared.prepareParts();
+    writesPrepared = true;
     for (Participant writer : writers) {
       writer.written = false;
       writer.inTransaction = false;
     }
     participants.values().forEach(participant -> participant.mayHaveUsedSequence = false);
     return prepared;
+  }
+
+  public boolean hasPreparedWrites() {
+    return writesPrepared;
   }
 
   /** Must precede the commit of the writers, which may store the sequence values. */

@@ -3,6 +3,7 @@ package dev.lockstep.gateway.session;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.SqlState;
+import dev.lockstep.core.model.Catalog;
 import dev.lockstep.gateway.routing.PlannedQuery;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.key.EvaluationContext;
@@ -42,6 +43,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
   private final Cancellation cancellation = new Cancellation();
   private final SnapshotShards snapshotShards = new SnapshotShards();
 
+  private final KnownRevisions knownRevisions;
   private SessionSettings settings;
   private @Nullable Transaction transaction;
   private @Nullable ShardSession pinnedSession;
@@ -54,6 +56,15 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
     this.login = login;
     this.settings = new SessionSettings(Map.of(ClientLogin.SETTING_NAME, login.getName()));
     this.requestTimer = services.metrics().createTimer();
+    this.knownRevisions =
+        new KnownRevisions(
+            login == ClientLogin.OPERATOR
+                ? services.statements().getRouter().getCatalog()
+                : Catalog.EMPTY);
+  }
+
+  public KnownRevisions getKnownRevisions() {
+    return knownRevisions;
   }
 
   public RequestMetrics.Timer getRequestTimer() {

@@ -1,0 +1,19 @@
+# Django applied a committed migration twice
+
+**Found by** a model tester of drivers. After a gateway kill, a second `migrate` multiplied every amount by 100 again.
+
+**Cause.** The version row stayed prepared until the resolver had polled the change's outcome, about a second after the new
+schema was live. Reads of the version table did not wait.
+
+**Fix.** Once a shard's catalog contains the change, statements without a sharded table wait for its prepared transaction, which
+the resolver then finishes at once (`PrecedingCommits`). That alone leaves a race: a tool can read its version table just before
+the decision, and send the migration just after it. So a transaction with writes gets 55006, once, if the table's last change has
+the same statements and the connection does not know of it (`KnownRevisions`).
+
+**Rejected on paper.** Blocking reads of the written tables during the change would stop the application for hours. Committing
+the row at the decision would show it while a shard still serves the old schema under its lease.
+
+**Cost.** Statements on unpartitioned tables wait from a migration's decision until it is COMMITTED: about 2 s if a shard is down,
+and the metadata timeout of 10 s if the quorum is lost in between.
+
+**Test.** `drivers/django_migration_applied_twice.py`.
