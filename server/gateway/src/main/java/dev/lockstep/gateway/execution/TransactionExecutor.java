@@ -13,8 +13,10 @@ record TransactionExecutor(Session session) {
   String executeControl(Statement statement) {
     return switch (statement) {
       case Statement.Begin begin -> executeBegin(begin);
-      case Statement.Commit commit ->
-          endBlock(!session.getTransaction().isFailed(), commit.chain());
+      case Statement.Commit commit -> {
+        session.getTransaction().checkRecovered();
+        yield endBlock(!session.getTransaction().isFailed(), commit.chain());
+      }
       case Statement.Rollback rollback -> endBlock(false, rollback.chain());
       case Statement.Savepoint savepoint -> {
         getBlock("SAVEPOINT").createSavepoint(savepoint.name());

@@ -30,6 +30,8 @@ public final class Transaction {
   private record Savepoint(
       String name, int controlIndex, int schemaStatementCount, SessionSettings settings) {}
 
+  private record FailedSavepoint(String name, RuntimeException failure) {}
+
   /**
    * DDL on shared objects that only queued DDL and catalog reads have followed, and the shards that
    * joined for it.
@@ -51,6 +53,13 @@ public final class Transaction {
   private @Nullable String isolationLevel;
   private @Nullable Boolean readOnly;
   private @Nullable DeferrableDdl deferrableDdl;
+
+  /** The error of the last ROLLBACK TO, unless a later one has succeeded. */
+  private @Nullable RuntimeException rollbackFailure;
+
+  /** A SAVEPOINT that has failed the transaction, and so hides the earlier ones of its name. */
+  private @Nullable FailedSavepoint failedSavepoint;
+
   private boolean retainsSharedDdl;
   private boolean replacesRoutine;
   private boolean explicit;
@@ -281,8 +290,13 @@ public final class Transaction {
 
   public void createSavepoint(String name) {
     int controlIndex = participants.getControlStatements().size();
-    checkLimit(controlIndex, MAX_CONTROL_STATEMENTS, "open savepoints");
-    participants.addControlStatement("SAVEPOINT " + Sql.quoteIdentifier(name));
+    try {
+      checkLimit(controlIndex, MAX_CONTROL_STATEMENTS, "open savepoints");
+      participants.addControlStatement("SAVEPOINT " + Sql.quoteIdentifier(name));
+    } catch (RuntimeException failure) {
+      failedSavepoint = new FailedSavepoint(name, failure);
+      throw failure;
+    }
     savepoints.add(
         new Savepoint(name, controlIndex, schemaStatements.size(), session.getSessionSettings()));
   }
@@ -296,14 +310,37 @@ public final class Transaction {
   }
 
   public void rollBackToSavepoint(String name) {
+    if (failedSavepoint != null && failedSavepoint.name().equals(name)) {
+      rollbackFailure = failedSavepoint.failure();
+      throw rollbackFailure;
+    }
     int index = findSavepoint(name);
     Savepoint savepoint = savepoints.get(index);
-    participants.broadcastSql("ROLLBACK TO " + Sql.quoteIdentifier(name));
+    try {
+      participants.broadcastSql("ROLLBACK TO " + Sql.quoteIdentifier(name));
+    } catch (RuntimeException failure) {
+      rollbackFailure = failure;
+      throw failure;
+    }
+    rollbackFailure = null;
+    failedSavepoint = null;
     getTail(participants.getControlStatements(), savepoint.controlIndex() + 1).clear();
     getTail(schemaStatements, savepoint.schemaStatementCount()).clear();
     getTail(savepoints, index + 1).clear();
     session.setSessionSettings(savepoint.settings());
     failed = false;
+  }
+
+  /**
+   * Must precede the reply to COMMIT. In PostgreSQL, ROLLBACK TO does not fail, so drivers that
+   * recover by it assume that the transaction continues, and ignore the command tag ROLLBACK.
+   */
+  public void checkRecovered() {
+    RuntimeException failure = rollbackFailure;
+    if (failure != null) {
+      rollBack();
+      throw translateFailure(failure);
+    }
   }
 
   private int findSavepoint(String name) {
