@@ -113,6 +113,10 @@ final class BackendStartup {
     startup.writeString("IntervalStyle").writeString("postgres");
     startup.writeString("standard_conforming_strings").writeString("on");
     startup.writeString("default_transaction_isolation").writeString("read committed");
+    startup.writeString("synchronous_commit").writeString("on");
+    startup.writeString("idle_session_timeout").writeString("0");
+    // Only a WARNING reports a commit that has not replicated.
+    startup.writeString("client_min_messages").writeString("notice");
     startup.writeString("client_encoding").writeString("UTF8").writeByte(0);
     writer.writeInt(Integer.BYTES + startup.size()).writeBytes(startup.toByteArray());
     writer.flush();
