@@ -35,15 +35,18 @@ public final class MessageReader {
     return buffer.hasRemaining();
   }
 
+  /** Returns whether the next message is completely buffered. Makes no system call. */
+  public boolean hasBufferedMessage() throws IOException {
+    return buffer.remaining() >= HEADER_BYTES
+        && peekBodyLength() <= buffer.remaining() - HEADER_BYTES;
+  }
+
   /**
    * Returns whether the next message is completely buffered, and has the type and the first {@code
    * prefixLength} body bytes of {@code previous}. Makes no system call.
    */
   public boolean hasBufferedRepetition(Message previous, int prefixLength) throws IOException {
-    if (buffer.remaining() < HEADER_BYTES
-        || peekType() != previous.type()
-        || peekBodyLength() < prefixLength
-        || peekBodyLength() > buffer.remaining() - HEADER_BYTES) {
+    if (!hasBufferedMessage() || peekType() != previous.type() || peekBodyLength() < prefixLength) {
       return false;
     }
     return buffer

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class SharedWriter {
   private final OutputStream output;
   private final Closeable socket;
+  private volatile boolean closed;
   private PayloadWriter pending = new PayloadWriter(1024);
 
   /** Null while a thread is flushing. */
@@ -24,6 +25,15 @@ public final class SharedWriter {
   public SharedWriter(OutputStream output, Closeable socket) {
     this.output = output;
     this.socket = socket;
+  }
+
+  /** Records that the peer is gone. */
+  public void markClosed() {
+    closed = true;
+  }
+
+  public boolean isClosed() {
+    return closed;
   }
 
   /** Runs {@code encoder} under the writer's lock. */

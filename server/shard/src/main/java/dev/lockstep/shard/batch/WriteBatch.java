@@ -112,6 +112,8 @@ final class WriteBatch {
       }
       resources.getGate().enterTables(lease, tableIds);
       try {
+        // The client of a closed link has got 40003, and may have written the row again since.
+        unanswered.removeIf(request -> request.replyWriter().isClosed());
         unanswered.removeIf(this::deferUnlessCurrent);
         for (int writeCount = unanswered.size(); writeCount > 0; ) {
           writeCount = runTransaction(lease, writeCount);

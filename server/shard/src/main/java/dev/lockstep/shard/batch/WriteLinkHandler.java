@@ -22,6 +22,16 @@ public final class WriteLinkHandler {
   /** Runs until the link fails or closes. */
   public static void serveRequests(WriteBatcher batcher, MessageReader reader, SharedWriter writer)
       throws IOException {
+    try {
+      readRequests(batcher, reader, writer);
+    } finally {
+      writer.markClosed();
+      batcher.startBatches();
+    }
+  }
+
+  private static void readRequests(WriteBatcher batcher, MessageReader reader, SharedWriter writer)
+      throws IOException {
     Definition[] slots = new Definition[LinkProtocol.TEMPLATE_SLOT_COUNT];
     Map<String, String> settings = Map.of();
     while (true) {
@@ -48,7 +58,8 @@ public final class WriteLinkHandler {
                 writer,
                 System.nanoTime()));
       }
-      if (!reader.hasBufferedInput()) {
+      // The next read can block without limit unless a whole message is buffered.
+      if (!reader.hasBufferedMessage()) {
         batcher.startBatches();
       }
     }
