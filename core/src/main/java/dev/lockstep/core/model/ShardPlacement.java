@@ -32,6 +32,8 @@ public record ShardPlacement(
     @Nullable String replicatedBy,
     Map<String, WalPosition> replicaPositions,
     @Nullable RequiredStandby requiredStandby) {
+  /** A value of {@code replicatedBy} that is the name of no node. */
+  private static final String UNKNOWN_PRIMARY = "(unknown)";
 
   /**
    * The standby that has every acknowledged write, because no other can acknowledge one.
@@ -56,11 +58,29 @@ public record ShardPlacement(
   }
 
   /**
-   * Returns the placement of a shard whose metadata was lost. It forbids a bootstrap, and the next
-   * failover raises its term above those of the replicas.
+   * Returns the placement of a shard whose metadata was lost. It forbids a bootstrap, and a shard
+   * with standbys starts with an election in a term above {@code highestTerm}.
+   *
+   * @param logged from a surviving log, which can be old: its positions are lower bounds, but its
+   *     primary need not be the last one
    */
-  public static ShardPlacement createRecovered(int shardId, List<String> replicas) {
-    return createUninitialized(shardId, replicas).withReplicatedPosition(new WalPosition(1, 0));
+  public static ShardPlacement createRecovered(
+      int shardId, List<String> replicas, long highestTerm, @Nullable ShardPlacement logged) {
+    WalPosition origin = new WalPosition(1, 0);
+    ShardPlacement placement =
+        new ShardPlacement(
+            shardId,
+            replicas,
+            replicas.getFirst(),
+            1,
+            WalPosition.NONE,
+            logged == null ? origin : origin.max(logged.replicatedPosition),
+            UNKNOWN_PRIMARY,
+            logged == null ? Map.of() : logged.replicaPositions,
+            null);
+    return replicas.size() == 1
+        ? placement
+        : placement.withElection(Math.max(highestTerm, logged == null ? 1 : logged.term) + 1);
   }
 
   /** Returns whether the shard may have acknowledged a write. */
@@ -168,10 +188,8 @@ public record ShardPlacement(
    * Returns whether every acknowledged write is known to have reached the disk of {@code nodeName}.
    */
   public boolean hasReceivedEveryWrite(String nodeName) {
-    // A recovered placement has the LSN 0, and only assumes who the last primary was.
-    return replicatedPosition.lsn() > 0
-        && (nodeName.equals(replicatedBy)
-            || (requiredStandby != null && nodeName.equals(requiredStandby.nodeName())));
+    return nodeName.equals(replicatedBy)
+        || (requiredStandby != null && nodeName.equals(requiredStandby.nodeName()));
   }
 
   /** Returns a position that {@code nodeName} has reached, unless its disk was rolled back. */

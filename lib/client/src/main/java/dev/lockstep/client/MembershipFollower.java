@@ -16,6 +16,10 @@ public final class MembershipFollower implements AutoCloseable {
   public static final RpcMethod<Membership, Boolean> APPLY_MEMBERSHIP =
       new RpcMethod<>("ApplyMembership", Membership.class, Boolean.class, Set.of());
 
+  /** Returns the membership that the node has adopted. It requires no metadata quorum. */
+  public static final RpcMethod<String, Membership> GET_MEMBERSHIP =
+      new RpcMethod<>("GetMembership", String.class, Membership.class, Set.of());
+
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
   /** A role that knows the membership without a query. */
@@ -38,6 +42,9 @@ public final class MembershipFollower implements AutoCloseable {
             : new MetadataClient(context.cluster(), context.rpcClient())::refreshMembership;
     task = new PeriodicTask("membership", POLL_INTERVAL, () -> pollMembership(source));
     context.rpcServer().register(APPLY_MEMBERSHIP, this::applyMembership);
+    context
+        .rpcServer()
+        .register(GET_MEMBERSHIP, _ -> context.rpcClient().getCluster().membership());
     task.start();
   }
 

@@ -18,7 +18,7 @@ public final class ReplicaMethods {
           ReplicaProbe.Response.class,
           Set.of(NodeRole.values()));
 
-  /** Reads what a replica other than a serving primary has stored of the metadata. */
+  /** Stops a replica, and reads what it has stored of the metadata. */
   public static final RpcMethod<ExportRequest, OfflineExport> EXPORT_OFFLINE =
       new RpcMethod<>("ExportOffline", ExportRequest.class, OfflineExport.class, Set.of());
 

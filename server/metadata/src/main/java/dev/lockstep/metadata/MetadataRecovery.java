@@ -1,13 +1,10 @@
 package dev.lockstep.metadata;
 
 import dev.lockstep.client.DecisionWitness;
+import dev.lockstep.client.MembershipFollower;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.client.MetadataWitness;
-import dev.lockstep.client.ReplicaMethods;
-import dev.lockstep.client.ReplicaMethods.OfflineExport;
-import dev.lockstep.client.ShardMethods;
-import dev.lockstep.client.ShardMethods.ExportedState;
 import dev.lockstep.client.WitnessedPosition;
 import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.common.NodeConfig;
@@ -16,6 +13,7 @@ import dev.lockstep.common.Parallel;
 import dev.lockstep.core.metadata.MetadataSnapshot;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.Membership;
 import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.rpc.Credentials;
@@ -33,15 +31,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Rebuilds a metadata group that has lost a majority of its disks. */
-public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
+public record MetadataRecovery(RpcClient rpc) {
   /** Returns the state at the end of a replica's log. It requires no quorum. */
   static final RpcMethod<String, MetadataSnapshot> REPLAY_LOG =
       new RpcMethod<>("ReplayMetadataLog", String.class, MetadataSnapshot.class, Set.of());
 
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration REPLAY_TIMEOUT = Duration.ofHours(1);
 
   /** The summary of a recovery; {@code backupDirectories} hold the replicas' previous logs. */
   public record Result(
@@ -49,19 +47,17 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
 
   /**
    * Replaces the log of every replica. It requires every replica to be running, most shard nodes,
-   * and of each shard the primary or all nodes, and can be repeated after a failure.
+   * and of each shard the primary with a standby, or all nodes, and can be repeated after a
+   * failure.
    *
    * @param operatorOutcomes by change id, the outcomes that only the operator can know
    * @throws IllegalStateException before any modification, if such an outcome is missing, a node
    *     does not answer or the group has a quorum
    */
   public Result recoverGroup(Map<String, Outcome> operatorOutcomes) throws InterruptedException {
-    List<NodeConfig> replicas = cluster.getNodes(NodeRole.METADATA);
+    List<NodeConfig> replicas = rpc.getCluster().getNodes(NodeRole.METADATA);
     checkNoQuorum();
     List<ReplicaSurvey.Status> statuses = replicas.stream().map(this::readStatus).toList();
-    List<ExportedState> shards = exportShards();
-    Map<String, WitnessedPosition> witnesses = readWitnessedPositions();
-    Collection<WitnessedPosition> witnessed = witnesses.values();
     NodeConfig newestReplica =
         replicas.get(
             statuses.indexOf(
@@ -69,10 +65,10 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
                     statuses, Comparator.comparing(ReplicaSurvey.Status::getLastEntry))));
     MetadataSnapshot survivingLog =
         rpc.call(newestReplica.name(), REPLAY_LOG, Credentials.CLIENT_IDENTITY, TIMEOUT);
-    if (survivingLog.membership().version() > cluster.membership().version()) {
-      throw new IllegalStateException(
-          "the cluster file predates an added or removed shard: copy that of a running node");
-    }
+    adoptNewestMembership(survivingLog.membership());
+    Map<String, WitnessedPosition> witnesses = readWitnessedPositions();
+    Collection<WitnessedPosition> witnessed = witnesses.values();
+    List<ShardSurvey.Result> shards = surveyShards(survivingLog.placements());
     long position =
         SnapshotRebuilder.skipCounter(
             LongStream.concat(
@@ -80,15 +76,15 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
                 statuses.stream().mapToLong(ReplicaSurvey.Status::lastIndex)));
     MetadataSnapshot snapshot =
         new SnapshotRebuilder(
-                shards,
+                shards.stream().flatMap(shard -> Stream.ofNullable(shard.state())).toList(),
                 readDecisions(witnesses.keySet()),
                 survivingLog,
                 operatorOutcomes,
                 System.currentTimeMillis())
             .buildSnapshot(
                 position,
-                IntStream.range(0, cluster.shardCount()).mapToObj(this::recoverPlacement).toList(),
-                cluster.membership());
+                shards.stream().map(ShardSurvey.Result::placement).toList(),
+                rpc.getCluster().membership());
     RestoreRequest request =
         new RestoreRequest(
             SnapshotRebuilder.skipCounter(
@@ -98,7 +94,7 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
             snapshot);
     List<String> backups = restoreReplicas(replicas, request);
     return new Result(
-        new MetadataClient(cluster, rpc)
+        new MetadataClient(rpc.getCluster(), rpc)
             .query(new Query.GetSummary(), TIMEOUT.multipliedBy(2))
             .lease()
             .epoch(),
@@ -107,11 +103,19 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
         backups);
   }
 
-  private ShardPlacement recoverPlacement(int shardId) {
-    List<String> replicas = cluster.getReplicas(shardId).stream().map(NodeConfig::name).toList();
-    // The nodes of a removed shard may have left the cluster file.
-    return ShardPlacement.createRecovered(
-        shardId, replicas.isEmpty() ? List.of("removed") : replicas);
+  /** The operator's cluster file can predate added and removed shards. */
+  private void adoptNewestMembership(Membership logged) {
+    rpc.applyMembership(logged);
+    ClusterConfig queried;
+    do {
+      queried = rpc.getCluster();
+      rpc.collectReplies(
+              queried.nodes(),
+              MembershipFollower.GET_MEMBERSHIP,
+              Credentials.CLIENT_IDENTITY,
+              TIMEOUT)
+          .forEach(rpc::applyMembership);
+    } while (!rpc.getCluster().equals(queried));
   }
 
   /** One at a time, a restored majority could elect a leader while the last replica is closing. */
@@ -126,7 +130,7 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
   }
 
   private Map<String, WitnessedPosition> readWitnessedPositions() {
-    List<NodeConfig> nodes = cluster.getNodes(NodeRole.SHARD);
+    List<NodeConfig> nodes = rpc.getCluster().getNodes(NodeRole.SHARD);
     Map<String, WitnessedPosition> positions =
         rpc.collectRepliesByNode(
             nodes, MetadataWitness.GET_POSITION, Credentials.CLIENT_IDENTITY, TIMEOUT);
@@ -149,7 +153,7 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
 
   private void checkNoQuorum() {
     try {
-      new MetadataClient(cluster, rpc).query(new Query.GetSummary());
+      new MetadataClient(rpc.getCluster(), rpc).query(new Query.GetSummary());
     } catch (MetadataUnavailableException _) {
       return;
     }
@@ -171,54 +175,16 @@ public record MetadataRecovery(ClusterConfig cluster, RpcClient rpc) {
   }
 
   /** Any shard may be the only one that has applied a COMMIT, so none can be skipped. */
-  private List<ExportedState> exportShards() throws InterruptedException {
+  private List<ShardSurvey.Result> surveyShards(List<ShardPlacement> logged)
+      throws InterruptedException {
     try {
-      return Parallel.map(cluster.listMemberIds(), this::exportState);
+      return Parallel.map(
+          IntStream.range(0, rpc.getCluster().shardCount()).boxed().toList(),
+          shardId ->
+              new ShardSurvey(rpc, shardId, shardId < logged.size() ? logged.get(shardId) : null)
+                  .surveyShard());
     } catch (IOException failure) {
       throw new IllegalStateException(failure.getMessage(), failure);
-    }
-  }
-
-  private ExportedState exportState(int shardId) throws IOException, InterruptedException {
-    List<ExportedState> replies =
-        rpc.collectReplies(
-            cluster.getReplicas(shardId),
-            ShardMethods.EXPORT_STATE,
-            new ShardMethods.ExportRequest(shardId),
-            TIMEOUT);
-    if (replies.size() > 1) {
-      throw new IllegalStateException(
-          "%d nodes answered as the primary of shard %d; restart the nodes of that shard"
-              .formatted(replies.size(), shardId));
-    }
-    return replies.isEmpty() ? exportWithoutPrimary(shardId) : replies.getFirst();
-  }
-
-  /** Any replica may win the next election, so the state is that of the most advanced of all. */
-  private ExportedState exportWithoutPrimary(int shardId) throws IOException, InterruptedException {
-    OfflineExport newest =
-        Collections.max(
-            Parallel.map(cluster.getReplicas(shardId), node -> exportReplica(node, shardId)),
-            Comparator.comparing(OfflineExport::position)
-                .thenComparing(export -> export.state() != null));
-    if (newest.state() == null) {
-      throw new IllegalStateException("cannot read shard " + shardId + ": " + newest.problem());
-    }
-    return newest.state();
-  }
-
-  private OfflineExport exportReplica(NodeConfig node, int shardId) {
-    try {
-      return rpc.call(
-          node.name(),
-          ReplicaMethods.EXPORT_OFFLINE,
-          new ShardMethods.ExportRequest(shardId),
-          REPLAY_TIMEOUT);
-    } catch (RpcException failure) {
-      throw new IllegalStateException(
-          "shard %d has no primary; start %s first, with an empty data directory if necessary: %s"
-              .formatted(shardId, node.name(), failure.getMessage()),
-          failure);
     }
   }
 }

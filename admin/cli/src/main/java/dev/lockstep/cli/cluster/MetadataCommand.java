@@ -21,7 +21,8 @@ public final class MetadataCommand {
       name = "recover",
       description =
           "Rebuilds the metadata from the shards after a majority of its disks is lost. Every"
-              + " metadata replica must be running, and of each shard the primary or all nodes.")
+              + " metadata replica must be running, and of each shard the primary with a"
+              + " standby, or all nodes.")
   void recoverMetadata(
       @Mixin ClusterOption cluster,
       @Mixin JsonOption json,
@@ -41,7 +42,7 @@ public final class MetadataCommand {
     addOutcomes(outcomes, abortIds, Outcome.ABORT);
     try (ClusterConnection connection = cluster.openConnection()) {
       json.printReport(
-          new MetadataRecovery(connection.config(), connection.rpcClient()).recoverGroup(outcomes),
+          new MetadataRecovery(connection.rpcClient()).recoverGroup(outcomes),
           result -> {
             System.out.printf(
                 "Recovered %d tables and %d changes; the epoch is %d. The previous logs are in:%n",

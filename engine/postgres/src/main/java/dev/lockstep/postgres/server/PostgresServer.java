@@ -28,6 +28,9 @@ public final class PostgresServer implements AutoCloseable {
   static final String STAGING = "staging";
   static final String STANDBY_SIGNAL = DATA + "/standby.signal";
 
+  private static final String COPY = "copy";
+
+  private final PostgresInstallation installation;
   private final ServerConfiguration configuration;
   private final ServerDirectory directory;
   private final Postmaster postmaster;
@@ -42,6 +45,7 @@ public final class PostgresServer implements AutoCloseable {
       int port,
       Function<PostgresRole, String> passwords)
       throws IOException {
+    this.installation = installation;
     this.directory = new ServerDirectory(installation, directory);
     this.postmaster = new Postmaster(this.directory);
     this.configuration = new ServerConfiguration(this.directory, port);
@@ -120,6 +124,30 @@ public final class PostgresServer implements AutoCloseable {
 
   public DataRebuilder getRebuilder() {
     return new DataRebuilder(directory, configuration);
+  }
+
+  /**
+   * Copies the data of this stopped server, and returns a stopped server for the copy. It has the
+   * same port and no TLS, so no standby can follow it. {@link #deleteCopy} must follow.
+   */
+  public PostgresServer createCopy() throws IOException {
+    deleteCopy();
+    PostgresServer copy = openCopy();
+    directory.copyRecursively(DATA, COPY + "/" + DATA);
+    return copy;
+  }
+
+  /** Stops and deletes the result of {@link #createCopy}, also that of an earlier process. */
+  public void deleteCopy() throws IOException {
+    if (Files.exists(directory.resolvePath(COPY))) {
+      openCopy().stopImmediately();
+      directory.deleteRecursively(COPY);
+    }
+  }
+
+  private PostgresServer openCopy() throws IOException {
+    return new PostgresServer(
+        installation, directory.resolvePath(COPY), port, passwords::getConfiguredPassword);
   }
 
   /** Returns the identifier that initdb generated, which all copies of a shard share. */

@@ -7,9 +7,11 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
@@ -82,6 +84,19 @@ final class ServerDirectory {
   void deleteFile(String name) throws IOException {
     if (Files.deleteIfExists(resolvePath(name))) {
       DurableFiles.syncPath(resolvePath(name).resolveSibling("."));
+    }
+  }
+
+  /** Copies a directory with its owner and permissions, without flushing it. */
+  void copyRecursively(String sourceName, String targetName) throws IOException {
+    Path source = resolvePath(sourceName);
+    try (Stream<Path> paths = Files.walk(source, FileVisitOption.FOLLOW_LINKS)) {
+      for (Path path : paths.toList()) {
+        Files.copy(
+            path,
+            resolvePath(targetName).resolve(source.relativize(path)),
+            StandardCopyOption.COPY_ATTRIBUTES);
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.lockstep.shard.control;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.client.DryRunMethods;
 import dev.lockstep.client.MaintenanceMethods;
 import dev.lockstep.client.MetadataClient;
@@ -18,10 +20,12 @@ import dev.lockstep.rpc.RpcServer;
 import dev.lockstep.shard.data.DataServer;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.primary.PrimaryLifecycle;
+import dev.lockstep.shard.primary.Replication;
 import dev.lockstep.shard.replica.StandbyLagMonitor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,12 +36,15 @@ public final class ControlService implements PrimaryLifecycle {
   /** More workers would exceed what one WAL can take, and use too many connections. */
   private static final int MAX_WORKER_COUNT = 32;
 
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
+
   private final NodeContext context;
   private final MetadataClient metadata;
   private final DataServer dataServer;
   private final HostScheduler localScheduler;
   private final StandbyGrants standbyGrants;
   private final Map<Integer, ShardPrimary> primaries = new ConcurrentHashMap<>();
+  private final Map<Integer, Replication> replications = new ConcurrentHashMap<>();
 
   public ControlService(NodeContext context, MetadataClient metadata, DataServer dataServer) {
     this.context = context;
@@ -96,8 +103,17 @@ public final class ControlService implements PrimaryLifecycle {
     server.register(
         ShardMethods.FOLLOW_PARTITIONS,
         request -> getPrimary(request.shardId()).followPartitions());
-    server.register(
-        ShardMethods.EXPORT_STATE, request -> getPrimary(request.shardId()).exportState());
+    server.register(ShardMethods.EXPORT_STATE, request -> exportState(request.shardId()));
+  }
+
+  /** A deposed primary that has not learned of its successor cannot replicate, and declines. */
+  private ShardMethods.ExportedState exportState(int shardId)
+      throws SQLException, InterruptedException {
+    ShardPrimary primary = getPrimary(shardId);
+    if (!requireNonNull(replications.get(shardId)).confirmReplication(CONFIRMATION_TIMEOUT)) {
+      throw new RequestDeclinedException("no standby acknowledges commits of shard " + shardId);
+    }
+    return primary.exportState();
   }
 
   /** The launcher of a local cluster limits each JVM's processors, and passes the host's count. */
@@ -134,6 +150,7 @@ public final class ControlService implements PrimaryLifecycle {
     MovePeers peers = new MovePeers(context, primaryContext, metadata);
     try {
       ShardPrimary primary = new ShardPrimary(environment, store, metadata, peers, dataServer);
+      replications.put(shardId, primaryContext.replication());
       primaries.put(shardId, primary);
       scheduler.addMonitor(shardId, environment.latencyMonitor());
       return () -> {

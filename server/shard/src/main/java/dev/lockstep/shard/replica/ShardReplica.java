@@ -46,6 +46,7 @@ public final class ShardReplica implements AutoCloseable {
 
   /** Stops a server that an earlier process left running, and starts supervision. */
   public static ShardReplica start(ReplicaEnvironment environment) throws IOException {
+    environment.server().deleteCopy();
     environment.server().stopImmediately();
     ShardReplica replica = new ShardReplica(environment);
     replica.supervisor.start();
@@ -115,9 +116,6 @@ public final class ShardReplica implements AutoCloseable {
     try {
       ReplicaRole suspended = role;
       if (suspended != null) {
-        if (suspended.getStatus().state() == ReplicaState.PRIMARY) {
-          throw new RequestDeclinedException("this replica is a serving primary");
-        }
         suspended.stop();
       }
       role = null;
