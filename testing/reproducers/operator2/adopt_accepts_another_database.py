@@ -10,6 +10,22 @@ import subprocess
 from trial_support import IS_CONTROL, AdoptedServers, log_message, report_verdict, wait_until
 
 
+def replace_database_in_place(cluster):
+    """The copy takes the original's name, so its agent reaches it without `adopt`."""
+    cluster.create_database(1, "maintenance")
+    with cluster.open_connection(cluster.get_database_url(1, "maintenance")) as connection:
+        connection.execute("DROP DATABASE postgres WITH (FORCE)")
+        connection.execute("ALTER DATABASE migrated RENAME TO postgres")
+    cluster.start_command("cluster", "start", "shard-1")
+
+    def read_amount():
+        return cluster.execute_on_server(1, "SELECT max(amount) FROM events", "postgres")
+
+    log_file = cluster.directory / "logs/shard-1.log"
+    wait_until(lambda: "lacks the schema" in log_file.read_text() or read_amount() != [(100,)], 120, "the agent")
+    return read_amount() != [(100,)], f"adopt refuses the copy; under the original's name, amount is {read_amount()}"
+
+
 def run_trial():
     with AdoptedServers() as cluster:
         for shard_id in range(2):
@@ -37,7 +53,9 @@ def run_trial():
         log_message("adopt: exit", adoption.returncode, adoption.stderr.strip())
         if adoption.returncode == 2 and not IS_CONTROL:
             stored = cluster.execute_on_server(1, "SELECT max(amount) FROM events", "migrated")
-            return stored != [(100,)], f"adopt refuses the database, where amount is {stored}"
+            if stored != [(100,)]:
+                return True, f"adopt refuses the database, but amount is {stored} there"
+            return replace_database_in_place(cluster)
         wait_until(lambda: isinstance(cluster.log_statement(query), list), 60, "shard 1 to serve")
         actual = cluster.log_statement(query)
         verification = cluster.run_command("verify")

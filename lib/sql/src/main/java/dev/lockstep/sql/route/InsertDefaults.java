@@ -1,7 +1,9 @@
 package dev.lockstep.sql.route;
 
+import dev.lockstep.sql.ParameterMapper;
 import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.key.KeyExpression;
 import dev.lockstep.sql.query.ClockFunctions;
@@ -10,6 +12,7 @@ import dev.lockstep.sql.tree.NodeKind;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -52,6 +55,20 @@ final class InsertDefaults {
                             !key.hasKind(NodeKind.DEFAULT)
                                 && !ClockFunctions.containsCall(key)
                                 && !new KeyExpression(key).isConstant()));
+  }
+
+  /** Returns whether a key has one of the parameters with {@code numbers}. */
+  boolean hasKeyParameter(Set<Integer> numbers) {
+    return keyColumns.stream()
+        .anyMatch(
+            column ->
+                containsValue(
+                    column,
+                    key ->
+                        key.getTokens().asList().stream()
+                            .filter(token -> token.kind() == Token.Kind.PARAMETER)
+                            .map(ParameterMapper::parseNumber)
+                            .anyMatch(numbers::contains)));
   }
 
   boolean isKeyClockDependent() {

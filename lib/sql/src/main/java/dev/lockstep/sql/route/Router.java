@@ -128,8 +128,12 @@ public final class Router {
     InsertStatement insert = target.insert();
     boolean hasComputedKey =
         !insert.rows().isEmpty() && new InsertDefaults(target).hasComputedKey();
-    Set<Integer> repeatedNumbers =
-        insert.rows().size() > 1 ? SourceFilters.findRepeatedParameters(query) : Set.of();
+    Set<Integer> allRepeatedNumbers = SourceFilters.findRepeatedParameters(query);
+    boolean needsTypes =
+        insert.rows().size() > 1
+            || (insert.rows().size() == 1
+                && new InsertDefaults(target).hasKeyParameter(allRepeatedNumbers));
+    Set<Integer> repeatedNumbers = needsTypes ? allRepeatedNumbers : Set.of();
     if (!hasComputedKey && repeatedNumbers.isEmpty()) {
       return resolver;
     }

@@ -84,7 +84,14 @@ final class LockedRows implements AutoCloseable {
     Map.Entry<Long, PartitionRows> entry = requireNonNull(rowsByPartitionOid.pollFirstEntry());
     PartitionRows rows = entry.getValue();
     rowCount -= rows.rowCount;
-    Partition partition = write.getTarget().table().findPartitionByName(rows.name).orElse(null);
+    // A partition on another adopted server can have the same name.
+    Partition partition =
+        write
+            .getTarget()
+            .table()
+            .findPartitionByName(rows.name)
+            .filter(candidate -> candidate.shardId() == shardId)
+            .orElse(null);
     writer.accept(write.buildWrite(shardId, entry.getKey(), partition, "{" + rows.tupleIds + "}"));
   }
 

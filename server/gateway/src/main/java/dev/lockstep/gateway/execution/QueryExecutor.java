@@ -262,10 +262,10 @@ final class QueryExecutor {
           "lastval and currval are not supported together with sharded tables",
           "Use INSERT ... RETURNING.");
     }
-    if ((traits.takesSessionLock() || !traits.setConfigCalls().isEmpty())
+    if ((traits.takesAdvisoryLock() || !traits.setConfigCalls().isEmpty())
         && !query.versions().tables().isEmpty()) {
       throw SqlException.createUnsupported(
-          "a query on a sharded table cannot call set_config or take a session-level advisory lock",
+          "a query on a sharded table cannot call set_config or take an advisory lock",
           "Call the function in a separate statement.");
     }
   }
@@ -335,7 +335,12 @@ final class QueryExecutor {
         shardSession,
         statement,
         execution.rowLimit(),
-        () -> new SettingExecutor(session).adoptSetConfigCalls(execution, shardSession));
+        () -> {
+          new SettingExecutor(session).adoptSetConfigCalls(execution, shardSession);
+          if (traits.callsUserRoutine()) {
+            new RoutineStateFollower(session, shardSession).adoptState("");
+          }
+        });
   }
 
   /** Returns null if the statement needs a transaction of its own. */

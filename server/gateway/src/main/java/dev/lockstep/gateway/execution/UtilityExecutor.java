@@ -111,7 +111,15 @@ record UtilityExecutor(Session session) {
     }
     ShardSession shardSession = participants.getWriteSession(Session.HOME_SHARD_ID);
     participants.markWritten(Session.HOME_SHARD_ID);
-    return new ShardResult(shardSession, statement, rowLimit, () -> {});
+    return new ShardResult(
+        shardSession,
+        statement,
+        rowLimit,
+        () -> {
+          if (tokens.get(0).isWord("do") || tokens.get(0).isWord("call")) {
+            new RoutineStateFollower(session, shardSession).adoptState(tokens.getSource());
+          }
+        });
   }
 
   private Result truncateRelations(Router router, Statement.Truncate truncate) {

@@ -2,6 +2,7 @@ package dev.lockstep.gateway.query;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.lockstep.gateway.routing.StatementTraits;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.merge.PlanningSession.Column;
 import dev.lockstep.sql.query.ResolvedQuery;
@@ -41,9 +42,17 @@ public final class CrossShardExecutor {
         .build();
   }
 
-  /** The versions in a key do not cover unpartitioned tables or functions in FROM. */
+  /**
+   * The versions in a key do not cover unpartitioned tables, functions in FROM, or user-defined
+   * routines and types, which can be dropped and created with another definition.
+   */
   private static boolean isCacheable(ResolvedQuery query) {
-    return !query.hasUnmanagedRelations() && !query.sources().isEmpty();
+    return !query.hasUnmanagedRelations() && !query.sources().isEmpty() && namesOnlyBuiltIns(query);
+  }
+
+  private static boolean namesOnlyBuiltIns(ResolvedQuery query) {
+    StatementTraits traits = StatementTraits.analyzeQuery(query.syntax());
+    return !traits.callsUnknownFunction() && !traits.castsToUnknownType();
   }
 
   /**
@@ -71,7 +80,7 @@ public final class CrossShardExecutor {
             route.statement().renderWithParents(),
             source.parameters(),
             context.getVersions(),
-            isCacheable(source.query()),
+            isCacheable(source.query()) && namesOnlyBuiltIns(route.statement()),
             template ->
                 context.getSession(source.getMergeShardId(), true).describeStatement(template));
     StatementBinder binder = new StatementBinder(context.getVersions(), parameters);

@@ -20,8 +20,10 @@ import java.util.regex.Pattern;
  *
  * @param callsUnknownFunction whether it calls a function or operator that may write or change
  *     session state
+ * @param callsUserRoutine whether it calls a function that is not built in
  * @param castsToUnknownType whether it has a cast that may run a routine
  * @param locksExistingRows whether it has FOR UPDATE, FOR SHARE, ON CONFLICT, UPDATE or DELETE
+ * @param takesAdvisoryLock whether it takes any advisory lock
  * @param takesSessionLock whether it takes an advisory lock that outlives the transaction
  * @param readsSequenceState whether it calls lastval or currval
  * @param callsNextval whether it calls nextval
@@ -30,23 +32,26 @@ import java.util.regex.Pattern;
  */
 public record StatementTraits(
     boolean callsUnknownFunction,
+    boolean callsUserRoutine,
     boolean castsToUnknownType,
     boolean locksExistingRows,
     boolean returnsRows,
+    boolean takesAdvisoryLock,
     boolean takesSessionLock,
     boolean readsSequenceState,
     boolean callsNextval,
     boolean readsAccessMode,
     List<TokenRange> setConfigCalls) {
   static final StatementTraits NONE =
-      new StatementTraits(false, false, false, false, false, false, false, false, List.of());
+      new StatementTraits(
+          false, false, false, false, false, false, false, false, false, false, List.of());
 
   /** STABLE functions that assign a transaction id or run queries. */
   private static final Pattern STATEFUL_FUNCTION =
       Pattern.compile("txid_current|pg_current_xact_id|\\w+_to_xml\\w*");
 
-  private static final Pattern SESSION_LOCK_FUNCTION =
-      Pattern.compile("pg_(try_)?advisory_lock(_shared)?");
+  private static final Pattern LOCK_FUNCTION =
+      Pattern.compile("pg_(try_)?advisory_(xact_)?lock(_shared)?");
 
   private static final Set<String> SETTING_READERS =
       Words.parseSet("current_setting pg_settings pg_show_all_settings");
@@ -61,6 +66,8 @@ public record StatementTraits(
   public static StatementTraits analyzeQuery(ParsedQuery query) {
     Node tree = query.tree();
     boolean callsUnknownFunction = hasUnknownOperator(tree);
+    boolean callsUserRoutine = false;
+    boolean takesAdvisoryLock = false;
     boolean takesSessionLock = false;
     boolean readsSequenceState = false;
     boolean callsNextval = false;
@@ -69,7 +76,10 @@ public record StatementTraits(
       if (mayHaveSideEffect(call)) {
         String name = call.getName();
         callsUnknownFunction = true;
-        takesSessionLock |= SESSION_LOCK_FUNCTION.matcher(name).matches();
+        callsUserRoutine |= Calls.isUnknown(call);
+        boolean isLock = LOCK_FUNCTION.matcher(name).matches();
+        takesAdvisoryLock |= isLock;
+        takesSessionLock |= isLock && !name.contains("xact");
         readsSequenceState |= name.equals("lastval") || name.equals("currval");
         callsNextval |= name.equals("nextval");
         if (name.equals("set_config")) {
@@ -82,6 +92,7 @@ public record StatementTraits(
     }
     return new StatementTraits(
         callsUnknownFunction,
+        callsUserRoutine,
         tree.containsKind(NodeKind.TYPE)
             && !tree.findNodes(NodeKind.TYPE).stream().allMatch(Expressions::isBuiltInType),
         !tree.findNodes(
@@ -96,6 +107,7 @@ public record StatementTraits(
             || tree.hasChild(NodeKind.OUTPUTS)
             || tree.hasChild(NodeKind.WITH)
             || tree.hasKind(NodeKind.MERGE),
+        takesAdvisoryLock,
         takesSessionLock,
         readsSequenceState,
         callsNextval,

@@ -10,6 +10,7 @@ import dev.lockstep.core.failover.ReplicaState;
 import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.external.Attachment;
 import dev.lockstep.postgres.external.ExternalServer;
@@ -47,6 +48,7 @@ public final class ExternalShard implements AutoCloseable {
   private final Attachment attachment;
   private final PeriodicTask supervision;
   private @Nullable Connection monitor;
+  private @Nullable ExternalServer attachedServer;
   private volatile @Nullable AutoCloseable services;
   private volatile @Nullable String problem;
   private boolean closed;
@@ -90,6 +92,9 @@ public final class ExternalShard implements AutoCloseable {
         return;
       } else if (monitor == null) {
         attachServer();
+      } else if (hasNewLogins()) {
+        detachServer();
+        attachServer();
       } else if (pendingCheck != null && findOlderCatalog(pendingCheck).isPresent()) {
         detachServer();
       } else if (isReleased(monitor)) {
@@ -106,15 +111,31 @@ public final class ExternalShard implements AutoCloseable {
     }
   }
 
+  private boolean hasNewLogins() {
+    try {
+      return !readFleet().servers().get(attachment.shardId()).equals(attachedServer);
+    } catch (IOException unreadable) {
+      // The logins in use remain valid, and the next attachment reports the failure.
+      return false;
+    }
+  }
+
   private void attachServer() throws Exception {
     ExternalServer server = readFleet().servers().get(attachment.shardId());
+    attachedServer = server;
     PostgresLogin primary = server.findPrimary();
     Connection connection = primary.openConnection(Map.of("socketTimeout", "10"));
     monitor = connection;
     if (!attachment.isInstalled(connection)) {
-      if (isCatalogEmpty()) {
+      List<Table> tables = metadata.query(new Query.GetCatalog()).tables();
+      if (tables.isEmpty()) {
         detachServer();
         return;
+      } else if (tables.stream().anyMatch(table -> table.schemaVersion() > Table.INITIAL_VERSION)) {
+        // New state would start at the first version, and so repeat every committed change.
+        throw new IOException(
+            "the database lacks the schema \"lockstep\", which records the applied changes;"
+                + " restore it, or release the tables and adopt them again");
       }
       attachment.install(connection);
     }

@@ -1,0 +1,70 @@
+package dev.lockstep.gateway.execution;
+
+import dev.lockstep.gateway.session.Session;
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.wire.DataRows;
+import dev.lockstep.wire.Formats;
+import dev.lockstep.wire.Message;
+import dev.lockstep.wire.link.BoundStatement;
+import dev.lockstep.wire.link.Response;
+import dev.lockstep.wire.link.ShardSession;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Makes the local settings and session-level advisory locks that routines have left on one shard's
+ * connection the client's own.
+ */
+record RoutineStateFollower(Session session, ShardSession shardSession) {
+  /**
+   * PostgreSQL does not list custom settings, so the names come from the statement, $1, and from
+   * all routines. The excluded ones differ between the client and a shard by design. A row without
+   * a name reports an advisory lock, whose level pg_locks does not show.
+   */
+  private static final String QUERY_STATE =
+      """
+      WITH code(text) AS MATERIALIZED (
+        SELECT $1::text UNION ALL SELECT concat(prosrc, pg_get_function_sqlbody(oid)) FROM pg_catalog.pg_proc
+        WHERE oid >= 16384 AND (prosqlbody IS NOT NULL OR prosrc ~* 'set_config|set\\s+local|advisory_lock')
+      ), setting(name) AS (
+        SELECT DISTINCT regexp_replace(lower(captures[1]), '[\\s"]', '', 'g') FROM code, regexp_matches(text,
+          '(?:\\mset_config\\s*\\(\\s*''+|\\mset\\s+local\\s+)(time\\s+zone|[\\w."]+)', 'gi') captures
+      )
+      SELECT name, current_setting(name, true) FROM setting
+      WHERE name !~ '^(role|seed|search_path|client_\\w+|session_\\w+|transaction_\\w+|synchronous_commit|lockstep\\..*)$'
+        AND (name ~ '\\.' OR name IN (SELECT lower(name) FROM pg_catalog.pg_settings WHERE source = 'session'))
+      UNION ALL
+      SELECT NULL, NULL WHERE CASE WHEN EXISTS (SELECT FROM code WHERE text ~* 'advisory_lock') THEN EXISTS (
+        SELECT FROM pg_catalog.pg_locks WHERE pid = pg_backend_pid() AND locktype = 'advisory') END
+      """;
+
+  /** Must follow the statement {@code sql}. Does nothing if that has committed already. */
+  void adoptState(String sql) {
+    if (!session.getTransaction().getParticipants().hasWritten(shardSession.getShardId())) {
+      return;
+    }
+    Response response =
+        shardSession.executeStatement(
+            BoundStatement.ofSql(QUERY_STATE, List.of(Parameter.ofText(sql)), Formats.TEXT));
+    Map<String, String> changedValues = new HashMap<>();
+    boolean holdsLock = false;
+    for (Message row = response.readRow(); row != null; row = response.readRow()) {
+      String name = DataRows.decodeText(row, 0);
+      String value = DataRows.decodeText(row, 1);
+      if (name == null) {
+        holdsLock = true;
+      } else if (value != null && !value.equals(session.getSettings().getOrDefault(name, ""))) {
+        changedValues.put(name, value);
+      }
+    }
+    if (holdsLock && shardSession.getShardId() == Session.HOME_SHARD_ID) {
+      session.pinShardSession(shardSession);
+    }
+    if (!changedValues.isEmpty()) {
+      changedValues.forEach((name, value) -> session.assignSetting(name, value, true));
+      // The agent applies differences, so it must know the values before the client restores one.
+      shardSession.executeSql("").awaitCompletion();
+    }
+  }
+}

@@ -1,0 +1,53 @@
+#!/usr/bin/python3
+"""A primary whose node cannot reach the metadata serves nothing after any catalog change, and is never replaced.
+
+shard-2 reaches the metadata through a TCP proxy, which stops forwarding while that node is the primary of shard 2.
+It still reaches the coordinator, the gateway and its standbys. A client then creates a partition of another table.
+
+Expected (RP2, SQ14, CP9): writes to an existing partition of shard 2 continue, or a standby takes over.
+Actual: each write waits for 30 s and gets 40001, until the network heals.
+With --control no partition is created.
+"""
+
+import sys
+import threading
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from trial_support import IS_CONTROL, Cluster, execute_statement, log_message, report_verdict, run_main, wait_until
+from metadata_proxy import restart_behind_proxy
+
+
+def run_trial():
+    is_forwarding = threading.Event()
+    is_forwarding.set()
+    with Cluster(shards=3, replicas=3) as cluster, cluster.open_connection() as connection:
+        cluster.create_table("events", partition_count=3)
+        connection.execute("CREATE TABLE visits (day int PRIMARY KEY) PARTITION BY RANGE (day)")
+        day = connection.execute("SELECT partition_name FROM lockstep.partitions WHERE shard_id = 2").fetchone()[0][-1]
+        update = f"UPDATE events SET amount = 2 WHERE day = {day} AND id = {day}"
+        restart_behind_proxy(cluster, "shard-2", is_forwarding)
+        wait_until(
+            lambda: (
+                cluster.get_status()["shards"][2].get("primary") == "shard-2"
+                and execute_statement(connection, update) == "UPDATE 1"
+            ),
+            90,
+            "shard-2 to serve shard 2",
+        )
+        cluster.wait_until_healthy()
+        is_forwarding.clear()
+        try:
+            if not IS_CONTROL:
+                cluster.create_partitions("visits", [0])
+            start_time = time.monotonic()
+            reply = execute_statement(connection, update)
+            log_message(f"{update} -> {reply} after {time.monotonic() - start_time:.1f} s")
+            cluster.log_command("cluster", "status")
+        finally:
+            is_forwarding.set()
+        return report_verdict(reply != "UPDATE 1", f"the write to shard 2 got: {reply}")
+
+
+run_main(run_trial)
