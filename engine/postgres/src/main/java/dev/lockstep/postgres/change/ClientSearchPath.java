@@ -15,7 +15,13 @@ import java.util.Map;
 public final class ClientSearchPath {
   public static final String CATALOG_PATH = "pg_catalog, pg_temp";
 
-  private static final String SAVED_SETTING = "lockstep.client_search_path";
+  /** Has the client's path in the sessions of a change. */
+  public static final String SAVED_SETTING = "lockstep.client_search_path";
+
+  /** An SQL condition that {@link #callWithPath} has applied the client's path. */
+  public static final String IS_ACTIVE =
+      "pg_catalog.current_setting('search_path') OPERATOR(pg_catalog.=) pg_catalog.current_setting('%s', true)"
+          .formatted(SAVED_SETTING);
 
   private ClientSearchPath() {}
 

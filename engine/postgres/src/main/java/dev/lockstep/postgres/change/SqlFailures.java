@@ -1,8 +1,10 @@
 package dev.lockstep.postgres.change;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
 import java.sql.SQLException;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
@@ -16,7 +18,20 @@ public final class SqlFailures {
   /** Data exceptions, constraint violations, size limits and errors raised by functions. */
   private static final Set<String> ROW_CLASSES = Set.of("22", "23", "2F", "38", "54", "P0");
 
+  private static final String ASSERTION_PREFIX = "lockstep assertion: ";
+  private static final Pattern FAILED_ASSERTION =
+      Pattern.compile(".*\"" + ASSERTION_PREFIX + "(.*)\"", Pattern.DOTALL);
+
   private SqlFailures() {}
+
+  /**
+   * Returns an SQL condition that is true if {@code condition} is, and otherwise raises 22P02 with
+   * {@code message}. The planner does not evaluate concat(), which is not immutable.
+   */
+  public static String buildAssertion(String condition, String message) {
+    return "CASE WHEN %s THEN true ELSE pg_catalog.concat(%s)::boolean END"
+        .formatted(condition, Sql.quoteLiteral(ASSERTION_PREFIX + message));
+  }
 
   /** Returns the state of {@code failure}; an exception without one is a connection failure. */
   public static String getState(SQLException failure) {
@@ -58,7 +73,8 @@ public final class SqlFailures {
     if (error == null) {
       return String.valueOf(failure.getMessage());
     }
-    return error.getMessage() + (error.getDetail() == null ? "" : ": " + error.getDetail());
+    return FAILED_ASSERTION.matcher(String.valueOf(error.getMessage())).replaceFirst("$1")
+        + (error.getDetail() == null ? "" : ": " + error.getDetail());
   }
 
   public static @Nullable ServerErrorMessage findServerError(SQLException failure) {

@@ -6,6 +6,7 @@ import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.Projection;
 import dev.lockstep.postgres.change.plan.RowMapping;
+import dev.lockstep.postgres.definition.DeparsedSql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
@@ -42,6 +43,23 @@ record NameBinder(Connection connection, TableLayout layout) {
       ORDER BY 1 LIMIT 10
       """;
 
+  /**
+   * Finds operators outside pg_catalog in IS DISTINCT FROM, NULLIF and CASE x WHEN, whose deparsed
+   * text cannot name a schema.
+   */
+  private static final String QUERY_UNBOUND_OPERATORS =
+      """
+      WITH relation AS (SELECT oid FROM pg_class WHERE relnamespace = ?::regnamespace)
+      SELECT DISTINCT o.oid::regoperator::text FROM (
+          SELECT ev_action::text FROM pg_rewrite WHERE ev_class IN (TABLE relation)
+          UNION SELECT conbin::text FROM pg_constraint WHERE conrelid IN (TABLE relation)
+          UNION SELECT concat(indexprs, indpred) FROM pg_index WHERE indrelid IN (TABLE relation)) expression(tree),
+        regexp_matches(tree, '[{](?:DISTINCT|NULLIF)EXPR :opno ([0-9]+)'
+          '|[{]OPEXPR :opno ([0-9]+) (?:[^{}]*[{](?:RELABELTYPE|FUNCEXPR) )*[^{}]*[{]CASETESTEXPR', 'g') id,
+        pg_operator o
+      WHERE o.oid = coalesce(id[1], id[2])::oid AND oprnamespace <> 'pg_catalog'::regnamespace
+      """;
+
   /** Throws 0A000 if a write to the shadow calls a routine that depends on the search_path. */
   RowMapping bindMapping(RowMapping mapping) throws SQLException {
     if (!layout.sharesNamespace()) {
@@ -72,6 +90,7 @@ record NameBinder(Connection connection, TableLayout layout) {
     ClientSearchPath.executeScript(connection, layout, "CREATE VIEW " + view + " AS " + query);
     Jdbc.execute(connection, "SET LOCAL extra_float_digits = 3");
     checkRoutines();
+    checkOperators();
     String definition =
         Jdbc.queryOne(
             connection,
@@ -80,7 +99,18 @@ record NameBinder(Connection connection, TableLayout layout) {
             view);
     connection.rollback(savepoint);
     connection.releaseSavepoint(savepoint);
-    return definition;
+    return DeparsedSql.preserveTree(definition);
+  }
+
+  private void checkOperators() throws SQLException {
+    List<String> operators =
+        Jdbc.queryList(
+            connection, QUERY_UNBOUND_OPERATORS, row -> row.getString(1), layout.shadowNamespace());
+    if (!operators.isEmpty()) {
+      throw SqlFailures.createRefusal(
+          "a copy of adopted table \"%s\" cannot use CASE x WHEN, NULLIF or IS DISTINCT FROM with operator %s: write the comparison with ="
+              .formatted(layout.tableName(), String.join(", ", operators)));
+    }
   }
 
   private void checkRoutines() throws SQLException {

@@ -40,7 +40,7 @@ public final class RenameSwap implements SwapMethod {
     List<ForeignKey> keys = ForeignKey.readKeys(connection, layout);
     if (!dependents.isEmpty() || !keys.isEmpty()) {
       VerbatimSql.executeAll(connection, ColumnMapping.buildRenames(connection, layout));
-      dependents = DependentObject.readObjects(connection, layout);
+      dependents = DependentObject.readForShadow(connection, layout);
       keys = ForeignKey.readKeys(connection, layout);
     }
     List<String> statements = new ArrayList<>();

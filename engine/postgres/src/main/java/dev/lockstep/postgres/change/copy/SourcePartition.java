@@ -120,8 +120,11 @@ record SourcePartition(
         template.row().columns().stream()
             .map(
                 name ->
-                    (template.targetKey().contains(name) ? "locator." : "converted.")
-                        + quoteIdentifier(name))
+                    // A logged key can equal the row's and have another representation.
+                    (template.targetKey().contains(name)
+                            ? "coalesce(converted.%1$s, locator.%1$s)"
+                            : "converted.%s")
+                        .formatted(quoteIdentifier(name)))
             .collect(joining(", ")),
         template.locator().applyTo("SELECT lockstep_logged.*"),
         buildRowQuery(

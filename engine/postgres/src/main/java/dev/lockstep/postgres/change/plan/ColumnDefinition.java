@@ -2,11 +2,15 @@ package dev.lockstep.postgres.change.plan;
 
 import static dev.lockstep.core.Sql.qualifyName;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.sql.TokenRange;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -129,7 +133,9 @@ public record ColumnDefinition(
 
   /** Returns an expression that converts {@code value} as an assignment to this column would. */
   public String buildAssignmentCast(String value) {
-    String checked = value;
+    // The parser would move a cast to the elements, which resolves their types differently.
+    String operand = isArrayConstructor(value) ? "(" + value + ")::pg_catalog.anyarray" : value;
+    String checked = operand;
     if (lengthLimit != null) {
       // The length coercion function has the name of its type; false selects assignment semantics.
       String baseType = qualifyName("pg_catalog", lengthLimit.baseType());
@@ -138,8 +144,27 @@ public record ColumnDefinition(
                   ? "CASE WHEN (SELECT pg_catalog.count(%1$s(element, %3$d, false)) FROM"
                       + " pg_catalog.unnest((%2$s)::%1$s[]) element) >= 0 THEN (%2$s)::%1$s[] END"
                   : "%1$s((%2$s)::%1$s, %3$d, false)")
-              .formatted(baseType, value, lengthLimit.typeModifier());
+              .formatted(baseType, operand, lengthLimit.typeModifier());
     }
     return "(" + checked + ")::" + getCollatedType();
+  }
+
+  private static boolean isArrayConstructor(String value) {
+    TokenRange tokens = TokenRange.tokenize(value).stripParentheses();
+    return tokens.get(0).isWord("array")
+        && tokens.get(1).isSymbol("[")
+        && tokens.skipGroup(1) == tokens.size();
+  }
+
+  /**
+   * Returns a condition that fails unless this generated column has the value of its expression.
+   */
+  String buildStoredValueAssertion() {
+    String column = Sql.quoteIdentifier(name);
+    return SqlFailures.buildAssertion(
+        "%s::pg_catalog.text COLLATE pg_catalog.\"C\" IS NOT DISTINCT FROM (%s)::pg_catalog.text COLLATE pg_catalog.\"C\""
+            .formatted(column, buildAssignmentCast(Objects.requireNonNull(expression))),
+        "a copy would modify generated column %1$s, whose expression no longer gives the stored value; first run UPDATE ... SET %1$s = DEFAULT, or DROP EXPRESSION"
+            .formatted(column));
   }
 }

@@ -1,10 +1,17 @@
 package dev.lockstep.postgres.change.plan;
 
+import static dev.lockstep.core.Sql.quoteLiteral;
+
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.change.TableLayout;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A view, trigger, statistics object, policy, row security setting or publication membership of an
@@ -13,6 +20,7 @@ import java.util.List;
  * @param description the result of pg_describe_object
  * @param script defines the object after the tables are exchanged; empty for an inherited trigger
  */
+@SuppressWarnings("InlineFormatString") // The SQL template is too long to inline.
 public record DependentObject(String description, String script) {
   /** An object qualifies only if its columns keep their types in the shadow. */
   private static final String QUERY =
@@ -28,7 +36,13 @@ public record DependentObject(String description, String script) {
         GROUP BY 1, 2 HAVING bool_and(refobjsubid = 0 OR NOT EXISTS (
           SELECT FROM pg_attribute JOIN mapping ON source_name = attname
           WHERE attrelid = refobjid AND attnum = refobjsubid AND NOT keeps_type)))
-      SELECT pg_describe_object(classid, objid, 0), script, objid FROM dependent, LATERAL (
+      SELECT pg_describe_object(classid, objid, 0), script, objid, schemas, callees FROM dependent, LATERAL (
+        SELECT string_agg(DISTINCT oprnamespace::regnamespace::text, ', ')
+            FILTER (WHERE oprname = '=' AND oprnamespace <> 'pg_catalog'::regnamespace),
+          array_agg(DISTINCT refobjid ORDER BY refobjid)::text
+        FROM pg_depend d LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (refclassid, refobjid)
+        WHERE (d.classid, d.objid) = (dependent.classid, dependent.objid)
+          AND refclassid = ANY ('{pg_proc,pg_operator}'::regclass[])) binding(schemas, callees), LATERAL (
         SELECT format('CREATE OR REPLACE VIEW %s %s AS %s', ev_class::regclass,
           'WITH (' || array_to_string(reloptions, ', ') || ')', pg_get_viewdef(ev_class))
         FROM pg_rewrite r JOIN pg_class c ON c.oid = ev_class
@@ -63,25 +77,107 @@ public record DependentObject(String description, String script) {
       UNION ALL SELECT format('row-level security on table %I', relname),
         format('ALTER TABLE %s %s ROW LEVEL SECURITY, %s ROW LEVEL SECURITY', oid::regclass,
           CASE WHEN relrowsecurity THEN 'ENABLE' ELSE 'DISABLE' END,
-          CASE WHEN relforcerowsecurity THEN 'FORCE' ELSE 'NO FORCE' END), oid
+          CASE WHEN relforcerowsecurity THEN 'FORCE' ELSE 'NO FORCE' END), oid, NULL, NULL
       FROM pg_class WHERE oid = ANY (ARRAY(TABLE member)) AND (relrowsecurity OR relforcerowsecurity)
       ORDER BY objid
       """
           .replace("{mapping}", ColumnMapping.QUERY);
 
+  /** Any role may be able to overload a name in the schemas that were added to the path. */
+  private static final String CHECK_CALLEES =
+      """
+      BEGIN
+        IF %2$s::oid[] <> ARRAY(SELECT DISTINCT refobjid FROM pg_depend
+            WHERE refclassid = ANY ('{pg_proc,pg_operator}'::regclass[])
+              AND classid = ANY ('{pg_rewrite,pg_trigger,pg_statistic_ext,pg_policy,pg_publication_rel}'::regclass[])
+              AND pg_describe_object(classid, objid, 0) = %1$s ORDER BY 1) THEN
+          RAISE feature_not_supported USING MESSAGE = %1$s || ' would use other functions or operators after a copy';
+        END IF;
+      END
+      """;
+
+  /** The parameters are those of {@link ColumnMapping#QUERY}, and then the shadow again. */
+  private static final String QUERY_COLUMN_ACTIONS =
+      """
+      WITH mapping AS (%s)
+      SELECT format('DROP IF EXISTS %%I CASCADE', source_name), 0 FROM mapping WHERE is_dropped
+      UNION ALL SELECT format('ADD %%I integer', attname), attnum FROM pg_attribute
+      WHERE attrelid = ?::regclass AND attnum > (SELECT count(*) FROM mapping) AND NOT attisdropped
+      ORDER BY 2
+      """
+          .formatted(ColumnMapping.QUERY);
+
   /** Reads the objects that depend on the live hierarchy of {@code layout}, if it is adopted. */
   public static List<DependentObject> readObjects(Connection connection, TableLayout layout)
       throws SQLException {
     return layout.sharesNamespace()
-        ? Jdbc.queryList(
+        ? queryObjects(connection, layout, layout.getShadowTable())
+        : List.of();
+  }
+
+  /**
+   * Like {@link #readObjects}, but deparses queries for the column list of the shadow, because they
+   * can refer to columns by position. The live columns must have their new names.
+   */
+  public static List<DependentObject> readForShadow(Connection connection, TableLayout layout)
+      throws SQLException {
+    List<DependentObject> objects = readObjects(connection, layout);
+    if (objects.stream().noneMatch(object -> object.script().contains(" FROM "))) {
+      return objects;
+    }
+    List<String> actions =
+        Jdbc.queryList(
             connection,
-            QUERY,
-            row -> new DependentObject(row.getString(1), row.getString(2)),
+            QUERY_COLUMN_ACTIONS,
+            row -> row.getString(1),
             layout.getLiveTable(),
             layout.getShadowTable(),
-            layout.getLiveTable(),
-            TableLayout.TEMPORARY_NAME_PATTERN,
-            layout.retiredNamespace())
-        : List.of();
+            layout.getShadowTable());
+    if (actions.isEmpty()) {
+      return objects;
+    }
+    Jdbc.execute(
+        connection,
+        "SAVEPOINT new_columns; ALTER TABLE %s %s"
+            .formatted(layout.getLiveTable(), String.join(", ", actions)));
+    Map<String, DependentObject> deparsed = new HashMap<>();
+    queryObjects(connection, layout, null)
+        .forEach(object -> deparsed.put(object.description(), object));
+    Jdbc.execute(connection, "ROLLBACK TO new_columns; RELEASE new_columns");
+    return objects.stream()
+        .map(object -> deparsed.getOrDefault(object.description(), object))
+        .toList();
+  }
+
+  private static List<DependentObject> queryObjects(
+      Connection connection, TableLayout layout, @Nullable String shadowTable) throws SQLException {
+    return Jdbc.queryList(
+        connection,
+        QUERY,
+        DependentObject::mapObject,
+        layout.getLiveTable(),
+        shadowTable,
+        layout.getLiveTable(),
+        TableLayout.TEMPORARY_NAME_PATTERN,
+        layout.retiredNamespace());
+  }
+
+  /**
+   * CASE x WHEN, NULLIF, IS DISTINCT FROM and JOIN USING cannot name the schema of their operator,
+   * so it must be on the search_path.
+   */
+  private static DependentObject mapObject(ResultSet row) throws SQLException {
+    String description = row.getString(1);
+    String script = row.getString(2);
+    String schemas = row.getString("schemas");
+    if (schemas == null || script.isEmpty()) {
+      return new DependentObject(description, script);
+    }
+    String check =
+        CHECK_CALLEES.formatted(quoteLiteral(description), quoteLiteral(row.getString("callees")));
+    return new DependentObject(
+        description,
+        "SET LOCAL search_path = pg_catalog, %s, pg_temp; %s; SET LOCAL search_path = %s; DO %s"
+            .formatted(schemas, script, ClientSearchPath.CATALOG_PATH, quoteLiteral(check)));
   }
 }

@@ -129,14 +129,8 @@ public record HierarchyDefinition(
     List<String> statements = new ArrayList<>();
     statements.add(IndexDefinition.CLEAR_DEFAULT_TABLESPACE);
     statements.add("CREATE SCHEMA " + quoteIdentifier(layout.shadowNamespace()));
-    statements.addAll(
-        Jdbc.queryOne(
-            connection,
-            QUERY_NAMESPACE_GRANTS,
-            row -> VerbatimSql.getStrings(row, "grants"),
-            layout.shadowNamespace(),
-            layout.liveNamespace()));
     if (layout.sharesNamespace()) {
+      // No client gets USAGE: the shadow has the table's grants, but not its row security.
       // A relation can pass only to an owner who may create it in its namespace.
       statements.addAll(
           Jdbc.queryList(
@@ -147,6 +141,14 @@ public record HierarchyDefinition(
               row -> row.getString(1),
               layout.shadowNamespace(),
               layout.getLiveTable()));
+    } else {
+      statements.addAll(
+          Jdbc.queryOne(
+              connection,
+              QUERY_NAMESPACE_GRANTS,
+              row -> VerbatimSql.getStrings(row, "grants"),
+              layout.shadowNamespace(),
+              layout.liveNamespace()));
     }
     for (RelationDefinition relation : relations) {
       statements.addAll(

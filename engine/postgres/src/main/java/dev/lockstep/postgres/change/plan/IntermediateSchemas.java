@@ -63,7 +63,7 @@ final class IntermediateSchemas {
     for (RowRequirement requirement : requirements) {
       List<Term> terms =
           requirement.expressions().stream()
-              .map(expression -> Term.ofExpression(expression, columns, true))
+              .map(expression -> Term.ofExpression(expression, columns, RowPipeline.Kind.IMMUTABLE))
               .toList();
       Map<Integer, Integer> inputVersions =
           columns.stream()

@@ -12,9 +12,11 @@ import dev.lockstep.sql.TokenRange;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Values that plain PostgreSQL would compute once for a whole statement, such as a default of
@@ -36,6 +38,10 @@ public final class PlanConstants {
           "timetz",
           "localtime",
           "time");
+
+  private static final Set<String> ROLE_KEYWORDS =
+      Set.of("current_user", "current_role", "session_user", "user");
+  private static final String ROUTINES_KEY = "routines";
 
   private final Map<String, String> literals;
   private final boolean planning;
@@ -77,7 +83,9 @@ public final class PlanConstants {
           ClientSearchPath.callWithPath(
               connection,
               layout,
-              _ -> evaluateLiteral(connection, column.buildAssignmentCast(expression))));
+              _ ->
+                  evaluateLiteral(
+                      connection, column.buildAssignmentCast(freezeRole(layout, expression)))));
     }
     return findDefault(statementIndex, column.name());
   }
@@ -128,6 +136,39 @@ public final class PlanConstants {
     return result
         .append(expression.getSource(), copiedOffset, expression.getEndOffset())
         .toString();
+  }
+
+  /** Replaces each reference to the current role: the agent runs the DDL of the operator. */
+  static String freezeRole(TableLayout layout, String expression) {
+    if (layout.sharesNamespace()) {
+      return expression;
+    }
+    TokenRange tokens = TokenRange.tokenize(expression);
+    StringBuilder result = new StringBuilder(expression);
+    for (int index = tokens.size() - 1; index >= 0; index--) {
+      Token token = tokens.get(index);
+      if (token.isAnyWord(ROLE_KEYWORDS) && !tokens.isLabel(index)) {
+        result.replace(token.start(), token.end(), "('operator'::pg_catalog.name)");
+      }
+    }
+    return result.toString();
+  }
+
+  /** Returns the conditions that the functions of {@code expressions} are those of the planning. */
+  List<String> resolveRoutineAssertions(Connection connection, List<String> expressions)
+      throws SQLException {
+    if (planning) {
+      String assertion =
+          UserRoutines.readRoutines(connection, String.join(", ", expressions)).buildAssertion();
+      if (!assertion.isEmpty()) {
+        literals.put(ROUTINES_KEY, assertion);
+      }
+    }
+    return Stream.ofNullable(literals.get(ROUTINES_KEY)).toList();
+  }
+
+  boolean isPlanning() {
+    return planning;
   }
 
   private String resolveTime(Connection connection) throws SQLException {

@@ -7,12 +7,14 @@ import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.ColumnDefinition.KeyRole;
+import dev.lockstep.postgres.change.plan.RowPipeline.Kind;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * How rows of the live table correspond to rows of the shadow.
@@ -69,10 +71,16 @@ public record RowMapping(
   /**
    * Derives the mapping from the columns before and after the DDL.
    *
+   * @param routineAssertions must hold whenever a row or a locator is computed
+   * @param rowAssertions must hold for each live row that is converted
    * @throws SQLException with state 0A000 if no key identifies a row in both schemas
    */
   static RowMapping deriveMapping(
-      List<ColumnDefinition> source, List<ColumnDefinition> target, RowPipeline pipeline)
+      List<ColumnDefinition> source,
+      List<ColumnDefinition> target,
+      RowPipeline pipeline,
+      List<String> routineAssertions,
+      List<String> rowAssertions)
       throws SQLException {
     List<String> sourceKey = getImmediateKey(source);
     if (sourceKey.isEmpty()) {
@@ -84,17 +92,19 @@ public record RowMapping(
     }
     List<String> targetKey = getImmediateKey(target);
     boolean usesTargetKey =
-        !targetKey.isEmpty() && targetKey.stream().allMatch(pipeline::isDeterministic);
+        !targetKey.isEmpty()
+            && targetKey.stream().allMatch(name -> pipeline.hasKind(name, Kind.IMMUTABLE));
     List<String> locator = usesTargetKey ? targetKey : findSurvivingKey(source, target, pipeline);
     Set<String> loggedColumns = new LinkedHashSet<>(sourceKey);
     loggedColumns.addAll(pipeline.getSourceColumns(locator));
     Predicate<ColumnDefinition> isVerified =
-        column -> !column.isGenerated() && pipeline.isDeterministic(column.name());
+        column -> !column.isGenerated() && pipeline.hasKind(column.name(), Kind.STABLE);
     return new RowMapping(
         pipeline.buildProjection(
-            ColumnDefinition.selectNames(target, column -> !column.isGenerated())),
-        pipeline.buildProjection(locator),
-        pipeline.buildProjection(ColumnDefinition.selectNames(target, isVerified)),
+            ColumnDefinition.selectNames(target, column -> !column.isGenerated()),
+            Stream.concat(routineAssertions.stream(), rowAssertions.stream()).toList()),
+        pipeline.buildProjection(locator, routineAssertions),
+        pipeline.buildProjection(ColumnDefinition.selectNames(target, isVerified), List.of()),
         target.stream()
             .filter(isVerified)
             .map(RowMapping::buildHashInput)
@@ -154,11 +164,15 @@ public record RowMapping(
         ColumnDefinition.selectNames(
             target,
             column ->
-                keyNumbers.contains(column.number()) && pipeline.isDeterministic(column.name()));
+                // The replay finds no row by a NULL.
+                keyNumbers.contains(column.number())
+                    && pipeline.hasKind(
+                        column.name(), column.notNull() ? Kind.IMMUTABLE : Kind.COLUMN));
     if (key.size() < keyNumbers.size()) {
       throw SqlFailures.createRefusal(
-          "neither the old nor the new primary key identifies a row in both schemas: add the new"
-              + " key in one change and drop the old key's columns in another");
+          "neither the old nor the new primary key identifies a row in both schemas: a converted"
+              + " key column must be NOT NULL and use only IMMUTABLE functions. Add the new key in"
+              + " one change, and drop or convert the old key's columns in another");
     }
     return key;
   }

@@ -20,26 +20,36 @@ import java.util.stream.Collectors;
  * from those of the previous stage, and the first reads the live row. Not thread-safe.
  */
 final class RowPipeline {
+  /** How much is known of a value, from most to least. */
+  enum Kind {
+    /** A column or its cast, which is NULL only if the column is. */
+    COLUMN,
+    /** It depends only on the row and the settings of the change. */
+    IMMUTABLE,
+    /** It can also depend on the contents of the database. */
+    STABLE,
+    VOLATILE
+  }
+
   /** The value of one column in one stage. */
-  record Term(String expression, Set<String> inputs, boolean deterministic) {
+  record Term(String expression, Set<String> inputs, Kind kind) {
     static Term ofColumn(String name) {
-      return new Term(quoteIdentifier(name), Set.of(name), true);
+      return new Term(quoteIdentifier(name), Set.of(name), Kind.COLUMN);
     }
 
     /** Treats every identifier that equals a column name as an input, which may overestimate. */
-    static Term ofExpression(
-        String expression, List<ColumnDefinition> columns, boolean deterministic) {
+    static Term ofExpression(String expression, List<ColumnDefinition> columns, Kind kind) {
       Set<String> inputs =
           Lexer.tokenize(expression).stream()
               .filter(Token::isIdentifier)
               .map(Token::value)
               .collect(Collectors.toCollection(TreeSet::new));
       inputs.retainAll(ColumnDefinition.selectNames(columns, _ -> true));
-      return new Term(expression, inputs, deterministic);
+      return new Term(expression, inputs, kind);
     }
 
     Term assignTo(ColumnDefinition column) {
-      return new Term(column.buildAssignmentCast(expression), inputs, deterministic);
+      return new Term(column.buildAssignmentCast(expression), inputs, kind);
     }
   }
 
@@ -66,11 +76,13 @@ final class RowPipeline {
     stages.add(stageCount, terms);
   }
 
-  /** Returns whether computing {@code column} twice from the same live row gives the same value. */
-  boolean isDeterministic(String column) {
+  /**
+   * Returns whether no term that {@code column} is computed from has a kind after {@code limit}.
+   */
+  boolean hasKind(String column, Kind limit) {
     Collection<String> required = List.of(column);
     for (Map<String, Term> stage : stages.reversed()) {
-      if (!required.stream().allMatch(name -> getTerm(stage, name).deterministic())) {
+      if (!required.stream().allMatch(name -> getTerm(stage, name).kind().compareTo(limit) <= 0)) {
         return false;
       }
       required = getInputs(stage, required);
@@ -87,14 +99,17 @@ final class RowPipeline {
     return required;
   }
 
-  /** Returns a query that computes {@code outputs} and evaluates nothing else. */
-  Projection buildProjection(List<String> outputs) {
-    return new Projection(outputs, buildQuery(stages.size(), outputs));
+  /**
+   * Returns a query that computes {@code outputs}, and evaluates {@code assertions} on the source.
+   */
+  Projection buildProjection(List<String> outputs, List<String> assertions) {
+    String filter = assertions.isEmpty() ? "" : " WHERE " + String.join(" AND ", assertions);
+    return new Projection(outputs, buildQuery(stages.size(), outputs, filter));
   }
 
-  private String buildQuery(int stageCount, Collection<String> outputs) {
+  private String buildQuery(int stageCount, Collection<String> outputs, String filter) {
     if (stageCount == 0) {
-      return "SELECT " + Sql.joinIdentifiers(outputs) + " FROM " + Projection.SOURCE;
+      return "SELECT " + Sql.joinIdentifiers(outputs) + " FROM " + Projection.SOURCE + filter;
     }
     Map<String, Term> stage = stages.get(stageCount - 1);
     return "SELECT %s FROM (%s) AS %s"
@@ -102,7 +117,7 @@ final class RowPipeline {
             outputs.stream()
                 .map(name -> getTerm(stage, name).expression() + " AS " + quoteIdentifier(name))
                 .collect(joining(", ")),
-            buildQuery(stageCount - 1, getInputs(stage, outputs)),
+            buildQuery(stageCount - 1, getInputs(stage, outputs), filter),
             quoteIdentifier(tableName));
   }
 

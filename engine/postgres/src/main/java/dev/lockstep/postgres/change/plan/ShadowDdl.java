@@ -10,18 +10,21 @@ import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.change.plan.RowPipeline.Kind;
 import dev.lockstep.postgres.change.plan.RowPipeline.Term;
 import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.RelativeTime;
 import dev.lockstep.sql.TokenRange;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,11 +48,24 @@ public final class ShadowDdl {
   private static final String QUERY_VOLATILE_FUNCTION =
       "SELECT EXISTS (SELECT FROM pg_proc WHERE proname = ANY (?::name[]) AND provolatile = 'v')";
 
+  private static final String QUERY_COMPOSITE_RELATION =
+      """
+      WITH RECURSIVE chain(type) AS (
+        SELECT ?::regtype::oid UNION SELECT typbasetype FROM chain JOIN pg_type ON oid = type)
+      SELECT typrelid::regclass::text FROM chain JOIN pg_type ON oid = type WHERE typrelid <> 0
+      """;
+
   private final Connection connection;
   private final TableLayout layout;
   private final PlanConstants constants;
   private final RowPipeline pipeline;
   private final IntermediateSchemas intermediateSchemas;
+
+  /** The numbers of the columns that the statements add, convert or recompute. */
+  private final Set<Integer> computedNumbers = new HashSet<>();
+
+  /** The USING and generation expressions that compute them. */
+  private final List<String> expressions = new ArrayList<>();
 
   private ShadowDdl(Connection connection, TableLayout layout, PlanConstants constants) {
     this.connection = connection;
@@ -120,10 +136,31 @@ public final class ShadowDdl {
                     statement.kind() == DdlStatement.Kind.ALTER_SEQUENCE
                         && finalNames.contains(statement.targets().getFirst().name()))
             .map(statement -> statement.redirectTo(layout.shadowNamespace()) + "\n");
+    List<ColumnDefinition> target = readColumns();
     return new Result(
-        RowMapping.deriveMapping(source, readColumns(), pipeline),
+        RowMapping.deriveMapping(
+            source,
+            target,
+            pipeline,
+            constants.resolveRoutineAssertions(connection, expressions),
+            buildStoredValueAssertions(source, target)),
         Stream.concat(swapStatements.stream(), sequenceStatements).toList(),
         newNames);
+  }
+
+  /** PostgreSQL keeps the values of an unaltered generated column, but the shadow computes them. */
+  private List<String> buildStoredValueAssertions(
+      List<ColumnDefinition> source, List<ColumnDefinition> target) {
+    Set<Integer> numbers =
+        target.stream()
+            .filter(column -> column.isGenerated() && !column.isVirtual())
+            .map(ColumnDefinition::number)
+            .filter(number -> !computedNumbers.contains(number))
+            .collect(Collectors.toSet());
+    return source.stream()
+        .filter(column -> numbers.contains(column.number()))
+        .map(ColumnDefinition::buildStoredValueAssertion)
+        .toList();
   }
 
   /** The defaults of the shadow use the live sequence, so PostgreSQL does not check this. */
@@ -187,20 +224,29 @@ public final class ShadowDdl {
     boolean isRename =
         rowActions.stream().anyMatch(action -> action.tokens().matchesWords(0, "rename"));
     Map<String, Term> terms = new HashMap<>();
+    Set<Integer> numbers = new HashSet<>();
     for (ColumnDefinition column : after) {
       Optional<ColumnDefinition> previous =
           before.stream().filter(candidate -> candidate.number() == column.number()).findFirst();
       if (previous.isEmpty()) {
         terms.put(column.name(), buildInitialValue(column, statementIndex));
+        numbers.add(column.number());
       } else if (!previous.get().name().equals(column.name())) {
         terms.put(column.name(), Term.ofColumn(previous.get().name()));
       }
       for (AlterAction action : rowActions) {
         if (action instanceof AlterAction.ChangeType change
             && change.column().equals(column.name())) {
-          terms.put(column.name(), buildConversion(change, before).assignTo(column));
+          terms.put(column.name(), buildConversion(change, column, before).assignTo(column));
           intermediateSchemas.recordComputation(column);
+          numbers.add(column.number());
+        } else if (action instanceof AlterAction.ChangeExpression change
+            && change.column().equals(column.name())) {
+          numbers.add(column.number());
         }
+      }
+      if (column.isGenerated() && numbers.contains(column.number())) {
+        expressions.add(requireNonNull(column.expression()));
       }
       if (column.isGenerated()
           && !isRename
@@ -212,7 +258,11 @@ public final class ShadowDdl {
     }
     pipeline.addStage(terms);
     requireEqualGeneratedValues(rowActions, after);
-    addGeneratedStage(after, ColumnDefinition::isGenerated);
+    addGeneratedStage(
+        after,
+        column ->
+            column.isVirtual() || (column.isGenerated() && numbers.contains(column.number())));
+    computedNumbers.addAll(numbers);
     if (!isSplit) {
       return after;
     }
@@ -250,20 +300,58 @@ public final class ShadowDdl {
   private Term buildInitialValue(ColumnDefinition column, int statementIndex) throws SQLException {
     String expression = column.expression();
     if (expression == null || column.isGenerated()) {
-      return new Term("NULL", Set.of(), true).assignTo(column);
+      return new Term("NULL", Set.of(), Kind.IMMUTABLE).assignTo(column);
     }
     Optional<String> literal = constants.resolveDefault(connection, layout, statementIndex, column);
-    return new Term(literal.orElse(expression), Set.of(), literal.isPresent()).assignTo(column);
+    return new Term(
+            literal.orElse(PlanConstants.freezeRole(layout, expression)),
+            Set.of(),
+            literal.isPresent() ? Kind.IMMUTABLE : Kind.VOLATILE)
+        .assignTo(column);
   }
 
-  private Term buildConversion(AlterAction.ChangeType change, List<ColumnDefinition> before)
+  private Term buildConversion(
+      AlterAction.ChangeType change, ColumnDefinition column, List<ColumnDefinition> before)
       throws SQLException {
-    return change.using().isEmpty()
-        ? Term.ofColumn(change.column())
-        : Term.ofExpression(
-            constants.freezeTime(connection, change.using()),
-            before,
-            isDeterministic(change.using()));
+    if (change.using().isEmpty()) {
+      return Term.ofColumn(change.column());
+    }
+    String expression =
+        PlanConstants.freezeRole(layout, constants.freezeTime(connection, change.using()));
+    expressions.add(expression);
+    UserRoutines routines = UserRoutines.readRoutines(connection, expression);
+    if (constants.isPlanning()) {
+      routines.checkNoTransactionTime();
+    }
+    Kind kind = routines.areImmutable() ? Kind.IMMUTABLE : Kind.STABLE;
+    return Term.ofExpression(
+        assignFields(expression, column),
+        before,
+        isDeterministic(change.using()) ? kind : Kind.VOLATILE);
+  }
+
+  /** The cast of a row constructor would truncate a field that an assignment rejects. */
+  private String assignFields(String expression, ColumnDefinition column) throws SQLException {
+    TokenRange tokens = TokenRange.tokenize(expression).stripParentheses();
+    boolean hasKeyword = tokens.get(0).isWord("row") && tokens.sliceFrom(1).isParenthesized();
+    List<TokenRange> values = (hasKeyword ? tokens.getGroupContent(1) : tokens).splitAtCommas();
+    if (!hasKeyword && values.size() < 2) {
+      return expression;
+    }
+    Optional<String> relation =
+        Jdbc.queryOptional(
+            connection, QUERY_COMPOSITE_RELATION, row -> row.getString(1), column.type());
+    List<ColumnDefinition> fields =
+        relation.isEmpty() ? List.of() : ColumnDefinition.readColumns(connection, relation.get());
+    if (fields.size() != values.size()) {
+      return expression;
+    }
+    StringJoiner constructor = new StringJoiner(", ", "ROW(", ")");
+    for (int index = 0; index < fields.size(); index++) {
+      ColumnDefinition field = fields.get(index);
+      constructor.add(field.buildAssignmentCast(assignFields(values.get(index).getText(), field)));
+    }
+    return constructor.toString();
   }
 
   private boolean isDeterministic(TokenRange expression) throws SQLException {
@@ -290,7 +378,8 @@ public final class ShadowDdl {
                 Collectors.toMap(
                     ColumnDefinition::name,
                     column ->
-                        Term.ofExpression(requireNonNull(column.expression()), columns, true)
+                        Term.ofExpression(
+                                requireNonNull(column.expression()), columns, Kind.IMMUTABLE)
                             .assignTo(column))));
   }
 

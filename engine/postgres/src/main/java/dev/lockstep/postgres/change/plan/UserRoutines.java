@@ -1,0 +1,89 @@
+package dev.lockstep.postgres.change.plan;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ClientSearchPath;
+import dev.lockstep.postgres.change.SqlFailures;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * The user-defined functions that some expressions can call, directly or through each other.
+ * PostgreSQL records no dependency of a body, so they are found by name, which may overestimate.
+ */
+record UserRoutines(List<Routine> routines) {
+  record Routine(String signature, String definition, long hash, String volatility) {}
+
+  private static final String QUERY =
+      """
+      WITH RECURSIVE routine(oid, code) AS (
+        SELECT 0::oid, ?::text COLLATE "C"
+        UNION SELECT p.oid, pg_get_functiondef(p.oid)
+        FROM routine, regexp_matches(code, '(?:"((?:[^"]|"")+)"|([\\w$]+))\\s*[(]', 'g') name,
+          pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
+        WHERE proname = coalesce(replace(name[1], '""', '"'), lower(name[2]))::name
+          AND p.oid >= 16384 AND prokind = 'f' AND lanname NOT IN ('c', 'internal')
+          AND strpos(concat('public ', code, current_setting(?, true)), nspname) > 0)
+      SELECT format('%s.%I(%s)', pronamespace::regnamespace, proname, oidvectortypes(proargtypes)), code,
+        hashtextextended(code, 0), provolatile::text
+      FROM routine JOIN pg_proc USING (oid) ORDER BY 1
+      """;
+
+  private static final Pattern TRANSACTION_TIME =
+      Pattern.compile(
+          "(?i)\\b((now|(transaction|statement)_timestamp)\\s*[(]|(current_(date|time|timestamp)"
+              + "|localtime|localtimestamp)\\b)");
+
+  static UserRoutines readRoutines(Connection connection, String expressions) throws SQLException {
+    return new UserRoutines(
+        expressions.contains("(")
+            ? Jdbc.queryList(
+                connection,
+                QUERY,
+                row ->
+                    new Routine(
+                        row.getString(1), row.getString(2), row.getLong(3), row.getString(4)),
+                expressions,
+                ClientSearchPath.SAVED_SETTING)
+            : List.of());
+  }
+
+  boolean areImmutable() {
+    return routines.stream().allMatch(routine -> routine.volatility().equals("i"));
+  }
+
+  /** Throws 0A000 if a STABLE function reads the time, which differs between a copy's batches. */
+  void checkNoTransactionTime() throws SQLException {
+    for (Routine routine : routines) {
+      if (routine.volatility().equals("s")
+          && TRANSACTION_TIME.matcher(routine.definition()).find()) {
+        throw SqlFailures.createRefusal(
+            "function %s reads the transaction's time, which differs between the rows of a copy: pass now() as an argument"
+                .formatted(routine.signature()));
+      }
+    }
+  }
+
+  /**
+   * Returns a condition that fails once a function has another definition; or "" for none. Under
+   * the client's path, which only estimates and data checks use, definitions have another text.
+   */
+  String buildAssertion() {
+    return routines.stream()
+        .map(
+            routine ->
+                SqlFailures.buildAssertion(
+                    "pg_catalog.hashtextextended(pg_catalog.pg_get_functiondef(%s::pg_catalog.regprocedure::pg_catalog.oid), 0) OPERATOR(pg_catalog.=) '%d' OR %s"
+                        .formatted(
+                            Sql.quoteLiteral(routine.signature()),
+                            routine.hash(),
+                            ClientSearchPath.IS_ACTIVE),
+                    "function %s, which converts the rows, was replaced during the change or differs between shards"
+                        .formatted(routine.signature())))
+        .collect(joining(" AND "));
+  }
+}
