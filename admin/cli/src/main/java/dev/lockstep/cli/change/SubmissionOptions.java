@@ -12,7 +12,7 @@ final class SubmissionOptions {
       names = "--submission-timeout",
       paramLabel = "D",
       defaultValue = "30s",
-      converter = DurationConverter.class,
+      converter = DurationConverter.NonNegative.class,
       description = "Records an unknown id as ABORTED after this long.")
   Duration submissionTimeout = Duration.ZERO;
 

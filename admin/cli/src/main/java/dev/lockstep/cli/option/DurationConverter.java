@@ -9,6 +9,14 @@ import picocli.CommandLine.TypeConversionException;
 public final class DurationConverter implements ITypeConverter<Duration> {
   private static final Duration MAX_DURATION = Duration.ofDays(365);
 
+  /** Also reads zero. */
+  public static final class NonNegative implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      return text.matches("0+(ms|s|m|h)?") ? Duration.ZERO : new DurationConverter().convert(text);
+    }
+  }
+
   @Override
   public Duration convert(String text) {
     Duration duration;
