@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 
-/** Loads a verified backup into an empty cluster of any shard count, through its gateways. */
+/** Loads a verified backup into an empty cluster of any shard count. */
 public record BackupRestorer(Path directory, BackupManifest manifest) {
   /** Reads the manifest in {@code directory}, and verifies the checksum of every file. */
   public static BackupRestorer verifyBackup(Path directory)
@@ -28,6 +28,7 @@ public record BackupRestorer(Path directory, BackupManifest manifest) {
   public void restoreInto(ClusterConnection cluster, Consumer<String> progress)
       throws IOException, InterruptedException {
     BackupWriter.checkSupervised(cluster);
+    var _ = cluster.metadata().refreshMembership();
     List<Table> existing = cluster.metadata().query(new Query.GetCatalog()).tables();
     if (!existing.isEmpty()) {
       throw new IllegalStateException(
@@ -42,10 +43,11 @@ public record BackupRestorer(Path directory, BackupManifest manifest) {
     UnshardedPrivileges.executeStatements(cluster.getOperatorEndpoints().getFirst(), roles);
     new UnshardedObjects(PostgresInstallation.findInstallation(), directory)
         .restoreObjects(cluster.getOperatorEndpoints().getFirst(), cluster.getPrimaryEndpoint(0));
+    List<String> differences = restoreTables(cluster, progress);
+    // CREATE TRIGGER requires a privilege on its function, which can have been revoked later.
     UnshardedPrivileges.executeStatements(
         cluster.getOperatorEndpoints().getFirst(),
         privileges.subList(roles.size(), privileges.size()));
-    List<String> differences = restoreTables(cluster, progress);
     if (!differences.isEmpty()) {
       throw new IOException(
           "all rows were restored, but definitions differ from the backup: "

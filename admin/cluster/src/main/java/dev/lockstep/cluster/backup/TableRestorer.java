@@ -2,11 +2,12 @@ package dev.lockstep.cluster.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.client.ChangeRequest;
 import dev.lockstep.cluster.ClusterConnection;
-import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.cluster.backup.BackupManifest.PartitionFile;
 import dev.lockstep.cluster.backup.BackupManifest.TableEntry;
 import dev.lockstep.common.Parallel;
+import dev.lockstep.common.Polling;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Partition;
@@ -23,10 +24,13 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Gatherers;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
@@ -35,7 +39,8 @@ import org.postgresql.PGConnection;
 /** Recreates one sharded table from its final definition, loads its rows and checks the result. */
 record TableRestorer(
     ClusterConnection cluster, BackupRestorer backup, TableEntry entry, TableScript script) {
-  private static final int CONNECTIONS_PER_GATEWAY = 4;
+  private static final int LOAD_CONNECTION_COUNT = 16;
+  private static final Duration SWAP_TIMEOUT = Duration.ofMinutes(2);
   private static final int BUFFER_BYTES = 64 << 10;
 
   void createParent() throws SQLException, IOException, InterruptedException {
@@ -73,13 +78,21 @@ record TableRestorer(
     return cluster.config().listMemberIds();
   }
 
+  /** Runs {@code statements} in order, in changes that are within the limits of one. */
   private void runChanges(List<String> statements) throws SQLException {
-    for (List<String> change :
-        statements.stream()
-            .gather(Gatherers.windowFixed(DdlStatement.MAX_STATEMENT_COUNT))
-            .toList()) {
-      runDdl(change);
+    List<String> change = new ArrayList<>();
+    int characterCount = 0;
+    for (String statement : statements) {
+      if (change.size() == DdlStatement.MAX_STATEMENT_COUNT
+          || characterCount + statement.length() > ChangeRequest.MAX_CHARACTER_COUNT) {
+        runDdl(change);
+        change.clear();
+        characterCount = 0;
+      }
+      change.add(statement);
+      characterCount += statement.length();
     }
+    runDdl(change);
   }
 
   /** Runs {@code statements} in one transaction block, which makes them one change. */
@@ -121,22 +134,24 @@ record TableRestorer(
     return Sql.quoteIdentifier(entry.table().name());
   }
 
+  /** Writes directly to the primaries, because a gateway limits the size of a row. */
   private void loadPartitions() throws IOException, InterruptedException {
+    Table restored = readRestoredTable();
+    Map<String, Integer> shardIds =
+        restored.partitions().stream()
+            .collect(Collectors.toMap(Partition::name, Partition::shardId));
     Queue<Partition> pending = new ConcurrentLinkedQueue<>(entry.table().partitions());
-    List<SqlEndpoint> gateways = cluster.getOperatorEndpoints();
     Parallel.forEach(
-        IntStream.range(0, CONNECTIONS_PER_GATEWAY * gateways.size()).boxed().toList(),
-        index -> {
-          try (Connection gateway = gateways.get(index % gateways.size()).openConnection()) {
-            for (Partition next = pending.poll(); next != null; next = pending.poll()) {
-              loadPartition(gateway, next);
-            }
+        IntStream.range(0, LOAD_CONNECTION_COUNT).boxed().toList(),
+        _ -> {
+          for (Partition next = pending.poll(); next != null; next = pending.poll()) {
+            loadPartition(restored, next, requireNonNull(shardIds.get(next.name())));
           }
         });
   }
 
-  private void loadPartition(Connection gateway, Partition partition)
-      throws SQLException, IOException {
+  private void loadPartition(Table restored, Partition partition, int shardId)
+      throws SQLException, IOException, InterruptedException {
     PartitionFile rows =
         requireNonNull(backup.manifest().partitionFiles().get(partition.partitionId()));
     if (rows.rowCount() == 0) {
@@ -144,16 +159,41 @@ record TableRestorer(
     }
     String sql =
         "COPY %s %s FROM STDIN"
-            .formatted(getQuotedName(), BackupManifest.formatColumnList(entry.table()));
-    try (InputStream input =
-        new GZIPInputStream(
-            Files.newInputStream(backup.directory().resolve(rows.file().name())), BUFFER_BYTES)) {
-      long rowCount = gateway.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, input);
+            .formatted(
+                Sql.qualifyName(restored.getNamespace(), partition.name()),
+                BackupManifest.formatColumnList(entry.table()));
+    try (Connection shard = ShardSnapshot.openConnection(cluster.getPrimaryEndpoint(shardId));
+        InputStream input =
+            new GZIPInputStream(
+                Files.newInputStream(backup.directory().resolve(rows.file().name())),
+                BUFFER_BYTES)) {
+      awaitSchema(shard, restored, shardId);
+      // The routines of constraints and generated columns resolve names as for a client.
+      Jdbc.execute(shard, "SET search_path = pg_catalog, public");
+      long rowCount = shard.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, input);
       if (rowCount != rows.rowCount()) {
         throw new IOException(
             "partition %s received %d rows; expected %d"
                 .formatted(partition.name(), rowCount, rows.rowCount()));
       }
+    }
+  }
+
+  /** A shard can swap after its change has been reported as committed. */
+  private static void awaitSchema(Connection shard, Table table, int shardId)
+      throws SQLException, IOException, InterruptedException {
+    if (!Polling.waitUntil(
+        SWAP_TIMEOUT,
+        Duration.ofMillis(100),
+        () ->
+            Jdbc.queryOne(
+                shard,
+                "SELECT schema_version = ? FROM lockstep.managed_table WHERE table_id = ?",
+                row -> row.getBoolean(1),
+                table.schemaVersion(),
+                table.tableId()))) {
+      throw new IOException(
+          "shard %d has not applied schema version %d".formatted(shardId, table.schemaVersion()));
     }
   }
 

@@ -142,27 +142,24 @@ final class TableScriptReader {
               column.expression(),
               column.isVirtual() ? "VIRTUAL" : "STORED");
     }
-    // CREATE TABLE accepts only built-in types, whose names are not qualified.
-    boolean requiresConversion = column.type().contains(".");
-    String initialType = requiresConversion ? "text" : type;
+    String initialType = type;
     if (details.serial() != null) {
       serialSequences.add(details.serial());
       changeStatements.add(alterTable + " ALTER " + name + " DROP DEFAULT");
       if (details.notNullClause().isEmpty()) {
         changeStatements.add(alterTable + " ALTER " + name + " DROP NOT NULL");
       }
-      requiresConversion = !Set.of("smallint", "integer", "bigint").contains(type);
+      if (!Set.of("smallint", "integer", "bigint").contains(type)) {
+        changeStatements.add(
+            "%1$s ALTER %2$s TYPE %3$s USING %2$s::text::%4$s"
+                .formatted(alterTable, name, type, column.type()));
+      }
       initialType =
           switch (type) {
             case "smallint" -> "smallserial";
             case "integer" -> "serial";
             default -> "bigserial";
           };
-    }
-    if (requiresConversion) {
-      changeStatements.add(
-          "%1$s ALTER %2$s TYPE %3$s USING %2$s::text::%4$s"
-              .formatted(alterTable, name, type, column.type()));
     }
     String definition = name + " " + initialType + details.notNullClause();
     // A serial column that became an identity column still owns its first sequence.

@@ -3,12 +3,14 @@ package dev.lockstep.cluster.backup;
 import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.server.PostgresServer;
+import dev.lockstep.postgres.table.RoutineRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Runs pg_dump and pg_restore for the tables, routines and other objects of shard 0. */
 record UnshardedObjects(PostgresInstallation installation, Path directory) {
@@ -23,8 +25,11 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
           "\\d+; \\d+ \\d+ (EVENT TRIGGER|PROCEDURAL LANGUAGE - lockstep_plpgsql|COMMENT -"
               + " EXTENSION) .*");
 
-  /** pg_restore writes these with the function call protocol, which gateways do not support. */
-  private static final Pattern LARGE_OBJECT_CONTENT = Pattern.compile("\\d+; \\d+ \\d+ BLOBS .*");
+  /** The objects that a gateway creates on every shard, or refuses if they need a superuser. */
+  private static final Pattern SHARED_ENTRY =
+      Pattern.compile(
+          "\\d+; \\d+ \\d+ (SCHEMA|EXTENSION|(SHELL )?TYPE|DOMAIN|CHECK"
+              + " CONSTRAINT|FUNCTION|PROCEDURE|CAST|COLLATION) .*");
 
   BackupFile dumpObjects(SqlEndpoint shard, String snapshotId)
       throws IOException, InterruptedException {
@@ -41,20 +46,30 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
     return BackupFile.finishFile(directory, FILE_NAME);
   }
 
+  /**
+   * Restores all but the shared objects directly on {@code homeShard}. A gateway would refuse or
+   * reinterpret what a routine has created there, and limits the size of a row.
+   */
   void restoreObjects(SqlEndpoint gateway, SqlEndpoint homeShard)
       throws IOException, InterruptedException {
     List<String> entries =
         gateway
             .runProgram(installation, "pg_restore", "--list", getArchivePath())
             .lines()
-            .filter(INTERNAL_ENTRY.asMatchPredicate().negate())
+            .filter(line -> !line.startsWith(";") && !INTERNAL_ENTRY.matcher(line).matches())
             .toList();
-    Predicate<String> isContent = LARGE_OBJECT_CONTENT.asMatchPredicate();
-    restoreEntries(gateway, entries.stream().filter(isContent.negate()).toList());
-    restoreEntries(homeShard, entries.stream().filter(isContent).toList());
+    Predicate<String> isShared = SHARED_ENTRY.asMatchPredicate();
+    for (int index = 0; index < entries.size(); ) {
+      List<String> shared = entries.stream().skip(index).takeWhile(isShared).toList();
+      restoreEntries(gateway, shared);
+      index += shared.size();
+      List<String> local = entries.stream().skip(index).takeWhile(isShared.negate()).toList();
+      restoreEntries(homeShard, local, "--role=" + RoutineRole.NAME);
+      index += local.size();
+    }
   }
 
-  private void restoreEntries(SqlEndpoint endpoint, List<String> entries)
+  private void restoreEntries(SqlEndpoint endpoint, List<String> entries, String... options)
       throws IOException, InterruptedException {
     if (entries.isEmpty()) {
       return;
@@ -62,14 +77,17 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
     Path entryList = Files.createTempFile("lockstep-restore-", ".list");
     try {
       Files.write(entryList, entries);
+      Stream<String> arguments =
+          Stream.of(
+              "--dbname=" + PostgresServer.DATABASE,
+              "--use-list=" + entryList,
+              "--no-owner",
+              "--single-transaction",
+              getArchivePath());
       endpoint.runProgram(
           installation,
           "pg_restore",
-          "--dbname=" + PostgresServer.DATABASE,
-          "--use-list=" + entryList,
-          "--no-owner",
-          "--single-transaction",
-          getArchivePath());
+          Stream.concat(Stream.of(options), arguments).toArray(String[]::new));
     } finally {
       Files.delete(entryList);
     }
