@@ -470,14 +470,19 @@ public record CatalogEditor(Session session, String lastRequestId, long startVer
   }
 
   private void refreshAfterCommand() {
+    refreshCatalog();
+    checkNoRecovery(getRouter().getCatalog().version());
+  }
+
+  /** Reads the newest catalog; throws {@link MetadataUnavailableException} after the retries. */
+  void refreshCatalog() {
     long deadline = System.nanoTime() + Backoff.RETRY_TIMEOUT.toNanos();
     while (System.nanoTime() - deadline < 0 && !session.getCancellation().isRequested()) {
       if (session.refreshCatalog()) {
-        checkNoRecovery(getRouter().getCatalog().version());
         return;
       }
     }
-    checkNoRecovery(session.getServices().statements().refreshRouter().getCatalog().version());
+    session.getServices().statements().refreshRouter();
   }
 
   /** A recovery of the metadata keeps a command only if a shard has stored its effect. */

@@ -53,7 +53,8 @@ public record SchemaExecutor(Session session) {
   public Optional<String> enqueueIfManaged(Statement statement) {
     Transaction transaction = session.getTransaction();
     if (transaction.getSchemaStatements().isEmpty()) {
-      session.refreshCatalog();
+      // An outdated catalog would decide which names exist, and which of them are sharded.
+      new CatalogEditor(session).refreshCatalog();
     }
     boolean managed =
         switch (statement) {

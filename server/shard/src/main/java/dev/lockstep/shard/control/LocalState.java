@@ -3,6 +3,7 @@ package dev.lockstep.shard.control;
 import dev.lockstep.core.metadata.ShardChange;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.ShardPhase;
+import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.participant.ObservedTable;
 import dev.lockstep.postgres.change.PeerServers;
 import dev.lockstep.postgres.change.TableMasks;
@@ -79,6 +80,22 @@ final class LocalState {
   /** Returns a live view of the open changes. */
   Collection<LocalChange> getChanges() {
     return changes.values();
+  }
+
+  /**
+   * Returns whether a table can have the early objects of an aborted change. No change may begin
+   * then: their mask holds for one schema version, and an incoming partition would lack them.
+   */
+  boolean hasAbortedEarlyObjects(long tableId) {
+    return stored.markedChanges().stream()
+        .filter(change -> change.phase() == ShardPhase.ABORTED)
+        .map(change -> change.record().intent())
+        .anyMatch(
+            intent ->
+                intent != null
+                    && intent.tableId() == tableId
+                    && intent.plan().strategy() == Strategy.IN_PLACE
+                    && !intent.plan().statements().isEmpty());
   }
 
   Optional<LocalChange> findChange(String changeId) {

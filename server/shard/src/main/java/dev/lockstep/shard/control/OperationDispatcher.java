@@ -10,6 +10,7 @@ import dev.lockstep.core.participant.ObservedChange;
 import dev.lockstep.core.participant.Operation;
 import dev.lockstep.core.participant.OperationResult;
 import dev.lockstep.core.participant.OperationScheduler;
+import dev.lockstep.core.participant.ShardAction;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -148,7 +149,12 @@ final class OperationDispatcher implements AutoCloseable {
           view.findChange(operation.changeId())
               .or(() -> state.findChange(operation.changeId()).map(LocalChange::getRecord))
               .orElseThrow();
-      completions.add(new Completion(operation, executor.executeOperation(operation, record)));
+      OperationResult result =
+          operation.action() == ShardAction.BEGIN
+                  && state.hasAbortedEarlyObjects(operation.tableId())
+              ? new OperationResult.Blocked("the cleanup of an aborted change of the table")
+              : executor.executeOperation(operation, record);
+      completions.add(new Completion(operation, result));
       planning.trigger();
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
