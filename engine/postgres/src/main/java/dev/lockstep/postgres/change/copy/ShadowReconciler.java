@@ -16,6 +16,7 @@ import dev.lockstep.postgres.change.copy.Checkpoints.ChangeDefinition;
 import dev.lockstep.postgres.change.plan.CheckConstraint;
 import dev.lockstep.postgres.change.plan.HierarchyDefinition;
 import dev.lockstep.postgres.change.plan.IndexDefinition;
+import dev.lockstep.postgres.change.plan.Privileges;
 import dev.lockstep.postgres.change.plan.RowMapping;
 import dev.lockstep.postgres.change.plan.TableProperty;
 import java.sql.Connection;
@@ -187,8 +188,11 @@ record ShadowReconciler(
           VerbatimSql.executeAll(connection, statements);
           VerbatimSql.executeAll(
               connection,
-              TableProperty.buildUpdate(
-                  TableProperty.readProperties(connection, layout.getShadowTable()), properties));
+              Privileges.allowGrantors(
+                  layout,
+                  TableProperty.buildUpdate(
+                      TableProperty.readProperties(connection, layout.getShadowTable()),
+                      properties)));
         });
     for (CheckConstraint constraint : constraints) {
       connections.runInTransaction(

@@ -174,7 +174,7 @@ public record HierarchyDefinition(
     }
     statements.add("SET LOCAL default_tablespace TO DEFAULT");
     statements.removeIf(SET_ATTRIBUTE_VERSION.asMatchPredicate());
-    VerbatimSql.executeAll(connection, statements);
+    VerbatimSql.executeAll(connection, Privileges.allowGrantors(layout, statements));
     // LIKE also copies the columns that an in-place change hides.
     for (String column : readEarlyNames(connection, QUERY_EARLY_COLUMNS, layout.getShadowTable())) {
       Jdbc.execute(

@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.plan;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
@@ -140,6 +141,21 @@ public final class Privileges {
     return buildGrantorScript(
         owner,
         "concat('REVOKE ', privilege_type, ' ', %s, ' FROM ', %s)".formatted(target, GRANTEE));
+  }
+
+  /**
+   * Lets the grantors in {@code statements} use the shadow namespace of an adopted table. No other
+   * transaction sees that privilege.
+   */
+  public static List<String> allowGrantors(TableLayout layout, List<String> statements) {
+    return statements.stream()
+        .map(
+            statement ->
+                layout.sharesNamespace() && statement.startsWith("SET LOCAL ROLE ")
+                    ? "GRANT USAGE ON SCHEMA %1$s TO PUBLIC; %2$s; REVOKE USAGE ON SCHEMA %1$s FROM PUBLIC"
+                        .formatted(Sql.quoteIdentifier(layout.shadowNamespace()), statement)
+                    : statement)
+        .toList();
   }
 
   /** A clone for planning needs no exact grantor; a copy calls {@link #checkGrantors}. */

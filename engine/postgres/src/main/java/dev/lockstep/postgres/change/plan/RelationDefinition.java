@@ -109,7 +109,7 @@ public record RelationDefinition(
     statements.add(
         "CREATE TABLE %s (LIKE %s INCLUDING DEFAULTS INCLUDING GENERATED INCLUDING STORAGE INCLUDING COMPRESSION)%s"
             .formatted(layout.qualifyShadow(name), likeClause, storageClauses));
-    statements.addAll(tableStatements);
+    statements.addAll(Privileges.allowGrantors(layout, tableStatements));
     if (bound != null) {
       statements.add(
           "ALTER TABLE %s ATTACH PARTITION %s %s"
