@@ -24,6 +24,10 @@ public final class ShardRemoval {
         AND NOT EXISTS (SELECT FROM lockstep_transaction.decision_v1)
       """;
 
+  /** The source of a move keeps its marker, and its rows, until the target has swapped. */
+  private static final String QUERY_IS_CLEAN =
+      "SELECT NOT EXISTS (SELECT FROM lockstep.change_state WHERE marked AND phase = 'COMMITTED')";
+
   private final ClusterConnection cluster;
   private final MembershipEditor editor;
   private final List<Integer> shardIds;
@@ -67,10 +71,24 @@ public final class ShardRemoval {
       var _ = editor.synchronizeCatalog(cluster.config().listMemberIds());
       sequences.widenStrides();
     }
+    Parallel.forEach(
+        editor.selectShards(shardIds, ShardState.LEAVING),
+        shardId ->
+            waitUntilTrue(
+                shardId,
+                QUERY_IS_CLEAN,
+                "shard %d has not finished the cleanup of a change: see `lockstep cluster status`,"
+                    + " and repeat the command"));
     editor.setStates(listMemberIds(), ShardState.DETACHED);
     List<Integer> detachedIds = editor.selectShards(shardIds, ShardState.DETACHED);
     editor.publishMembership(_ -> false);
-    Parallel.forEach(detachedIds, this::waitUntilIdle);
+    Parallel.forEach(
+        detachedIds,
+        shardId ->
+            waitUntilTrue(
+                shardId,
+                QUERY_IS_IDLE,
+                "transactions are open on shard %d: end them, and repeat the command"));
     // A later shard inherits a part of their values, and starts beyond the position of shard 0.
     Catalog catalog =
         editor.synchronizeCatalog(Stream.concat(Stream.of(0), detachedIds.stream()).toList());
@@ -83,16 +101,16 @@ public final class ShardRemoval {
     return removedNodes;
   }
 
-  private void waitUntilIdle(int shardId) throws IOException, InterruptedException, SQLException {
+  /** {@code errorFormat} has one parameter, the shard id. */
+  private void waitUntilTrue(int shardId, String query, String errorFormat)
+      throws IOException, InterruptedException, SQLException {
     if (!Polling.waitUntil(
         MembershipEditor.STEP_TIMEOUT,
         MembershipEditor.POLL_INTERVAL,
         () ->
             cluster.readFromPrimary(
-                shardId,
-                primary -> Jdbc.queryOne(primary, QUERY_IS_IDLE, row -> row.getBoolean(1))))) {
-      throw new IOException(
-          "transactions are open on shard %d: end them, and repeat the command".formatted(shardId));
+                shardId, primary -> Jdbc.queryOne(primary, query, row -> row.getBoolean(1))))) {
+      throw new IOException(errorFormat.formatted(shardId));
     }
   }
 }

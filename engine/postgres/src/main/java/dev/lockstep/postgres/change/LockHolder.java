@@ -156,7 +156,7 @@ public record LockHolder(
     return kind == Kind.AUTOVACUUM || kind == Kind.WRAPAROUND_VACUUM;
   }
 
-  private boolean conflictsWith(String requestedMode) {
+  public boolean conflictsWith(String requestedMode) {
     String conflicts = CONFLICTS.get(MODES.indexOf(requestedMode));
     return IntStream.range(0, MODES.size())
         .filter(index -> conflicts.charAt(index) == 'X')

@@ -13,9 +13,11 @@ import java.util.Set;
  * for them would never end, whereas one for an exceptionally long transaction does. Not
  * thread-safe.
  */
-final class RecurringTransactions {
-  private static final int MAX_AWAITED_GENERATIONS = 3;
+public final class RecurringTransactions {
+
   private static final Duration RESET_INTERVAL = Duration.ofSeconds(30);
+
+  private final int awaitedGenerationCount;
 
   /** The long transactions that were open when the previous generation ended. */
   private final Set<String> generationIds = new HashSet<>();
@@ -25,7 +27,14 @@ final class RecurringTransactions {
   private int endedGenerationCount;
   private long lastSeenNanos = System.nanoTime();
 
-  void recordSample(List<LockHolder> clients, long nowNanos) {
+  /**
+   * Transactions count as recurring once {@code awaitedGenerationCount} sets of them have ended.
+   */
+  public RecurringTransactions(int awaitedGenerationCount) {
+    this.awaitedGenerationCount = awaitedGenerationCount;
+  }
+
+  public void recordSample(List<LockHolder> clients, long nowNanos) {
     Map<String, Duration> ages = new HashMap<>();
     clients.stream()
         .filter(client -> client.age().compareTo(LockPolicy.LONG_TRANSACTION_AGE) > 0)
@@ -47,11 +56,11 @@ final class RecurringTransactions {
     }
   }
 
-  boolean isDetected() {
-    return endedGenerationCount >= MAX_AWAITED_GENERATIONS;
+  public boolean isDetected() {
+    return endedGenerationCount >= awaitedGenerationCount;
   }
 
-  boolean includesHolder(LockHolder client) {
+  public boolean includesHolder(LockHolder client) {
     return isDetected() && client.age().compareTo(maxEndedAge.multipliedBy(2)) <= 0;
   }
 }

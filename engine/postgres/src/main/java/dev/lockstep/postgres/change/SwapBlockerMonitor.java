@@ -24,6 +24,8 @@ public final class SwapBlockerMonitor {
   /** A client that ran one long query is likely to run another. */
   private static final Duration COOLDOWN = Duration.ofSeconds(2);
 
+  private static final int AWAITED_GENERATION_COUNT = 3;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
   /** Limits the wait for recurring transactions to a fraction of the vote. */
@@ -56,7 +58,8 @@ public final class SwapBlockerMonitor {
   private final List<String> tables;
   private final boolean cancelsWraparoundVacuum;
   private final Map<String, Long> firstSeenNanos = new HashMap<>();
-  private final RecurringTransactions recurring = new RecurringTransactions();
+  private final RecurringTransactions recurring =
+      new RecurringTransactions(AWAITED_GENERATION_COUNT);
   private @Nullable Long firstSampleNanos;
   private @Nullable TransactionCounter firstCounter;
   private long cooldownEndNanos = System.nanoTime();

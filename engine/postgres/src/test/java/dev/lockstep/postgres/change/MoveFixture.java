@@ -103,6 +103,10 @@ final class MoveFixture implements PeerServers, AutoCloseable {
     return table;
   }
 
+  MoveSourceChange getSource() {
+    return source;
+  }
+
   MoveTargetChange getTarget() {
     return target;
   }

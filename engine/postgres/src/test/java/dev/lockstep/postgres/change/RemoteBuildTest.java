@@ -169,6 +169,47 @@ class RemoteBuildTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "COPY, ''",
+    "COPY, ALTER TABLE t ALTER n TYPE bigint",
+    "IN_PLACE, ALTER TABLE t ADD v text"
+  })
+  void targetThatCannotAttachAPartitionVotesNo(Strategy strategy, String ddl) throws Exception {
+    String script =
+        INSERT_ROWS.formatted(10) + "ALTER TABLE t ADD CONSTRAINT positive CHECK (n > 0)";
+    try (MoveFixture move = new MoveFixture(SOURCE, TARGET, COLUMNS, "p", script)) {
+      move.buildChange(ddl, strategy);
+      move.getTable()
+          .executeIn(
+              "public",
+              "ALTER TABLE "
+                  + move.getIncomingTable()
+                  + " DROP CONSTRAINT positive, ADD CONSTRAINT positive CHECK (n >= 1)");
+      assertThatThrownBy(() -> move.getTarget().prepare(TableFixture.NO_HOOK))
+          .hasFieldOrPropertyWithValue("SQLState", "0A000")
+          .hasMessageContaining("different definition for check constraint");
+      assertThat(move.getTarget().getProgress().failure()).isNotNull();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ALTER TABLE t ALTER n TYPE bigint"})
+  void directWritesAreRefusedFromAHandoffToTheEndOfItsVote(String ddl) throws Exception {
+    try (MoveFixture move =
+        new MoveFixture(SOURCE, TARGET, COLUMNS, "p", INSERT_ROWS.formatted(10))) {
+      move.buildChange(ddl, Strategy.COPY);
+      move.getTable().prepareChange(move.getSource());
+      move.handOffPartition();
+      for (String write : WRITES.split(";", -1)) {
+        assertThatThrownBy(() -> move.executeOnSource(write))
+            .hasFieldOrPropertyWithValue("SQLState", "55006");
+      }
+      move.getSource().withdrawVote(TableFixture.NO_HOOK);
+      move.commitAndCompare(WRITES);
+    }
+  }
+
   @Test
   void rewriteOfTheSourceLosesNoUnloggedRow() throws Exception {
     try (MoveFixture move = createFixture(5_000)) {

@@ -175,6 +175,57 @@ class SwapSafetyTest extends CutoverTestBase {
     table.swapAndCompare(change);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REVOKE SELECT (v) ON t FROM PUBLIC",
+        "REVOKE SELECT (v) ON p1 FROM PUBLIC",
+        "GRANT SELECT (n) ON t TO PUBLIC"
+      })
+  void openChangeOfAColumnPrivilegeIsNotLostByTheSwap(String statement) throws Exception {
+    TableFixture adopted = table.registerResource(TableFixture.createAdoptedTable(POSTGRES, 300));
+    adopted.executeOnBoth("GRANT SELECT (v) ON t, p1 TO PUBLIC");
+    ChangeExecution change = adopted.buildChange(DDL);
+    change.prepare(NO_HOOK);
+    Connection migration = adopted.openSession(POSTGRES.getAdminLogin());
+    Jdbc.execute(migration, "BEGIN; " + adopted.duplicateStatement(statement));
+    assertThatThrownBy(() -> change.swap(NO_HOOK, SwapGate.NONE))
+        .hasFieldOrPropertyWithValue("SQLState", "55P03");
+    Jdbc.execute(migration, "COMMIT");
+    adopted.retrySwapAndCompare(change);
+  }
+
+  @Test
+  void serialColumnWhoseSequenceIsAnotherDefaultIsDroppedOnlyWithCascade() throws Exception {
+    table.executeOnBoth(
+        "ALTER TABLE t ADD number serial; ALTER TABLE t ALTER n SET DEFAULT"
+            + " nextval('t_number_seq')");
+    assertThatThrownBy(() -> table.beginChange("ALTER TABLE t DROP number"))
+        .hasFieldOrPropertyWithValue("SQLState", "2BP01");
+    table.commitAndCompare(table.buildChange("ALTER TABLE t DROP number CASCADE"));
+  }
+
+  @Test
+  void cleanupTerminatesOverlappingWritersAndNoReader() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    change.abort(NO_HOOK);
+    Connection reader = table.openTransaction("SELECT count(*) FROM t");
+    String write = "UPDATE t SET n = n WHERE id < 0";
+    Connection writer = table.openTransaction(write);
+    for (int generation = 0; generation < 3; generation++) {
+      Thread.sleep(2_000);
+      assertThatThrownBy(change::cleanUp).hasFieldOrPropertyWithValue("SQLState", "55P03");
+      Connection successor = table.openTransaction(write);
+      writer.commit();
+      writer = successor;
+    }
+    Thread.sleep(600);
+    reader.commit();
+    change.cleanUp();
+    assertThatThrownBy(writer::commit).isInstanceOf(SQLException.class);
+    table.cleanUpChange(change);
+  }
+
   private Future<Boolean> startBlockedStatement(Connection session, String sql)
       throws SQLException {
     long pid = Jdbc.queryOne(session, "SELECT pg_backend_pid()", row -> row.getLong(1));

@@ -7,6 +7,7 @@ import dev.lockstep.client.ShardClient;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.core.SqlState;
+import dev.lockstep.core.model.ShardState;
 import dev.lockstep.core.model.Topology;
 import dev.lockstep.postgres.change.PeerServers;
 import dev.lockstep.rpc.NodeContext;
@@ -75,6 +76,17 @@ final class MovePeers implements PeerServers, AutoCloseable {
   /** A call that times out on a replaced primary does not refresh the topology itself. */
   void refreshTopology() {
     cache.refreshTopology();
+  }
+
+  /** Answers from the topology that {@link #openConnection} has read last. */
+  boolean isRemoved(int shardId) {
+    Topology topology = cache.getTopology();
+    return shardId < topology.shards().size()
+        && topology.membership().getState(shardId) == ShardState.REMOVED;
+  }
+
+  void requestFailover(String reason) {
+    primary.replication().requestFailover(reason);
   }
 
   ShardClient getShards() {

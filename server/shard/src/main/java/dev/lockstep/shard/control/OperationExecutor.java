@@ -83,7 +83,8 @@ record OperationExecutor(
   /** Interrupts an operation that an ABORT has made useless, because the rollback waits for it. */
   private void runUntilAborted(Operation operation, ShardChange record)
       throws SQLException, InterruptedException {
-    if (!operation.action().precedesVote()) {
+    // A handoff has its own timeout, which also covers a backend that keeps its lock.
+    if (!operation.action().precedesVote() || operation.action() == ShardAction.HAND_OFF) {
       runAction(operation, record);
       return;
     }
@@ -167,6 +168,9 @@ record OperationExecutor(
       case SWAP -> execution.swap(hook, createSwapGate(change));
       case ROLL_BACK -> execution.abort(hook);
       case CLEAN_UP -> {
+        if (state.readPhase(operation.changeId()) == ShardPhase.COMMITTED) {
+          handoff.awaitTargetSwaps(change);
+        }
         execution.cleanUp();
         store.clearMarker(operation.changeId());
       }

@@ -13,6 +13,7 @@ import dev.lockstep.core.model.ChangePhase;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.ProtocolTimeouts;
+import dev.lockstep.core.model.ShardPhase;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.copy.MoveSourceChange;
@@ -39,7 +40,15 @@ import org.slf4j.LoggerFactory;
 record SourceHandoff(int shardId, MovePeers peers, ViewReader views, StateStore store) {
   private static final Logger LOG = LoggerFactory.getLogger(SourceHandoff.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+  /**
+   * Above the sum of a handoff's own timeouts, and below the time for which a gateway holds a
+   * client.
+   */
+  private static final int TIMEOUT_SECONDS = 15;
+
   private static final Duration DECISION_POLL_INTERVAL = Duration.ofMillis(2);
+  private static final Duration SWAP_POLL_INTERVAL = Duration.ofMillis(50);
 
   /**
    * Each drain before the gate closes leaves only the writes of its own duration. Draining for a
@@ -91,6 +100,7 @@ record SourceHandoff(int shardId, MovePeers peers, ViewReader views, StateStore 
       throws SQLException, InterruptedException {
     MoveSourceChange source = (MoveSourceChange) change.getExecution();
     String changeId = change.getRecord().changeId();
+    Thread watchdog = Thread.startVirtualThread(this::requestFailoverAfterTimeout);
     try (RetainedGate gate = new RetainedGate(tableGate)) {
       // This has no effect. It finds the metadata leader and loads the code that the vote needs.
       closeVote(changeId, voteAttempt - 1);
@@ -154,6 +164,60 @@ record SourceHandoff(int shardId, MovePeers peers, ViewReader views, StateStore 
           "the handoff failed: " + failure.getMessage(),
           SqlState.NOT_IN_PREREQUISITE_STATE,
           failure);
+    } finally {
+      watchdog.interrupt();
+    }
+  }
+
+  /** A backend that hangs keeps its table lock, and only the end of its server releases that. */
+  private void requestFailoverAfterTimeout() {
+    try {
+      // A pause of this process counts as one second.
+      for (int second = 0; second < TIMEOUT_SECONDS; second++) {
+        Thread.sleep(Duration.ofSeconds(1));
+      }
+      peers.requestFailover("a handoff has not ended for " + TIMEOUT_SECONDS + " s");
+    } catch (InterruptedException handoffEnded) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /**
+   * Throws 55000 unless each target has swapped. Until then the retired partitions may be the only
+   * usable ones.
+   */
+  void awaitTargetSwaps(LocalChange change) throws SQLException, InterruptedException {
+    for (int targetId : listTargetIds(change)) {
+      if (!awaitSwap(targetId, change.getRecord().changeId())) {
+        throw new SQLException(
+            "the swap of shard %d, which receives partitions of this shard".formatted(targetId),
+            SqlState.NOT_IN_PREREQUISITE_STATE);
+      }
+    }
+  }
+
+  private List<Integer> listTargetIds(LocalChange change) {
+    return change.getIntent().plan().listMoves(shardId).stream()
+        .map(Move::targetShardId)
+        .filter(targetId -> targetId != shardId)
+        .distinct()
+        .toList();
+  }
+
+  private boolean awaitSwap(int targetId, String changeId) throws InterruptedException {
+    try (StateStore target = StateStore.openReadOnly(() -> peers.openConnection(targetId))) {
+      long startNanos = System.nanoTime();
+      while (target.readPhase(changeId) != ShardPhase.COMMITTED) {
+        if (System.nanoTime() - startNanos > CALL_TIMEOUT.toNanos()) {
+          return false;
+        }
+        Thread.sleep(SWAP_POLL_INTERVAL);
+      }
+      return true;
+    } catch (SQLException failure) {
+      LOG.debug("shard={} cannot read the phase of shard {}", shardId, targetId, failure);
+      // A shard is removed only after its partitions have moved on.
+      return peers.isRemoved(targetId);
     }
   }
 
@@ -182,11 +246,7 @@ record SourceHandoff(int shardId, MovePeers peers, ViewReader views, StateStore 
       LocalChange change, int voteAttempt, String serverRun, boolean last, Duration timeout)
       throws SQLException, InterruptedException {
     List<Callable<Boolean>> calls = new ArrayList<>(List.of(peers::confirmReplication));
-    for (int targetId :
-        change.getIntent().plan().listMoves(shardId).stream()
-            .map(Move::targetShardId)
-            .distinct()
-            .toList()) {
+    for (int targetId : listTargetIds(change)) {
       var request =
           new MoveMethods.DrainRequest(
               targetId, change.getRecord().changeId(), voteAttempt, shardId, serverRun, last);

@@ -62,6 +62,11 @@ public final class AdoptedHosting implements TableHosting {
   }
 
   @Override
+  public void checkPreviousChange(Connection connection) throws SQLException {
+    ForeignKeyValidation.checkEarlierChanges(connection, layout);
+  }
+
+  @Override
   public void checkDependents(Connection connection) throws SQLException {
     Jdbc.execute(connection, WriterLocks.SET_LONG_LOCK_TIMEOUT);
     SwapPreconditions.checkBeforeVote(connection, layout, statements);
@@ -100,8 +105,10 @@ public final class AdoptedHosting implements TableHosting {
     }
     // The swap moves the copy too, so autovacuum must yield it first.
     WriterLocks.lockDefinition(connection, layout.getShadowTable());
+    TransactionHook privilegeCheck = new ColumnPrivileges(layout).watchPrivileges(connection);
     return hierarchy
         .watchLiveDefinition(connection)
+        .andThen(privilegeCheck)
         .andThen(new ShadowIntegrity(layout)::lockAndCheckShadow);
   }
 }

@@ -8,7 +8,6 @@ import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.LockHolder;
-import dev.lockstep.postgres.change.LockPolicy;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
@@ -27,13 +26,6 @@ import org.jspecify.annotations.Nullable;
  * an error instead of being lost. The work namespace goes last: its absence marks completion.
  */
 final class ChangeCleanup {
-
-  private static final String QUERY_TRIGGERS =
-      """
-      SELECT string_agg(format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass), ';'),
-        tgrelid::regclass::text
-      FROM pg_trigger WHERE starts_with(tgname, ?) GROUP BY tgrelid
-      """;
 
   private static final String QUERY_LOCATOR_INDEXES =
       "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'i' AND starts_with(relname, ?)";
@@ -70,11 +62,10 @@ final class ChangeCleanup {
 
   private record LargePartition(String table, long totalBytes) {}
 
-  private record TriggerRemoval(String script, String table) {}
-
   private final TableLayout layout;
   private final ChangeConnections connections;
   private final Checkpoints checkpoints;
+  private final TriggerRemoval triggers;
 
   /** The writers that have been open since the first attempt, or null before it. */
   private @Nullable Set<String> mirroringWriterIds;
@@ -83,6 +74,7 @@ final class ChangeCleanup {
     this.layout = layout;
     this.connections = connections;
     this.checkpoints = checkpoints;
+    this.triggers = new TriggerRemoval(layout, connections);
   }
 
   /**
@@ -166,41 +158,8 @@ final class ChangeCleanup {
     return writers;
   }
 
-  /**
-   * DROP TRIGGER queues behind readers and blocks every client meanwhile, so it skips busy tables.
-   */
   void dropTriggers() throws SQLException, InterruptedException {
-    List<TriggerRemoval> removals =
-        connections.callWithConnection(
-            connection ->
-                Jdbc.queryList(
-                    connection,
-                    QUERY_TRIGGERS,
-                    row -> new TriggerRemoval(row.getString(1), row.getString(2)),
-                    layout.getTemporaryName("")));
-    String wait = null;
-    for (TriggerRemoval removal : removals) {
-      List<LockHolder> blockers = readLongHolders(removal.table());
-      if (!blockers.isEmpty()) {
-        wait =
-            "open transactions on %s (%s)"
-                .formatted(removal.table(), LockHolder.describeHolders(blockers));
-        continue;
-      }
-      connections.runInTransaction(
-          Durability.ASYNCHRONOUS,
-          connection ->
-              VerbatimSql.executeAll(
-                  connection,
-                  List.of(
-                      WriterLocks.SET_LONG_LOCK_TIMEOUT,
-                      "LOCK TABLE ONLY " + removal.table() + " IN SHARE UPDATE EXCLUSIVE MODE",
-                      WriterLocks.SET_SHORT_LOCK_TIMEOUT,
-                      removal.script())));
-    }
-    if (wait != null) {
-      throw new SQLException(wait, SqlState.LOCK_NOT_AVAILABLE);
-    }
+    triggers.dropTriggers();
   }
 
   /**
@@ -252,19 +211,6 @@ final class ChangeCleanup {
           }
           return partitions;
         });
-  }
-
-  private List<LockHolder> readLongHolders(String table) throws SQLException, InterruptedException {
-    return connections
-        .callWithConnection(
-            connection -> LockHolder.readBlockers(connection, table, "ACCESS EXCLUSIVE"))
-        .stream()
-        .filter(holder -> !holder.isAutovacuum())
-        .filter(
-            holder ->
-                holder.kind() == LockHolder.Kind.PREPARED
-                    || holder.age().compareTo(LockPolicy.LONG_TRANSACTION_AGE) > 0)
-        .toList();
   }
 
   private void dropLocatorIndexes() throws SQLException, InterruptedException {

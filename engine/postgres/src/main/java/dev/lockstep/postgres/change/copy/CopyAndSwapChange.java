@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.change.copy;
 
 import dev.lockstep.common.PeriodicTask;
+import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.Intent;
@@ -24,6 +25,8 @@ import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
 import dev.lockstep.postgres.change.check.PartitionScanner;
 import dev.lockstep.postgres.change.copy.Checkpoints.Stage;
+import dev.lockstep.postgres.change.plan.DependencyLocks;
+import dev.lockstep.postgres.change.plan.DependencyTable;
 import dev.lockstep.postgres.change.plan.RowMapping;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -49,6 +52,8 @@ public final class CopyAndSwapChange implements ChangeExecution {
   private final ChangeConnections connections;
   private final Checkpoints checkpoints;
   private final ShadowHierarchy hierarchy;
+  private final DependencyTable dependencies;
+  private final SwapRehearsal rehearsal;
   private final WriterLocks locks;
   private final Throttle throttle;
   private final BackgroundBuild build;
@@ -83,6 +88,12 @@ public final class CopyAndSwapChange implements ChangeExecution {
             "lock sampling of " + layout.workNamespace(),
             BLOCKER_SAMPLING_INTERVAL,
             this::sampleBlockers);
+    this.dependencies =
+        new DependencyTable(
+            layout,
+            intent.plan(),
+            Namespaces.getDependent(intent.tableId(), intent.targetVersion()));
+    this.rehearsal = new SwapRehearsal(layout, intent.plan(), environment);
     this.locks = new WriterLocks(connections);
     this.cleanup = new ChangeCleanup(layout, connections, checkpoints);
     this.throttle = new Throttle(environment, connections);
@@ -95,8 +106,13 @@ public final class CopyAndSwapChange implements ChangeExecution {
   }
 
   @Override
-  public void begin(TransactionHook hook) throws SQLException, InterruptedException {
-    beginWithoutDependentCheck(addDependentCheck(hook));
+  public synchronized void begin(TransactionHook hook) throws SQLException, InterruptedException {
+    locks.runUnlocked(
+        addDependentCheck(hook.andThen(hosting::checkPreviousChange)),
+        connection -> {
+          createShadow(connection);
+          rehearseSwap(connection);
+        });
   }
 
   /** Begins the copy, also for a change that can no longer abort. */
@@ -216,12 +232,26 @@ public final class CopyAndSwapChange implements ChangeExecution {
     if (wait != null) {
       throw new SQLException(wait, SqlState.LOCK_NOT_AVAILABLE);
     }
-    if (readStage().equals(Optional.of(Stage.PREPARED))) {
+    Optional<Stage> stage = readStage();
+    if (stage.equals(Optional.of(Stage.PREPARED))) {
       followDdlBeforeVote();
       locks.runUnlocked(
-          addCheck(addDependentCheck(hook), new ShadowIntegrity(layout)::checkShadow), _ -> {});
-    } else {
-      startMirroring(addDependentCheck(hook));
+          addCheck(addDependentCheck(hook), new ShadowIntegrity(layout)::checkShadow),
+          this::rehearseSwap);
+      return;
+    }
+    if (stage.equals(Optional.of(Stage.BUILDING))) {
+      connections.runInTransaction(Durability.ASYNCHRONOUS, this::rehearseSwap);
+    }
+    startMirroring(addDependentCheck(hook));
+  }
+
+  /** Fails the change if its swap would fail. */
+  private void rehearseSwap(Connection connection) throws SQLException {
+    try {
+      rehearsal.rehearseSwap(connection);
+    } catch (SQLException failure) {
+      throw build.getFailures().recordIfPermanent(failure);
     }
   }
 
@@ -351,6 +381,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
 
   @Override
   public synchronized void cleanUp() throws SQLException, InterruptedException {
+    connections.runInTransaction(Durability.ASYNCHRONOUS, dependencies::dropTable);
     cleanup.dropObjects(OutgoingPartitions.listMovedNames(intent), _ -> {});
   }
 
@@ -412,6 +443,12 @@ public final class CopyAndSwapChange implements ChangeExecution {
     try {
       Jdbc.execute(connection, WriterLocks.SET_LONG_LOCK_TIMEOUT);
       hierarchy.createShadow(connection, intent.plan(), environment);
+      DependencyLocks.lockObjects(connection, layout);
+      // Until the swap adds a NOT VALID constraint, the shadow does not depend on what that uses.
+      if (checkpoints.readDefinition(connection).swapStatements().stream()
+          .anyMatch(statement -> statement.contains("NOT VALID"))) {
+        dependencies.createTable(connection);
+      }
     } catch (SQLException failure) {
       throw build.getFailures().recordIfPermanent(failure);
     }

@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.change.copy;
 
 import dev.lockstep.core.Sql;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
@@ -51,6 +52,25 @@ record ForeignKeyValidation(TableLayout layout, ChangeConnections connections) {
   }
 
   /**
+   * Throws 55P03 while an earlier change has pending keys, whose stored statements a new change
+   * could invalidate.
+   */
+  static void checkEarlierChanges(Connection connection, TableLayout layout) throws SQLException {
+    if (Jdbc.queryOne(
+        connection,
+        "SELECT count(*) > 0 FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE"
+            + " relname = ? AND rtrim(nspname, '0123456789') = rtrim(?, '0123456789')",
+        row -> row.getBoolean(1),
+        PENDING_TABLE,
+        layout.workNamespace())) {
+      throw new SQLException(
+          "the cleanup of the previous change, which completes the foreign keys of table \"%s\""
+              .formatted(layout.tableName()),
+          SqlState.LOCK_NOT_AVAILABLE);
+    }
+  }
+
+  /**
    * Completes every pending key. A key that converted rows violate, or that a client has since
    * altered, stays as it is: the change is committed, and repeating the statement cannot succeed.
    */
@@ -71,6 +91,14 @@ record ForeignKeyValidation(TableLayout layout, ChangeConnections connections) {
         connections.runInTransaction(Durability.LOCAL, connection -> deleteKey(connection, key));
       }
     }
+    connections.runInTransaction(
+        Durability.LOCAL,
+        connection ->
+            Jdbc.execute(
+                connection,
+                WriterLocks.SET_LONG_LOCK_TIMEOUT
+                    + "; DROP TABLE IF EXISTS "
+                    + layout.qualifyWork(PENDING_TABLE)));
   }
 
   private void validateKey(PendingKey key) throws SQLException, InterruptedException {

@@ -8,12 +8,14 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.core.model.PartitionPhase;
+import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableIndexes;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
+import dev.lockstep.postgres.change.plan.DependencyTable;
 import dev.lockstep.postgres.definition.DeparsedSql;
 import dev.lockstep.postgres.state.CatalogRecords;
 import java.sql.Connection;
@@ -166,8 +168,42 @@ record IncomingState(TableLayout layout) {
     return "ALTER TABLE %s SET (autovacuum_enabled = %s)".formatted(getTable(move), enabled);
   }
 
+  /**
+   * Throws 0A000 unless the swap can attach the partitions. It has no effect, and blocks no client.
+   *
+   * @param changeLayout that of the local change
+   */
+  void rehearseAttachment(
+      Connection connection, List<Move> moves, ChangePlan plan, TableLayout changeLayout)
+      throws SQLException {
+    Jdbc.execute(connection, "SAVEPOINT attachment_rehearsal");
+    try {
+      String parentNamespace = changeLayout.liveNamespace();
+      if (!plan.statements().isEmpty() && plan.strategy() == Strategy.COPY) {
+        parentNamespace = changeLayout.shadowNamespace();
+      } else if (!plan.statements().isEmpty()) {
+        // No table has the result of an in-place change before its swap.
+        parentNamespace = changeLayout.withScratchNamespace().shadowNamespace();
+        new DependencyTable(changeLayout, plan, parentNamespace).createTable(connection);
+      }
+      new IncomingState(layout.withLiveNamespace(parentNamespace)).attachTables(connection, moves);
+    } catch (SQLException failure) {
+      throw SqlFailures.isTransient(failure)
+          ? failure
+          : SwapRehearsal.createRefusal(layout, failure);
+    }
+    Jdbc.execute(connection, "ROLLBACK TO attachment_rehearsal; RELEASE attachment_rehearsal");
+  }
+
   /** Attaches the partitions to the live table, which must have the new schema. It reads no row. */
   void attachPartitions(Connection connection, List<Move> moves, long tableId) throws SQLException {
+    for (Move move : moves) {
+      CatalogRecords.insertPartition(connection, tableId, move.getMovedPartition());
+    }
+    attachTables(connection, moves);
+  }
+
+  private void attachTables(Connection connection, List<Move> moves) throws SQLException {
     MoveTemplate template = readTemplate(connection);
     List<String> unvalidatedConstraints =
         Jdbc.queryList(
@@ -202,7 +238,6 @@ record IncomingState(TableLayout layout) {
               .getPartition(move)
               .buildAttachStatements(
                   layout.getLiveTable(), layout.qualifyLive(move.partition().name())));
-      CatalogRecords.insertPartition(connection, tableId, move.getMovedPartition());
     }
     VerbatimSql.executeAll(connection, statements);
   }

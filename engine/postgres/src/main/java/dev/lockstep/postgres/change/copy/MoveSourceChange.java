@@ -53,6 +53,7 @@ public final class MoveSourceChange implements ChangeExecution {
   private final Intent intent;
   private final TableLayout layout;
   private final OutgoingPartitions outgoing;
+  private final DirectWriteFence fence;
   private final BuildFailures failures;
   private final AtomicBoolean started = new AtomicBoolean();
   private final Thread captureThread;
@@ -65,6 +66,7 @@ public final class MoveSourceChange implements ChangeExecution {
     this.intent = intent;
     this.layout = layout;
     this.outgoing = new OutgoingPartitions(intent, layout);
+    this.fence = new DirectWriteFence(layout);
     this.failures = new BuildFailures(intent);
     this.captureThread =
         Thread.ofVirtual()
@@ -72,7 +74,10 @@ public final class MoveSourceChange implements ChangeExecution {
             .unstarted(() -> failures.runWithRetries(this::capturePartitions));
   }
 
-  /** Closes {@code gate}, and returns once every write transaction has ended. */
+  /**
+   * Closes {@code gate} and the {@link DirectWriteFence}, and returns once every write transaction
+   * has ended.
+   */
   public void stopWriters(SwapGate gate) throws SQLException, InterruptedException {
     locks.runTransaction(
         new WriterLocks.LockedTransaction(
@@ -81,7 +86,7 @@ public final class MoveSourceChange implements ChangeExecution {
             Durability.ASYNCHRONOUS,
             _ -> {},
             this::checkCapture,
-            _ -> {}),
+            fence::refuseWrites),
         local instanceof PlacementChange ? READER_POLICY : LockPolicy.terminateAfter(Duration.ZERO),
         gate);
   }
@@ -161,9 +166,11 @@ public final class MoveSourceChange implements ChangeExecution {
                 triggers.createLog(connection, partition);
                 watermark.setBlock(connection, 0);
               },
-              connection ->
-                  VerbatimSql.executeAll(
-                      connection, CaptureTriggers.buildTriggerStatements(partition))),
+              connection -> {
+                VerbatimSql.executeAll(
+                    connection, CaptureTriggers.buildTriggerStatements(partition));
+                fence.createTrigger(connection, partition);
+              }),
           LockPolicy.WAIT);
     }
   }
@@ -188,7 +195,7 @@ public final class MoveSourceChange implements ChangeExecution {
 
   @Override
   public void withdrawVote(TransactionHook hook) throws SQLException, InterruptedException {
-    local.withdrawVote(hook);
+    local.withdrawVote(hook.andThen(fence::allowWrites));
   }
 
   @Override

@@ -216,7 +216,16 @@ public final class MoveTargetChange implements ChangeExecution {
 
   @Override
   public void prepare(TransactionHook hook) throws SQLException, InterruptedException {
-    local.prepare(hook.andThen(connection -> state.recordVote(connection, moves)));
+    local.prepare(
+        hook.andThen(
+            connection -> {
+              state.recordVote(connection, moves);
+              try {
+                state.rehearseAttachment(connection, moves, intent.plan(), layout);
+              } catch (SQLException failure) {
+                throw failures.recordIfPermanent(failure);
+              }
+            }));
   }
 
   @Override

@@ -33,6 +33,9 @@ public record OwnedHosting(TableLayout layout) implements TableHosting {
   }
 
   @Override
+  public void checkPreviousChange(Connection connection) {}
+
+  @Override
   public void checkDependents(Connection connection) {}
 
   @Override

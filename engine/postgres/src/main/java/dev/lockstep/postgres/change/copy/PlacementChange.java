@@ -37,6 +37,7 @@ public final class PlacementChange implements ChangeExecution {
   private final TableLayout layout;
   private final ChangeConnections connections;
   private final SwapBlockerMonitor blockers;
+  private final ChangeCleanup cleanup;
   private final PeriodicTask blockerSampling;
   private final AtomicBoolean started = new AtomicBoolean();
   private volatile @Nullable String blockerWait = "a sample of the table's locks";
@@ -46,6 +47,7 @@ public final class PlacementChange implements ChangeExecution {
     this.layout = layout;
     this.connections = connections;
     this.blockers = new OwnedHosting(layout).createBlockerMonitor(Strategy.IN_PLACE);
+    this.cleanup = new ChangeCleanup(layout, connections, new Checkpoints(layout));
     this.blockerSampling =
         new PeriodicTask(
             "lock sampling of " + layout.workNamespace(),
@@ -162,7 +164,7 @@ public final class PlacementChange implements ChangeExecution {
                 "SELECT to_regnamespace(?) IS NOT NULL",
                 row -> row.getBoolean(1),
                 layout.workNamespace()))) {
-      ChangeCleanup cleanup = new ChangeCleanup(layout, connections, new Checkpoints(layout));
+
       cleanup.checkRetiredTables(Set.of(), OutgoingPartitions.listMovedNames(intent));
       cleanup.dropNamespace(layout.retiredNamespace(), _ -> {});
       cleanup.dropTriggers();

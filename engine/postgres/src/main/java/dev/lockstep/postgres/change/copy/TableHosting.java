@@ -27,6 +27,9 @@ public interface TableHosting {
    */
   boolean allowsDirectDdl();
 
+  /** Throws 55P03 while the previous change of the table has not finished its definition. */
+  void checkPreviousChange(Connection connection) throws SQLException;
+
   /** Throws if the table has gained a dependent object with which a copy must not vote yes. */
   void checkDependents(Connection connection) throws SQLException;
 

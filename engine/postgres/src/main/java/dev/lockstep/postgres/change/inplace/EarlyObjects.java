@@ -13,6 +13,7 @@ import dev.lockstep.postgres.change.PartitionNamespaces;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.WriterLocks;
+import dev.lockstep.postgres.change.plan.DependencyTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -218,6 +218,7 @@ final class InPlaceBuild {
       return NO_WORK;
     }
     if (plan == null) {
+      connections.runInTransaction(Durability.ASYNCHRONOUS, hosting::checkPreviousChange);
       if (!tryDropObsoleteIndexes()) {
         waitReason = "long transactions that use an index of an earlier change to end";
         return NO_WORK;

@@ -22,6 +22,7 @@ import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.WriterLocks.LockedTransaction;
 import dev.lockstep.postgres.change.copy.BuildFailures;
 import dev.lockstep.postgres.change.copy.TableHosting;
+import dev.lockstep.postgres.change.plan.DependencyTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

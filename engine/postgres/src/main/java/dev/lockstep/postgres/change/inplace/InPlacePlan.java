@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.inplace;
 
+import dev.lockstep.postgres.change.plan.DependencyTable;
 import dev.lockstep.postgres.change.plan.RelationDefinition;
 import java.util.List;
 import java.util.Map;

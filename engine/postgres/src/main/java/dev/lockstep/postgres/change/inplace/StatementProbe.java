@@ -15,6 +15,7 @@ import dev.lockstep.postgres.change.plan.AlterAction;
 import dev.lockstep.postgres.change.plan.CheckConstraint;
 import dev.lockstep.postgres.change.plan.ColumnDefinition;
 import dev.lockstep.postgres.change.plan.DdlStatement;
+import dev.lockstep.postgres.change.plan.DependencyTable;
 import dev.lockstep.postgres.change.plan.IndexDefinition;
 import dev.lockstep.postgres.change.plan.PlanConstants;
 import dev.lockstep.postgres.definition.DeparsedSql;

@@ -77,6 +77,8 @@ public record ForeignKey(
           ARRAY(SELECT addition FROM own WHERE relkind = 'p' ORDER BY depth DESC) AS attachments) script
       WHERE depth = 0 AND has_any_column_privilege(confrelid, 'REFERENCES')
         AND NOT EXISTS (SELECT FROM part WHERE root_oid = root.oid AND NOT pg_has_role(relowner, 'USAGE'))
+        AND NOT EXISTS (SELECT FROM pg_class WHERE NOT has_schema_privilege(relnamespace, 'USAGE')
+          AND oid = ANY (ARRAY(SELECT conrelid::oid FROM part WHERE root_oid = root.oid) || confrelid))
         AND NOT EXISTS (SELECT FROM dropped WHERE attrelid = confrelid AND attnum = ANY (confkey))
       ORDER BY root.oid
       """

@@ -12,7 +12,6 @@ import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.plan.RowPipeline.Kind;
 import dev.lockstep.postgres.change.plan.RowPipeline.Term;
-import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.RelativeTime;
 import dev.lockstep.sql.TokenRange;
 import java.sql.Connection;
@@ -53,6 +52,13 @@ public final class ShadowDdl {
       WITH RECURSIVE chain(type) AS (
         SELECT ?::regtype::oid UNION SELECT typbasetype FROM chain JOIN pg_type ON oid = type)
       SELECT typrelid::regclass::text FROM chain JOIN pg_type ON oid = type WHERE typrelid <> 0
+      """;
+
+  private static final String QUERY_DEFAULTS_OF_SEQUENCE =
+      """
+      SELECT attname FROM pg_attrdef a JOIN pg_depend ON (classid, objid) = (a.tableoid, a.oid)
+      JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+      WHERE adrelid = ?::regclass AND refclassid = 'pg_class'::regclass AND refobjid = to_regclass(?)
       """;
 
   private final Connection connection;
@@ -102,20 +108,25 @@ public final class ShadowDdl {
     intermediateSchemas.recordSchema(source);
     Set<String> initialNames =
         ReservedNames.readRelationNames(connection, layout.shadowNamespace());
+    Set<String> currentNames = initialNames;
     Set<String> newNames = new HashSet<>();
     List<ColumnDefinition> current = source;
     for (int index = 0; index < statements.size(); index++) {
       DdlStatement statement = statements.get(index);
+      Set<String> droppedNames = new HashSet<>(currentNames);
       if (statement.kind() == DdlStatement.Kind.ALTER_TABLE) {
         current = applyAlterTable(statement, index, current);
       } else {
-        if (statement.kind() == DdlStatement.Kind.DROP_SEQUENCE) {
-          checkSequencesUnused(statement);
-        }
+
         executeDdl(statement.redirectTo(layout.shadowNamespace()));
       }
+      currentNames = ReservedNames.readRelationNames(connection, layout.shadowNamespace());
+      if (statement.kind() != DdlStatement.Kind.ALTER_INDEX) {
+        droppedNames.removeAll(currentNames);
+        checkSequencesUnused(statement, droppedNames);
+      }
       intermediateSchemas.recordSchema(current);
-      newNames.addAll(ReservedNames.readRelationNames(connection, layout.shadowNamespace()));
+      newNames.addAll(currentNames);
     }
     newNames.removeAll(initialNames);
     List<String> swapStatements =
@@ -163,21 +174,33 @@ public final class ShadowDdl {
         .toList();
   }
 
-  /** The defaults of the shadow use the live sequence, so PostgreSQL does not check this. */
-  private void checkSequencesUnused(DdlStatement statement) throws SQLException {
-    for (QualifiedName sequence : statement.targets()) {
-      if (Jdbc.queryOne(
-          connection,
-          """
-          SELECT count(*) > 0 FROM pg_attrdef a JOIN pg_depend ON (classid, objid) = (a.tableoid, a.oid)
-          WHERE adrelid = ?::regclass AND refclassid = 'pg_class'::regclass AND refobjid = to_regclass(?)
-          """,
-          row -> row.getBoolean(1),
-          layout.getShadowTable(),
-          layout.qualifyLive(sequence.name()))) {
-        throw new SQLException(
-            "cannot drop sequence %s because a default depends on it".formatted(sequence),
-            SqlState.DEPENDENT_OBJECTS_STILL_EXIST);
+  /**
+   * The defaults of the shadow use the live sequences, so PostgreSQL does not check this.
+   *
+   * @param droppedNames the relations that {@code statement} has removed from the shadow
+   */
+  private void checkSequencesUnused(DdlStatement statement, Set<String> droppedNames)
+      throws SQLException {
+    boolean cascades =
+        statement.actions().stream()
+            .anyMatch(action -> action.tokens().containsKeywords("cascade"));
+    for (String name : droppedNames) {
+      for (String column :
+          Jdbc.queryList(
+              connection,
+              QUERY_DEFAULTS_OF_SEQUENCE,
+              row -> row.getString(1),
+              layout.getShadowTable(),
+              layout.qualifyLive(name))) {
+        if (!cascades) {
+          throw new SQLException(
+              "cannot drop sequence %s because a default depends on it: that of column %s"
+                  .formatted(name, column),
+              SqlState.DEPENDENT_OBJECTS_STILL_EXIST);
+        }
+        executeDdl(
+            "ALTER TABLE %s ALTER %s DROP DEFAULT"
+                .formatted(layout.getShadowTable(), Sql.quoteIdentifier(column)));
       }
     }
   }

@@ -78,7 +78,7 @@ public final class SwapPreconditions {
       ". Use statements that run in place, or drop these objects and create them again after the"
           + " change. A view, statistics object or table publication is preserved if the agent's"
           + " role is a member of its owner, and a foreign key to another table if that role has"
-          + " REFERENCES on it";
+          + " REFERENCES on it and USAGE on its schema";
 
   private SwapPreconditions() {}
 

@@ -24,7 +24,7 @@ public final class TableDependencies {
         SELECT c.tableoid, c.oid FROM unnest(ARRAY[{tables}]::text[]) name, parse_ident(name) identifier, pg_class c
         WHERE relname = identifier[2]::name AND relnamespace = to_regnamespace(quote_ident(identifier[1]))
         UNION SELECT c.tableoid, c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-        WHERE {includes changes} AND nspname ~ '^lockstep_t[0-9]+_[vw][0-9]+$' AND (relkind = 'p' OR relname = 'in_place_vote')
+        WHERE {includes changes} AND nspname ~ '^lockstep_t[0-9]+_[vwd][0-9]+$' AND (relkind = 'p' OR relname = 'in_place_vote')
         UNION SELECT d.* FROM part p, LATERAL (
           SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid) = (p.classid, p.objid) AND deptype IN ('a', 'i')
             AND NOT (classid = 'pg_class'::regclass AND (SELECT relispartition FROM pg_class WHERE oid = objid)) OFFSET 0) d

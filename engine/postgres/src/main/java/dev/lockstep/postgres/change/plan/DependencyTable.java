@@ -1,4 +1,4 @@
-package dev.lockstep.postgres.change.inplace;
+package dev.lockstep.postgres.change.plan;
 
 import static dev.lockstep.core.Sql.quoteIdentifier;
 
@@ -8,9 +8,6 @@ import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
-import dev.lockstep.postgres.change.plan.DdlStatement;
-import dev.lockstep.postgres.change.plan.HierarchyDefinition;
-import dev.lockstep.postgres.change.plan.ReservedNames;
 import java.sql.Connection;
 import java.sql.SQLException;
 
@@ -19,8 +16,8 @@ import java.sql.SQLException;
  * that the swap statements name, which protects them until the live table does. Each method is
  * idempotent, and runs in the caller's transaction.
  */
-record DependencyTable(TableLayout layout, ChangePlan plan, String namespace) {
-  void createTable(Connection connection) throws SQLException {
+public record DependencyTable(TableLayout layout, ChangePlan plan, String namespace) {
+  public void createTable(Connection connection) throws SQLException {
     if (Jdbc.queryOne(
         connection,
         "SELECT to_regnamespace(?) IS NOT NULL",
@@ -40,9 +37,10 @@ record DependencyTable(TableLayout layout, ChangePlan plan, String namespace) {
     for (DdlStatement statement : DdlStatement.parseStatements(plan.statements(), layout)) {
       ClientSearchPath.executeScript(connection, layout, statement.redirectTo(namespace));
     }
+    DependencyLocks.lockObjects(connection, layout.withShadowNamespace(namespace));
   }
 
-  void dropTable(Connection connection) throws SQLException {
+  public void dropTable(Connection connection) throws SQLException {
     Jdbc.execute(connection, "DROP SCHEMA IF EXISTS " + quoteIdentifier(namespace) + " CASCADE");
   }
 }

@@ -1,0 +1,11 @@
+# adoption-13: a column REVOKE that was open during the swap was lost
+
+- **Found by:** A model tester of adoption.
+- **Symptom:** Both committed, and the role still read the column.
+- **Cause:** GRANT and REVOKE on a column take no table lock.
+- **Fix:** Under its lock the swap updates the `pg_attribute` rows of the parent, and those of partitions that have
+  privileges. That waits for an open GRANT or REVOKE and makes a later one fail. An open first GRANT on a column of a
+  single partition is still lost.
+- **Test:** `SwapSafetyTest.openChangeOfAColumnPrivilegeIsNotLostByTheSwap`, and the case adoption-13.
+- **Cost:** Three catalog queries and one ALTER TABLE in the swap of an adopted table, which such a transaction now
+  blocks.

@@ -1,0 +1,10 @@
+# known-13: with one shard down, the others did not clean up an aborted change
+
+- **Found by:** A model tester of the known issues.
+- **Symptom:** Triggers and logs stayed for the whole outage, because transactions that waited 30 s for the lost shard
+  overlapped.
+- **Cause:** The cleanup skipped a table with any holder older than 500 ms, and never escalated.
+- **Fix:** After two successive sets of long write transactions have ended, `TriggerRemoval` terminates the next. It
+  does so with an EXCLUSIVE lock request, which no reader blocks, so a backup is never terminated.
+- **Test:** `SwapSafetyTest.cleanupTerminatesOverlappingWritersAndNoReader`, and the case known-13.
+- **Cost:** Those clients get 40001. Overlapping long readers still delay the cleanup.
