@@ -17,3 +17,6 @@ batch by earlier rows: that estimate was the cause of the second crash.
 **Tests.** `clients/cursor_buffer_exhausts_gateway_heap.py`, `sql/gateway_out_of_memory.py`; both now also check the rows.
 
 **Cost.** Up to 1 GiB of temporary files, beyond which a statement gets 54000.
+
+**routines2-7**, found by a model tester of this fix: a suspended sorted cursor also holds one row of each shard in its merge. Those are
+now reserved in the budget (53200). Test: `routines2/sorted_cursors_exhaust_gateway_heap.py`.

@@ -16,3 +16,5 @@ a change has committed, which covers a copy that takes the original's address.
 **Stored damage.** Converted values cannot be recognized. The changelog names the case.
 
 **Cost.** A failover to a server from before the adoption no longer repeats the changes; the table must be released and adopted again.
+
+A model tester showed the copy under the original's address (routines2-9) when only the check in `adopt` existed.

@@ -16,3 +16,11 @@ routine that all shards have, a built-in one included. That covers both orders o
 **Tests.** `sql/overload_on_one_shard.py`, `sql/nested_ddl_forms.py`.
 
 **Cost.** Such an overload needs another name, or PL/pgSQL. Four catalog queries for each statement on a shared object.
+
+## Found in this fix by a model tester of routines
+
+| Id | Symptom and cause | Result |
+|---|---|---|
+| routines2-2 | `age(users)` was refused, also in a restore, although no other shard has a value of that row type. | Such routines are exempt. `sql/nested_ddl_forms.py`; a backup of `cf2a13c9` was restored once. |
+| routines2-3 | A cast whose function is on shard 0 only: the other shards used the I/O conversion. | The same check covers casts. `routines2/cast_on_one_shard.py`. |
+| routines2-8 | A cluster of one shard has nothing to compare with, and `add-shards` does not check. | Open. A refusal in the copy would leave the shard JOINING, which refuses the DDL that corrects it. |

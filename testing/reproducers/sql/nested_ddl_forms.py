@@ -17,6 +17,7 @@ ACCEPTED = [
     "CALL run_sql('CREATE TABLE rates (factor int); CREATE VIEW all_rates AS TABLE rates')",
     "CREATE FUNCTION get_rate() RETURNS int RETURN (SELECT factor FROM rates)",
     "CREATE FUNCTION get_rate(extra int) RETURNS int RETURN extra",
+    "CREATE FUNCTION age(rate rates) RETURNS int RETURN rate.factor",
     "CALL run_sql('COMMENT ON FUNCTION get_fee IS ''fee''; GRANT SELECT ON rates TO reader')",
     "CALL run_sql('DROP TABLE rates CASCADE')",
     "CREATE EXTENSION citext",

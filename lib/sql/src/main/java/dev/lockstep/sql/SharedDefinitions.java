@@ -73,21 +73,36 @@ public final class SharedDefinitions {
   private static final String OVERLOAD_SEPARATOR = " of ";
 
   /**
-   * Selects "A of B" for each routine A of a client and each routine B that accepts a call with the
-   * same name and argument count, which includes A itself.
+   * Selects "A of B" where a shard that has B and lacks A would give a result instead of an error.
+   * A is a client's routine, and B a routine that accepts a call with the same name and argument
+   * count; or A is a cast, and B one of its types. Each user-defined B is also selected as its own
+   * A. A routine or cast on a table's row type is omitted, because no other shard has such a value.
    */
   public static final String OVERLOAD_QUERY =
       """
       WITH routine AS NOT MATERIALIZED (
-        SELECT oid, proname, pronamespace, proowner,
+        SELECT oid, proname, pronamespace, proowner, proargtypes::oid[],
           int4range(pronargs - pronargdefaults, CASE provariadic WHEN 0 THEN pronargs END, '[]') AS argument_counts
         FROM pg_catalog.pg_proc WHERE pronamespace IN (to_regnamespace('public'), to_regnamespace('pg_catalog'))
+      ), user_type AS (
+        SELECT t.oid, c.relkind IS NOT NULL AND c.relkind <> 'c' AS is_row
+        FROM pg_catalog.pg_type t LEFT JOIN pg_catalog.pg_type element ON element.oid = t.typelem
+        LEFT JOIN pg_catalog.pg_class c ON c.oid = coalesce(element.typrelid, t.typrelid)
+        WHERE t.oid >= 16384 AND t.typnamespace = to_regnamespace('public')
       )
       SELECT concat(a.oid::regprocedure, '{separator}', CASE WHEN b.oid < 16384 THEN 'a built-in function'
         ELSE b.oid::regprocedure::text END)
       FROM routine a JOIN routine b USING (proname)
       WHERE a.oid >= 16384 AND a.pronamespace = to_regnamespace('public') AND a.argument_counts && b.argument_counts
         AND a.proowner = to_regrole('lockstep_routine')
+        AND NOT a.proargtypes && ARRAY(SELECT oid FROM user_type WHERE is_row)
+      UNION ALL
+      SELECT format('CAST (%s AS %s){separator}TYPE (%s)', castsource::regtype, casttarget::regtype, t.oid::regtype)
+      FROM pg_catalog.pg_cast JOIN user_type t ON t.oid IN (castsource, casttarget)
+      WHERE NOT ARRAY[castsource, casttarget] && ARRAY(SELECT oid FROM user_type WHERE is_row)
+        AND (SELECT proowner FROM routine WHERE oid = castfunc) = to_regrole('lockstep_routine')
+      UNION ALL
+      SELECT format('TYPE (%1$s){separator}TYPE (%1$s)', oid::regtype) FROM user_type WHERE NOT is_row
       """
           .replace("{separator}", OVERLOAD_SEPARATOR);
 

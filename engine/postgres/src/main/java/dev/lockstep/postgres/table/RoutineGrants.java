@@ -148,6 +148,10 @@ final class RoutineGrants {
             IF 'public' = ANY (lockstep_isolation.parse_grantees(current_query(), 'revoke'))
               AND current_query() !~* '\\min\\s+schema\\M' THEN
               ALTER DEFAULT PRIVILEGES FOR ROLE lockstep_routine REVOKE EXECUTE ON ROUTINES FROM application;
+            ELSIF 'public' = ANY (lockstep_isolation.parse_grantees(current_query(), 'grant')) THEN
+              EXECUTE format('%1$s REVOKE EXECUTE ON ROUTINES FROM PUBLIC; %1$s GRANT EXECUTE ON ROUTINES TO application',
+                'ALTER DEFAULT PRIVILEGES FOR ROLE lockstep_routine'
+                  || CASE WHEN current_query() ~* '\\min\\s+schema\\M' THEN ' IN SCHEMA public' ELSE '' END);
             END IF;
           ELSIF tg_tag IN ('GRANT', 'REVOKE') THEN
             grantees := lockstep_isolation.parse_grantees(current_query(), tg_tag);
@@ -259,6 +263,24 @@ final class RoutineGrants {
       END $$
       """;
 
+  /**
+   * Must not fail, or the primary would never serve. Existing triggers keep working, and the next
+   * DDL statement applies the grants if a prepared transaction has locked a routine.
+   */
+  private static final String RESTRICT_AFTER_UPGRADE =
+      """
+      DO $$
+      BEGIN
+        INSERT INTO lockstep_isolation.routine_flag_v1
+        SELECT oid, 'explicit' FROM lockstep_isolation.privileged_object_v2
+        WHERE login = 'application' AND oid IN (SELECT tgfoid FROM pg_trigger) ON CONFLICT DO NOTHING;
+        BEGIN
+          PERFORM lockstep_isolation.apply_default_grants();
+        EXCEPTION WHEN lock_not_available THEN NULL;
+        END;
+      END $$
+      """;
+
   private RoutineGrants() {}
 
   /** Installs the event triggers, or replaces those of release 0.2.0. The flags stay. */
@@ -267,7 +289,7 @@ final class RoutineGrants {
     if (isMissing(superuser, "lockstep_isolation.routine_flag_v1")) {
       Jdbc.execute(superuser, CREATE_FLAGS + script + RESTRICT_EXISTING_ROUTINES);
     } else if (isMissing(superuser, "lockstep_isolation.privileged_object_v2")) {
-      Jdbc.execute(superuser, script + "SELECT lockstep_isolation.apply_default_grants()");
+      Jdbc.execute(superuser, script + RESTRICT_AFTER_UPGRADE);
     }
   }
 

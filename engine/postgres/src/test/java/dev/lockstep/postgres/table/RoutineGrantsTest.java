@@ -111,7 +111,7 @@ class RoutineGrantsTest {
   }
 
   @Test
-  void upgradeKeepsFlagsAndDoesNotWaitForAPreparedTransaction() throws SQLException {
+  void upgradeKeepsFlagsAndTriggersAndDoesNotWaitForAPreparedTransaction() throws SQLException {
     execute(
         "CREATE FUNCTION read() RETURNS int LANGUAGE sql AS 'SELECT amount FROM salaries'",
         "GRANT EXECUTE ON FUNCTION read() TO application");
@@ -121,6 +121,11 @@ class RoutineGrantsTest {
           admin,
           """
           SET session_replication_role = replica;
+          SET ROLE lockstep_routine;
+          CREATE FUNCTION public.estimate() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
+            AS 'BEGIN PERFORM FROM pg_stats; RETURN NEW; END';
+          CREATE TRIGGER estimate BEFORE INSERT ON public.salaries FOR EACH ROW EXECUTE FUNCTION public.estimate();
+          RESET ROLE;
           ALTER VIEW lockstep_isolation.privileged_object_v2 RENAME TO privileged_object;
           DROP FUNCTION lockstep_isolation.record_routine_tuples, lockstep_isolation.parse_grantees CASCADE
           """);

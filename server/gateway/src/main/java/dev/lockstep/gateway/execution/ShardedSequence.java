@@ -9,6 +9,7 @@ import dev.lockstep.gateway.session.Backoff;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.rpc.RpcMethod;
 import dev.lockstep.sql.Lexer;
+import dev.lockstep.sql.SearchPath;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
 import java.util.List;
@@ -24,17 +25,19 @@ record ShardedSequence(Session session, String schema, String name) {
       return Optional.empty();
     }
     session.refreshCatalog();
-    return Optional.of(
-            new ShardedSequence(
-                session,
-                qualified ? tokens.getFirst().value() : "public",
-                tokens.getLast().value()))
+    List<String> schemas =
+        qualified
+            ? List.of(tokens.getFirst().value())
+            : SearchPath.parseSchemas(session.getSettings().getOrDefault("search_path", "public"));
+    return schemas.stream()
+        .map(schema -> new ShardedSequence(session, schema, tokens.getLast().value()))
         .filter(
             sequence ->
                 sequence.callShard(
                     Session.HOME_SHARD_ID,
                     SequenceMethods.FIND_SEQUENCE,
-                    sequence.getName(Session.HOME_SHARD_ID)));
+                    sequence.getName(Session.HOME_SHARD_ID)))
+        .findFirst();
   }
 
   /** Makes every shard continue beyond {@code value}, or from it unless {@code isCalled}. */

@@ -89,6 +89,7 @@ public final class RowCursor implements AutoCloseable {
       }
     }
     portals.forEach(ShardPortal::releaseSession);
+    scratch.setReservation(merger.countHeldBytes());
     checkNoWrites();
     return rowCount;
   }

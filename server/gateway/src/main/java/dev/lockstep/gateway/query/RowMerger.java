@@ -19,10 +19,12 @@ final class RowMerger {
   private static final class Head {
     final ShardPortal portal;
     final Message row;
+    final int shardRowBytes;
     final byte[] @Nullable [] keys;
 
     Head(ShardPortal portal, Message shardRow, int keyCount) {
       this.portal = portal;
+      this.shardRowBytes = shardRow.body().length;
       ByteBuffer body = ByteBuffer.wrap(shardRow.body());
       int columnCount = body.getShort() - keyCount;
       for (int index = 0; index < columnCount; index++) {
@@ -55,6 +57,15 @@ final class RowMerger {
   /** Returns the next row, or null after the last. */
   @Nullable Message readRow() {
     return sortKeys.isEmpty() ? readUnorderedRow() : readOrderedRow();
+  }
+
+  /** Returns the size of the rows that the merge holds between two reads. */
+  long countHeldBytes() {
+    long byteCount = 0;
+    for (Head head : heads) {
+      byteCount += head.shardRowBytes;
+    }
+    return byteCount;
   }
 
   /** Reads the portals in turn, and requests at most {@code maxRowCount} further rows. */

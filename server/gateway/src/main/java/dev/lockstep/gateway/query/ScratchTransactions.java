@@ -18,6 +18,7 @@ final class ScratchTransactions implements AutoCloseable {
   private final QueryContext context;
   private final List<ShardSession> sessions = new ArrayList<>();
   private final Map<Integer, ShardSession> snapshotSessions = new TreeMap<>();
+  private long reservedBytes;
 
   ScratchTransactions(QueryContext context) {
     this.context = context;
@@ -65,6 +66,12 @@ final class ScratchTransactions implements AutoCloseable {
         : new ShardPortal(session, statement, batchSize);
   }
 
+  /** Keeps {@code byteCount} of the gateway's memory reserved until the next call or the close. */
+  void setReservation(long byteCount) {
+    context.reserveMemory(byteCount - reservedBytes);
+    reservedBytes = byteCount;
+  }
+
   private ShardSession openSession(int shardId) {
     sessions.add(context.openScratchSession(shardId));
     return sessions.getLast();
@@ -79,6 +86,7 @@ final class ScratchTransactions implements AutoCloseable {
   /** The explicit rollbacks only keep the connections reusable. */
   @Override
   public void close() {
+    setReservation(0);
     List<ShardSession> idleSessions =
         sessions.stream()
             .filter(session -> !session.isClosed() && !session.hasPendingResponses())

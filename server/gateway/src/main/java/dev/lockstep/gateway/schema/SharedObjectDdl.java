@@ -54,7 +54,7 @@ record SharedObjectDdl(List<ShardSession> shards, Versions versions, MetadataCli
         throw SqlException.createUnsupported(
             "the overload %s would exist on shard 0 only, so the other shards would call another routine"
                 .formatted(overload),
-            "Give it another name, or create it in PL/pgSQL with a statement of its own.");
+            "Give the routine another name, or create it in PL/pgSQL with a statement of its own.");
       }
     }
     return commandTag;

@@ -1,0 +1,15 @@
+# Measured cost of the fixes on the write path and in the copy
+
+`cf2a13c9` against `caf7a200`, which has the wait for prepared transactions (clients-1), the assertions in the row mapping (windows-3,
+change-3), the rehearsal of the swap and the row size check of moves (moves-5). One otherwise idle machine with 32 cores, 6 shards of
+3 replicas, a new cluster for each run, three alternating runs.
+
+| Measure | `cf2a13c9` | `caf7a200` |
+|---|--:|--:|
+| `bench writes --leaves 6 --partitions 3 --rows-per-insert 100 --connections 200 --rates 300,500 --seconds 12`, at 500: p50, ms | 20.0, 21.0, 23.4 | 20.2, 19.6, 21.4 |
+| The same: p99, ms | 36.1, 37.9, 42.2 | 38.4, 35.1, 37.9 |
+| `ALTER … TYPE bigint` of 3 million rows in 6 partitions, without load, s | 5.9, 4.8, 5.0 | 5.7, 4.8, 5.0 |
+| `move` of one of those partitions, s | 6.5, 6.7, 7.1 | 7.0, 6.9, 7.0 |
+
+Each median lies within the old commit's range. The writes are mostly inserts, which do not wait for prepared transactions, so this does
+not measure reads beside cross-shard commits.

@@ -1,0 +1,38 @@
+#!/usr/bin/python3
+"""routines2-8: a cluster of one shard accepts an overload that add-shards cannot copy, so shards call different functions.
+
+--control creates the overload in PL/pgSQL, which add-shards copies.
+"""
+
+import psycopg
+from trial_support import IS_CONTROL, Cluster, create_table, exit_with_verdict
+
+
+def run_trial():
+    with Cluster(shards=1) as cluster:
+        with cluster.open_connection() as connection:
+            connection.execute("CREATE TABLE prices (price int); INSERT INTO prices VALUES (50)")
+            connection.execute("CREATE FUNCTION get_price(numeric) RETURNS int LANGUAGE sql RETURN 5")
+            body = (
+                "LANGUAGE plpgsql AS 'BEGIN RETURN 50; END'"
+                if IS_CONTROL
+                else "LANGUAGE sql RETURN (SELECT price FROM prices)"
+            )
+            try:
+                connection.execute(f"CREATE FUNCTION get_price(int) RETURNS int {body}")
+            except psycopg.errors.FeatureNotSupported:
+                return None
+        result = cluster.run_command("cluster", "add-shards", "--count", "1")
+        if result.returncode:
+            if "overload" in result.stderr:
+                return None
+            raise RuntimeError(f"add-shards exited with {result.returncode}: {result.stderr}")
+        with cluster.open_connection() as connection:
+            create_table(connection, "orders", "id int, total int", partition_count=2)
+            connection.execute("INSERT INTO orders VALUES (0, 1), (1, 2)")
+        cluster.log_statement("UPDATE orders SET total = get_price(id)")
+        totals = cluster.log_statement("SELECT total FROM orders ORDER BY day")
+        return f"one UPDATE stored {totals}" if (5,) in totals else None
+
+
+exit_with_verdict(run_trial)
