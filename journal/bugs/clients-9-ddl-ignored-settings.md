@@ -7,5 +7,5 @@
 - **Fix:** It passes all that affect values. The mirror assigns custom ones in its body, because only a superuser can
   put them in a SET clause. A name that the transaction has freed or taken on shard 0 is refused.
 - **Test:** The case clients-9, and `DdlEquivalenceTest.copyAndMirrorUseTheCustomSettingsOfThePlan`.
-- **Cost:** A plan stores the session's custom settings if an ALTER TABLE action has parentheses, and so may call a
+- **Cost:** A plan stores the session's custom settings if an ALTER TABLE action is an ADD or has parentheses, and so may call a
   function.

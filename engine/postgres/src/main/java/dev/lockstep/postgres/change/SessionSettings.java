@@ -127,7 +127,7 @@ public record SessionSettings(Map<String, String> values) {
    */
   public static String buildFunctionClauses() {
     return NAMES.stream().map(name -> "SET " + name + " FROM CURRENT ").collect(joining())
-        + "SET standard_conforming_strings = on";
+        + "SET quote_all_identifiers FROM CURRENT SET standard_conforming_strings = on";
   }
 
   /** Returns a statement that applies these settings for the rest of a session. */

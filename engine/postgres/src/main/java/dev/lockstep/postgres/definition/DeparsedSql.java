@@ -47,7 +47,7 @@ public final class DeparsedSql {
   /**
    * Returns a text that parses into the tree from which {@code sql} was deparsed. ATTACH PARTITION
    * matches constraints and indexes only if their trees are equal. The parser discards the added
-   * casts, because they change no type.
+   * casts, because they change no type. The cast of an array without a constant still moves.
    */
   public static String preserveTree(String sql) {
     DeparsedSql text = new DeparsedSql(sql);
@@ -55,6 +55,7 @@ public final class DeparsedSql {
       if (text.isNestedJunction(index)) {
         text.parts[text.groupEnds[index]] += "::boolean";
       } else if (text.isParenthesizedArray(index)
+          && text.hasUnconstrainedElement(index + 2)
           && text.findArrayCastEnd(text.groupEnds[index] + 1) >= 0) {
         text.parts[text.groupEnds[index]] += "::pg_catalog.anyarray";
       }
@@ -124,6 +125,25 @@ public final class DeparsedSql {
         && successor.isAnyWord(JUNCTIONS)
         && listTopLevel(index).stream()
             .anyMatch(inner -> getToken(inner).isWord(successor.value()));
+  }
+
+  /**
+   * Returns whether an element is a constant without a type modifier. If all elements have the same
+   * modifier, PostgreSQL does not discard a cast of the array to anyarray.
+   */
+  private boolean hasUnconstrainedElement(int bracketIndex) {
+    boolean isConstant = false;
+    for (int index : listTopLevel(bracketIndex)) {
+      Token token = getToken(index);
+      if (index == bracketIndex + 1 || getToken(index - 1).isSymbol(",")) {
+        isConstant = token.kind() == Token.Kind.STRING || token.kind() == Token.Kind.NUMBER;
+      } else if (token.isSymbol("(")) {
+        isConstant = false;
+      } else if (token.isSymbol(",") && isConstant) {
+        return true;
+      }
+    }
+    return isConstant;
   }
 
   private boolean isParenthesizedArray(int index) {

@@ -87,7 +87,9 @@ class ComputedValueTest {
 
       ChangeExecution repetition = table.beginChange(ddl);
       table.prepareChange(repetition);
-      table.executeOnBoth("DELETE FROM t WHERE id = 10");
+      table.executeOnBoth(
+          "SET quote_all_identifiers = on; DELETE FROM t WHERE id = 10; RESET"
+              + " quote_all_identifiers");
       defineOffset(3000);
       assertThatThrownBy(() -> table.executeIn(table.getLiveNamespace(), "DELETE FROM t"))
           .hasMessageContaining("was replaced");

@@ -76,6 +76,22 @@ class DeparsedDefinitionTest {
   }
 
   @Test
+  void arraysWithATypeModifierCanBeCopied() throws Exception {
+    try (TableFixture table = TableFixture.createStandardTable(TARGET, 30)) {
+      table.executeOnBoth(
+          """
+          ALTER TABLE t ADD a varchar(9) DEFAULT 'a', ADD b varchar(9) DEFAULT 'b';
+          ALTER TABLE t ADD pair text[] GENERATED ALWAYS AS (ARRAY[a, a]) STORED,
+            ADD CHECK (v <> ALL (ARRAY[a, a])), ADD CHECK (a IN ('a'::varchar(3), 'b'::varchar(3)))
+          """);
+      table.commitChange(
+          table.beginChange(
+              "ALTER TABLE t ALTER b DROP DEFAULT, ALTER b TYPE text[] USING ARRAY[b]"));
+      assertThat(table.queryValues("SELECT DISTINCT b || pair FROM t")).containsExactly("{b,a,a}");
+    }
+  }
+
+  @Test
   void prettyTextIsNormalized() {
     assertThat(DeparsedSql.normalizeText("a::text = ANY (ARRAY['x'::character varying]::text[])"))
         .isEqualTo("a::text = ANY (ARRAY['x'::character varying::text])");

@@ -24,6 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -32,6 +34,12 @@ import java.util.stream.IntStream;
  * sharded table names the new object: agents see only committed objects.
  */
 public record SharedObjectExecutor(Session session) {
+  private static final String QUERY_ROUTINES =
+      "SELECT proname FROM pg_catalog.pg_proc WHERE pronamespace = 'public'::regnamespace AND"
+          + " proname IN ";
+  private static final String QUERY_DOMAINS_WITH_CALLS =
+      "SELECT typname FROM pg_catalog.pg_type WHERE typdefault LIKE '%(%' AND typname IN ";
+
   /** Returns the command tag, or empty if the statement concerns no shared object. */
   public Optional<String> executeIfShared(Statement.Utility utility) {
     return session.getServices().shards().hasExternalShards()
@@ -72,32 +80,56 @@ public record SharedObjectExecutor(Session session) {
 
   /** Queued DDL on shared objects runs before all other queued statements. */
   private void checkNoQueuedCaller(TokenRange ddl) {
-    if (isRoutineReplacement(ddl)
-        && session.getTransaction().getSchemaStatements().stream()
+    if (!isRoutineReplacement(ddl)) {
+      return;
+    }
+    List<TokenRange> newFunctions = new ArrayList<>();
+    List<Statement> alterations = new ArrayList<>();
+    for (Statement queued : session.getTransaction().getSchemaStatements()) {
+      if (queued instanceof Statement.AlterTable) {
+        alterations.add(queued);
+      } else if (queued instanceof Statement.Utility utility
+          && utility.tokens().slice(0, 4).containsKeywords("function")) {
+        newFunctions.add(utility.tokens());
+      }
+    }
+    boolean hasCaller =
+        alterations.stream()
             .anyMatch(
-                queued ->
-                    queued instanceof Statement.AlterTable
-                        && mayDefineName(ddl, TokenRange.tokenize(queued.sql())))) {
+                alter ->
+                    newFunctions.stream()
+                            .anyMatch(
+                                function ->
+                                    mayDefineName(function, TokenRange.tokenize(alter.sql())))
+                        || callsRoutine(alter));
+    if (hasCaller
+        && (replacesRoutine(ddl)
+            || newFunctions.stream().anyMatch(function -> mayDefineName(ddl, function)))) {
       throw SqlException.createUnsupported(
-          "a function cannot be replaced after DDL on a sharded table that calls it",
-          "Replace it in a later transaction.");
+          "a function cannot be replaced or dropped after DDL on a sharded table that may call it",
+          "Use a later transaction.");
     }
   }
 
   private static boolean isRoutineReplacement(TokenRange ddl) {
     return ddl.matchesWords(0, "create", "or", "replace", "function")
-        || ddl.matchesWords(0, "alter", "function")
-        || ddl.matchesWords(0, "alter", "routine");
+        || (ddl.get(0).isAnyWord(Set.of("alter", "drop"))
+            && ddl.get(1).isAnyWord(Set.of("function", "routine")));
   }
 
   /** Returns whether {@code ddl}, which has not run yet, modifies a committed function. */
   private boolean replacesRoutine(TokenRange ddl) {
-    return isRoutineReplacement(ddl)
-        && hasRoutine(
-            List.of(
+    if (!isRoutineReplacement(ddl)) {
+      return false;
+    }
+    List<String> names =
+        ddl.matchesWords(0, "drop")
+            ? listIdentifiers(ddl, _ -> true)
+            : List.of(
                 new TokenCursor(ddl.sliceFrom(ddl.matchesWords(0, "create") ? 4 : 2))
                     .readName()
-                    .name()));
+                    .name());
+    return existsInCatalog(QUERY_ROUTINES, names);
   }
 
   /** Returns whether {@code statement} can run a user's function, and so any other, on rows. */
@@ -107,20 +139,21 @@ public record SharedObjectExecutor(Session session) {
       return false;
     }
     TokenRange tokens = TokenRange.tokenize(statement.sql());
-    List<String> names =
-        IntStream.range(0, tokens.size())
-            .filter(
-                index -> tokens.get(index).isIdentifier() && tokens.get(index + 1).isSymbol("("))
-            .mapToObj(index -> tokens.get(index).value())
-            .toList();
-    return !names.isEmpty() && hasRoutine(names);
+    return existsInCatalog(
+            QUERY_ROUTINES, listIdentifiers(tokens, index -> tokens.get(index + 1).isSymbol("(")))
+        || existsInCatalog(QUERY_DOMAINS_WITH_CALLS, listIdentifiers(tokens, _ -> true));
   }
 
-  private boolean hasRoutine(List<String> names) {
-    String sql =
-        "SELECT proname FROM pg_catalog.pg_proc WHERE pronamespace = 'public'::regnamespace AND proname IN (%s)"
-            .formatted(names.stream().map(Sql::quoteLiteral).collect(Collectors.joining(",")));
-    return !session.evaluateQuery(sql, List.of(), true).isEmpty();
+  private static List<String> listIdentifiers(TokenRange tokens, IntPredicate filter) {
+    return IntStream.range(0, tokens.size())
+        .filter(index -> tokens.get(index).isIdentifier() && filter.test(index))
+        .mapToObj(index -> tokens.get(index).value())
+        .toList();
+  }
+
+  private boolean existsInCatalog(String query, List<String> names) {
+    String list = names.stream().map(Sql::quoteLiteral).collect(Collectors.joining(",", "(", ")"));
+    return !names.isEmpty() && !session.evaluateQuery(query + list, List.of(), true).isEmpty();
   }
 
   /** Must precede every statement that is neither queued nor DDL on a shared object. */

@@ -6,7 +6,6 @@ import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.Projection;
 import dev.lockstep.postgres.change.plan.RowMapping;
-import dev.lockstep.postgres.definition.DeparsedSql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
@@ -44,8 +43,8 @@ record NameBinder(Connection connection, TableLayout layout) {
       """;
 
   /**
-   * Finds operators outside pg_catalog in IS DISTINCT FROM, NULLIF and CASE x WHEN, whose deparsed
-   * text cannot name a schema.
+   * Finds operators outside pg_catalog in IS DISTINCT FROM, NULLIF, CASE x WHEN and row
+   * comparisons, whose deparsed text cannot name a schema.
    */
   private static final String QUERY_UNBOUND_OPERATORS =
       """
@@ -55,9 +54,11 @@ record NameBinder(Connection connection, TableLayout layout) {
           UNION SELECT conbin::text FROM pg_constraint WHERE conrelid IN (TABLE relation)
           UNION SELECT concat(indexprs, indpred) FROM pg_index WHERE indrelid IN (TABLE relation)) expression(tree),
         regexp_matches(tree, '[{](?:DISTINCT|NULLIF)EXPR :opno ([0-9]+)'
-          '|[{]OPEXPR :opno ([0-9]+) (?:[^{}]*[{](?:RELABELTYPE|FUNCEXPR) )*[^{}]*[{]CASETESTEXPR', 'g') id,
+          '|[{]OPEXPR :opno ([0-9]+) (?:[^{}]*[{](?:RELABELTYPE|FUNCEXPR) )*[^{}]*[{]CASETESTEXPR'
+          '|[{]ROWCOMPAREEXPR :[a-z]+ [0-9]+ :opnos [(]o ([0-9 ]+)', 'g') id,
         pg_operator o
-      WHERE o.oid = coalesce(id[1], id[2])::oid AND oprnamespace <> 'pg_catalog'::regnamespace
+      WHERE o.oid = ANY (string_to_array(coalesce(id[1], id[2], id[3]), ' ')::oid[])
+        AND oprnamespace <> 'pg_catalog'::regnamespace
       """;
 
   /** Throws 0A000 if a write to the shadow calls a routine that depends on the search_path. */
@@ -99,7 +100,7 @@ record NameBinder(Connection connection, TableLayout layout) {
             view);
     connection.rollback(savepoint);
     connection.releaseSavepoint(savepoint);
-    return DeparsedSql.preserveTree(definition);
+    return definition;
   }
 
   private void checkOperators() throws SQLException {
@@ -108,7 +109,7 @@ record NameBinder(Connection connection, TableLayout layout) {
             connection, QUERY_UNBOUND_OPERATORS, row -> row.getString(1), layout.shadowNamespace());
     if (!operators.isEmpty()) {
       throw SqlFailures.createRefusal(
-          "a copy of adopted table \"%s\" cannot use CASE x WHEN, NULLIF or IS DISTINCT FROM with operator %s: write the comparison with ="
+          "a copy of adopted table \"%s\" cannot use CASE x WHEN, NULLIF, IS DISTINCT FROM or a row comparison with operator %s: compare single values with that operator"
               .formatted(layout.tableName(), String.join(", ", operators)));
     }
   }

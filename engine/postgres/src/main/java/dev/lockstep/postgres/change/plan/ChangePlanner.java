@@ -126,11 +126,15 @@ public final class ChangePlanner {
     }
   }
 
+  /** A new column can call a function through the default of its domain. */
   private static boolean callsFunction(List<DdlStatement> statements) {
     return statements.stream()
         .flatMap(statement -> statement.actions().stream())
         .map(AlterAction::tokens)
-        .anyMatch(tokens -> tokens.containsIndex(index -> tokens.get(index).isSymbol("(")));
+        .anyMatch(
+            tokens ->
+                tokens.matchesWords(0, "add")
+                    || tokens.containsIndex(index -> tokens.get(index).isSymbol("(")));
   }
 
   /**

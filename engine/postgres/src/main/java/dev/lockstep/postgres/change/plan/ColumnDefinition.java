@@ -134,7 +134,7 @@ public record ColumnDefinition(
   /** Returns an expression that converts {@code value} as an assignment to this column would. */
   public String buildAssignmentCast(String value) {
     // The parser would move a cast to the elements, which resolves their types differently.
-    String operand = isArrayConstructor(value) ? "(" + value + ")::pg_catalog.anyarray" : value;
+    String operand = isArrayConstructor(value) ? "COALESCE(" + value + ")" : value;
     String checked = operand;
     if (lengthLimit != null) {
       // The length coercion function has the name of its type; false selects assignment semantics.

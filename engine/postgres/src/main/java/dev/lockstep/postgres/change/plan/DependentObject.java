@@ -38,7 +38,7 @@ public record DependentObject(String description, String script) {
           WHERE attrelid = refobjid AND attnum = refobjsubid AND NOT keeps_type)))
       SELECT pg_describe_object(classid, objid, 0), script, objid, schemas, callees FROM dependent, LATERAL (
         SELECT string_agg(DISTINCT oprnamespace::regnamespace::text, ', ')
-            FILTER (WHERE oprname = '=' AND oprnamespace <> 'pg_catalog'::regnamespace),
+            FILTER (WHERE oprname IN ('=', '<', '<=', '>', '>=') AND oprnamespace <> 'pg_catalog'::regnamespace),
           array_agg(DISTINCT refobjid ORDER BY refobjid)::text
         FROM pg_depend d LEFT JOIN pg_operator o ON (o.tableoid, o.oid) = (refclassid, refobjid)
         WHERE (d.classid, d.objid) = (dependent.classid, dependent.objid)
@@ -163,8 +163,8 @@ public record DependentObject(String description, String script) {
   }
 
   /**
-   * CASE x WHEN, NULLIF, IS DISTINCT FROM and JOIN USING cannot name the schema of their operator,
-   * so it must be on the search_path.
+   * CASE x WHEN, NULLIF, IS DISTINCT FROM, JOIN USING and row comparisons cannot name the schema of
+   * their operator, so it must be on the search_path.
    */
   private static DependentObject mapObject(ResultSet row) throws SQLException {
     String description = row.getString(1);

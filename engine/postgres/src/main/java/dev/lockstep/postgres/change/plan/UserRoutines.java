@@ -38,6 +38,9 @@ record UserRoutines(List<Routine> routines) {
           "(?i)\\b((now|(transaction|statement)_timestamp)\\s*[(]|(current_(date|time|timestamp)"
               + "|localtime|localtimestamp)\\b)");
 
+  private static final Pattern STRING_OR_COMMENT =
+      Pattern.compile("('[^']*')|--[^\\n]*|/\\*.*?\\*/", Pattern.DOTALL);
+
   static UserRoutines readRoutines(Connection connection, String expressions) throws SQLException {
     return new UserRoutines(
         expressions.contains("(")
@@ -60,7 +63,9 @@ record UserRoutines(List<Routine> routines) {
   void checkNoTransactionTime() throws SQLException {
     for (Routine routine : routines) {
       if (routine.volatility().equals("s")
-          && TRANSACTION_TIME.matcher(routine.definition()).find()) {
+          && TRANSACTION_TIME
+              .matcher(STRING_OR_COMMENT.matcher(routine.definition()).replaceAll("$1 "))
+              .find()) {
         throw SqlFailures.createRefusal(
             "function %s reads the transaction's time, which differs between the rows of a copy: pass now() as an argument"
                 .formatted(routine.signature()));
