@@ -12,6 +12,9 @@ one on the same shard stopped the table there (history-6).
 and `DROP TABLE IF EXISTS` of the name waits for the drop. `DETACH … CONCURRENTLY` would also hide the rows from scans at once,
 but PostgreSQL allows one pending detach for each table and none beside a DEFAULT partition.
 
+The first version took the pending drops from the gateway's cached catalog, which a confirmation does not replace, so an UPDATE
+of no rows still got 23514 (commit2-4). That refusal now reads the metadata first.
+
 **Test.** `history/blocked_drop_keeps_serving_rows.py`, `history/recreated_partition_blocks_its_shard.py`, `CatalogHandlerTest`.
 
 **Cost.** Snapshot format 5, and one more log entry for each drop. The successor gets 55006 while the old shard is down or the

@@ -58,6 +58,10 @@ public record Catalog(
         .collect(Collectors.toMap(Partition::name, Partition::partitionId, Math::max));
   }
 
+  public boolean hasPendingDrop(Table table) {
+    return drops.stream().anyMatch(drop -> drop.pending() && drop.tableId() == table.tableId());
+  }
+
   public List<DropRecord> listPendingDrops() {
     return drops.stream().filter(DropRecord::pending).toList();
   }

@@ -51,10 +51,13 @@ record KeyAssignment(Table table, Map<String, KeyExpression> values) {
   }
 
   /** Throws 23514 for a constant key without a partition, which a dropped one could accept. */
-  void checkDestinationExists(PartitionFilter filter, KeyEvaluator evaluator) {
-    if (table.rejectedPartitions().isEmpty()
+  void checkDestinationExists(
+      PartitionFilter filter, KeyEvaluator evaluator, RoutingContext context) {
+    if (context.mayHavePendingDrop(table)
+        && table.rejectedPartitions().isEmpty()
         && values.values().stream().allMatch(KeyExpression::isConstant)
-        && filter.selectDestinations(values, evaluator).isEmpty()) {
+        && filter.selectDestinations(values, evaluator).isEmpty()
+        && context.confirmPendingDrop(table)) {
       throw new SqlException(
           SqlState.CHECK_VIOLATION,
           "no partition of relation \"%s\" found for row".formatted(table.name()),

@@ -39,6 +39,11 @@ public interface RoutingContext extends CatalogContext {
     return false;
   }
 
+  /** Like {@link #mayHavePendingDrop}, but reads the metadata instead of the cached catalog. */
+  default boolean confirmPendingDrop(Table table) {
+    return false;
+  }
+
   /**
    * Has PostgreSQL analyze the INSERT {@code sql} without executing it, and throws its error.
    *

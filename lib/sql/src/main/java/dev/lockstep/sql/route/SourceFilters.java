@@ -65,10 +65,8 @@ final class SourceFilters {
     KeyAssignment assignment = KeyAssignment.findAssignment(source);
     return (evaluator, context) -> {
       Selection selection = filter.selectShards(evaluator);
-      if (assignment != null
-          && !selection.shardIds().isEmpty()
-          && context.mayHavePendingDrop(assignment.table())) {
-        assignment.checkDestinationExists(filter, evaluator);
+      if (assignment != null && !selection.shardIds().isEmpty()) {
+        assignment.checkDestinationExists(filter, evaluator, context);
       }
       if (assignment != null && !assignment.isCheckedByShards(selection.shardIds())) {
         assignment.checkDestination(selection.shardIds(), filter, evaluator);

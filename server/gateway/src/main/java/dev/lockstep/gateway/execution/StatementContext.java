@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.execution;
 
+import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.query.QueryContext;
 import dev.lockstep.gateway.query.Rejections;
@@ -115,8 +116,12 @@ record StatementContext(Session session, Versions versions) implements QueryCont
 
   @Override
   public boolean mayHavePendingDrop(Table table) {
-    return session.getServices().statements().getRouter().getCatalog().drops().stream()
-        .anyMatch(drop -> drop.pending() && drop.tableId() == table.tableId());
+    return session.getServices().statements().getRouter().getCatalog().hasPendingDrop(table);
+  }
+
+  @Override
+  public boolean confirmPendingDrop(Table table) {
+    return session.getServices().metadata().query(new Query.GetCatalog()).hasPendingDrop(table);
   }
 
   @Override
