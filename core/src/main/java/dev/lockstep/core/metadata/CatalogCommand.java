@@ -12,6 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates and drops tables and partitions. The result is Accepted or Rejected. */
 public sealed interface CatalogCommand extends Command {
+  /**
+   * Ends the id of a request that decides a prepared transaction. Its outcome is never forgotten,
+   * because that transaction's shard can be down for any time.
+   */
+  String PERMANENT_ID_SUFFIX = ".permanent";
+
   /** Returns the client's unique id of this request; a retry returns the first accepted result. */
   String requestId();
 

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies catalog commands. Runs on the state machine's thread. */
 final class CatalogHandler {
-  private static final int MAX_RECENT_REQUESTS = 4_096;
 
   private final MetadataState state;
 
@@ -70,10 +69,7 @@ final class CatalogHandler {
         // An earlier release would ignore the discrete bounds.
         state.raiseFormatVersion(MetadataSnapshot.MOVE_FORMAT_VERSION);
       }
-      state.recentRequests.add(command.requestId());
-      if (state.recentRequests.size() > MAX_RECENT_REQUESTS) {
-        state.recentRequests.removeFirst();
-      }
+      RequestDecisions.recordAcceptance(state, command.requestId());
     }
     return result;
   }

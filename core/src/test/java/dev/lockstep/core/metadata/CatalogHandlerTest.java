@@ -98,6 +98,24 @@ class CatalogHandlerTest {
   }
 
   @Test
+  void keepsTheOutcomeOfARequestWithPreparedWrites() {
+    String committedId = "committed" + CatalogCommand.PERMANENT_ID_SUFFIX;
+    String abortedId = "aborted" + CatalogCommand.PERMANENT_ID_SUFFIX;
+    metadata.apply(createPartitions("ordinary", createRange(0, 10)));
+    metadata.apply(createPartitions(committedId, createRange(10, 20)));
+    metadata.apply(new CatalogCommand.DecideRequest(abortedId, false));
+    for (int index = 0; index < 4_100; index++) {
+      metadata.apply(new CatalogCommand.DecideRequest("later-" + index, true));
+    }
+    assertThat(metadata.apply(new CatalogCommand.DecideRequest(committedId, false)))
+        .isInstanceOf(CommandResult.Accepted.class);
+    metadata.assertRejected(
+        createPartitions(abortedId, createRange(20, 30)), RejectionCode.INVALID_STATE);
+    assertThat(metadata.apply(new CatalogCommand.DecideRequest("ordinary", false)))
+        .isInstanceOf(CommandResult.Rejected.class);
+  }
+
+  @Test
   void delayedRetryDoesNotRecreateADroppedPartition() {
     Command create = createPartitions("create-p0", createRange(0, 10));
     metadata.apply(create);
