@@ -3,6 +3,7 @@ package dev.lockstep.gateway.schema;
 import dev.lockstep.client.DdlTransactionId;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.core.SqlState;
+import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.gateway.session.ClientErrors;
 import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.PreparedWrites;
@@ -27,20 +28,27 @@ record DdlCommit(Session session, DdlTransactionId transactionId) {
     Participants participants = session.getTransaction().getParticipants();
     List<ShardSession> writers = participants.getWrittenSessions();
     writers.forEach(DdlCommit::checkPrepareEnabled);
-    String commandId = transactionId.decisionId();
     participants.releaseReaders();
     // A portal keeps its snapshot, for which the copy of an adopted table would wait.
     participants.broadcastSql("CLOSE ALL");
     if (writers.isEmpty()) {
-      ddl.accept(commandId);
-      return;
+      ddl.accept(transactionId.decisionId());
+    } else if (transactionId.isChange()) {
+      commitWithPreparedWrites(ddl);
+    } else {
+      String requestId = transactionId.decisionId() + CatalogCommand.PERMANENT_ID_SUFFIX;
+      new DdlCommit(session, new DdlTransactionId(false, requestId)).commitWithPreparedWrites(ddl);
     }
-    PreparedWrites writes = participants.prepareWrites(transactionId.toString());
+  }
+
+  private void commitWithPreparedWrites(Consumer<String> ddl) {
+    Participants participants = session.getTransaction().getParticipants();
+    PreparedWrites writes = participants.prepareWrites(transactionId);
     try {
-      ddl.accept(commandId);
+      ddl.accept(transactionId.decisionId());
     } catch (RuntimeException failure) {
       if (ClientErrors.isUnknownOutcome(failure)) {
-        writers.forEach(ShardSession::disconnectLink);
+        writes.sessions().forEach(ShardSession::disconnectLink);
       } else {
         finishWrites(writes, false);
       }

@@ -2,6 +2,7 @@ package dev.lockstep.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.client.DdlTransactionId;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.wire.PostgresException;
@@ -239,10 +240,21 @@ public final class Participants {
     }
   }
 
+  /**
+   * They can wait for locks, which no transaction may do once a part of it is prepared, because
+   * reads then wait for it. They must also run in the client's access mode.
+   */
+  private static void runDeferredChecks(List<Participant> writers) {
+    List<Response> responses = new ArrayList<>();
+    for (Participant writer : writers) {
+      responses.add(writer.session.executeSql("SET CONSTRAINTS ALL IMMEDIATE"));
+      writer.session.flush();
+    }
+    responses.forEach(Response::awaitCompletion);
+  }
+
   private void restoreAccessMode(ShardSession decider) {
     if (controlStatements.contains(ACCESS_MODE_SAVEPOINT)) {
-      // Deferred triggers must run in the client's access mode.
-      decider.executeSql("SET CONSTRAINTS ALL IMMEDIATE").awaitCompletion();
       decider.executeSql("RELEASE " + ACCESS_MODE_SAVEPOINT).awaitCompletion();
     }
   }
@@ -313,6 +325,7 @@ public final class Participants {
     }
     List<Participant> writers = getWriters();
     if (writers.size() > 1) {
+      runDeferredChecks(writers);
       restoreAccessMode(writers.getFirst().session);
     }
     commitSequenceUse(writers);
@@ -340,13 +353,19 @@ public final class Participants {
   /**
    * Prepares all written shards. The caller finishes them; {@link #commitShards} no longer does.
    */
-  public PreparedWrites prepareWrites(String globalId) {
+  public PreparedWrites prepareWrites(DdlTransactionId transactionId) {
     List<Participant> writers = getWriters();
     List<ShardSession> sessions = getWrittenSessions();
     commitSequenceUse(writers);
+    // An earlier change can delay a catalog request for hours. Without rows of a sharded table, its
+    // transaction need not delay snapshot barriers meanwhile.
+    boolean delaysBarriers = transactionId.isChange() || session.getTransaction().hasUsedAnyTable();
     PreparedWrites prepared =
         new PreparedWrites(
-            session::openShardSession, sessions, globalId, ShardSession.collectShardIds(sessions));
+            session::openShardSession,
+            sessions,
+            transactionId.toString(),
+            ShardSession.collectShardIds(delaysBarriers ? sessions : sessions.subList(0, 1)));
     prepared.prepareParts();
     writesPrepared = true;
     for (Participant writer : writers) {
