@@ -135,7 +135,10 @@ final class ExtendedProtocol {
       long catalogVersion = getCatalogVersion();
       Description description =
           executor.describeStatement(prepared.statement, prepared.getParameterTypes());
-      prepared.fixParameterTypes(description.parameterTypes());
+      prepared.fixParameterTypes(
+          description.parameterTypes().stream()
+              .map(oid -> session.getServices().typeOids().getDeclaredOid(session, oid))
+              .toList());
       channel.sendMessage(
           Message.encode(
               BackendType.PARAMETER_DESCRIPTION,

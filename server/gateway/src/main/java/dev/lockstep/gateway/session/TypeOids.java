@@ -9,6 +9,7 @@ import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
+import dev.lockstep.wire.link.TypeTranslator;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -19,41 +20,89 @@ import org.jspecify.annotations.Nullable;
 public final class TypeOids {
   private record Key(int oid, int sourceShardId, int targetShardId) {}
 
-  private final Cache<Key, Integer> ownOids = Caffeine.newBuilder().maximumSize(100_000).build();
+  private record Translation(int oid, long checkedNanos) {}
 
   /** A direct client can create a type again on one adopted server only. */
-  private final Cache<Key, Integer> adoptedOids =
-      Caffeine.newBuilder().maximumSize(100_000).expireAfterWrite(Duration.ofSeconds(10)).build();
+  private static final Duration ADOPTED_CHECK_INTERVAL = Duration.ofSeconds(10);
 
-  /** Returns {@code oid} itself unless both shards answer and have committed the type. */
+  private static final String NAME_QUERY =
+      "SELECT pg_catalog.format('%s.%I', typnamespace::pg_catalog.regnamespace, typname)"
+          + " FROM pg_catalog.pg_type WHERE oid = ";
+  private static final String ROW_TYPE_QUERY =
+      "SELECT 1 FROM pg_catalog.pg_type t JOIN pg_catalog.pg_type e ON e.oid IN (t.oid, t.typelem)"
+          + " JOIN pg_catalog.pg_class c ON c.oid = e.typrelid AND c.relkind <> 'c' WHERE t.oid = ";
+
+  private final Cache<Key, Translation> translations = createCache();
+
+  /** The names that replace the answers of shard 0 while it is unavailable, by OID. */
+  private final Cache<Integer, String> homeNames = createCache();
+
+  private final Cache<Integer, Boolean> rowTypeFlags = createCache();
+
+  private static <K, V> Cache<K, V> createCache() {
+    return Caffeine.newBuilder().maximumSize(100_000).build();
+  }
+
+  /**
+   * Returns the type to declare for a parameter that shard 0 has just described. A table's row type
+   * is inferred again, because a copy replaces it; PostgreSQL checks the fields of a binary row.
+   */
+  public int getDeclaredOid(Session session, int oid) {
+    if (!TypeTranslator.isUserDefined(oid)) {
+      return oid;
+    }
+    Boolean isRowType = rowTypeFlags.getIfPresent(oid);
+    if (isRowType == null) {
+      String oidText = Integer.toUnsignedString(oid);
+      isRowType = queryValue(session, Session.HOME_SHARD_ID, ROW_TYPE_QUERY + oidText) != null;
+      if (findName(session, oid, Session.HOME_SHARD_ID) != null) {
+        rowTypeFlags.put(oid, isRowType);
+      }
+    }
+    return isRowType ? 0 : oid;
+  }
+
+  /** Returns {@code oid} itself unless both shards have answered and have committed the type. */
   int translateOid(Session session, int oid, int sourceShardId, int targetShardId) {
     if (sourceShardId == targetShardId) {
       return oid;
     }
-    Cache<Key, Integer> oids =
-        session.getServices().shards().hasExternalShards() ? adoptedOids : ownOids;
     Key key = new Key(oid, sourceShardId, targetShardId);
-    Integer cachedOid = oids.getIfPresent(key);
-    if (cachedOid != null) {
-      return cachedOid;
+    Translation known = translations.getIfPresent(key);
+    if (known != null) {
+      if (!session.getServices().shards().hasExternalShards()
+          || System.nanoTime() - known.checkedNanos() < ADOPTED_CHECK_INTERVAL.toNanos()) {
+        return known.oid();
+      }
+      // Other statements use the known OID during the check, and after it has failed.
+      translations.put(key, new Translation(known.oid(), System.nanoTime()));
     }
-    String nameQuery =
-        "SELECT pg_catalog.format('%s.%I', typnamespace::pg_catalog.regnamespace, typname)"
-            + " FROM pg_catalog.pg_type WHERE oid = ";
-    String name = queryValue(session, sourceShardId, nameQuery + Integer.toUnsignedString(oid));
-    if (name == null) {
-      return oid;
-    }
-    String oidQuery =
-        "SELECT pg_catalog.to_regtype(" + Sql.quoteLiteral(name) + ")::pg_catalog.oid";
-    String text = queryValue(session, targetShardId, oidQuery);
+    String name = findName(session, oid, sourceShardId);
+    String text =
+        name == null
+            ? null
+            : queryValue(
+                session,
+                targetShardId,
+                "SELECT pg_catalog.to_regtype(" + Sql.quoteLiteral(name) + ")::pg_catalog.oid");
     if (text == null) {
-      return oid;
+      return known == null ? oid : known.oid();
     }
     int targetOid = Integer.parseUnsignedInt(text);
-    oids.put(key, targetOid);
-    oids.put(new Key(targetOid, targetShardId, sourceShardId), oid);
+    translations.put(key, new Translation(targetOid, System.nanoTime()));
+    translations.put(
+        new Key(targetOid, targetShardId, sourceShardId), new Translation(oid, System.nanoTime()));
     return targetOid;
+  }
+
+  private @Nullable String findName(Session session, int oid, int shardId) {
+    String name = queryValue(session, shardId, NAME_QUERY + Integer.toUnsignedString(oid));
+    if (shardId != Session.HOME_SHARD_ID) {
+      return name;
+    } else if (name != null) {
+      homeNames.put(oid, name);
+    }
+    return homeNames.getIfPresent(oid);
   }
 
   private static @Nullable String queryValue(Session session, int shardId, String sql) {
