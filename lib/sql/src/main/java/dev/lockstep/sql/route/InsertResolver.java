@@ -8,6 +8,7 @@ import dev.lockstep.sql.key.KeyEvaluator;
 import dev.lockstep.sql.key.KeyExpression;
 import dev.lockstep.sql.query.Calls;
 import dev.lockstep.sql.query.InsertStatement;
+import dev.lockstep.sql.query.QueryBlock;
 import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
@@ -56,6 +57,18 @@ final class InsertResolver implements RouteResolver {
             .map(index -> insert.rows().stream().map(row -> parseKey(row.get(index))).toList())
             .toList();
     this.keysConstant = keys.stream().flatMap(List::stream).allMatch(KeyExpression::isConstant);
+    if (!keysConstant && insert.rows().getFirst().stream().anyMatch(InsertResolver::returnsSet)) {
+      throw SqlException.createUnsupported(
+          "a set-returning function in VALUES is not supported with a computed partition key",
+          "Use INSERT ... SELECT.");
+    }
+  }
+
+  private static boolean returnsSet(Node value) {
+    return !value.hasKind(NodeKind.SUBQUERY)
+        && !QueryBlock.isStatement(value)
+        && (Calls.returnsSet(value)
+            || value.getChildren().stream().anyMatch(InsertResolver::returnsSet));
   }
 
   private static KeyExpression parseKey(Node value) {

@@ -86,13 +86,21 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
   String getKeyDefault(String columnName) {
     String expression = relation.findDefault(columnName);
     boolean mayOwnSequence =
-        isIntegerKey(columnName)
-            && (expression == null || expression.matches("nextval\\('[^']*'::regclass\\)"));
+        isIntegerKey(columnName) && (expression == null || isSequenceDefault(expression));
     if (mayOwnSequence) {
-      return "pg_catalog.nextval(pg_catalog.pg_get_serial_sequence(%s, %s))"
-          .formatted(Sql.quoteLiteral(relation.getParentName()), Sql.quoteLiteral(columnName));
+      return renderNextValue(columnName);
     }
     return expression == null ? "NULL" : expression;
+  }
+
+  static boolean isSequenceDefault(String expression) {
+    return expression.matches("nextval\\('[^']*'::regclass\\)");
+  }
+
+  /** Returns an expression that is NULL if the column owns no sequence. */
+  String renderNextValue(String columnName) {
+    return "pg_catalog.nextval(pg_catalog.pg_get_serial_sequence(%s, %s))"
+        .formatted(Sql.quoteLiteral(relation.getParentName()), Sql.quoteLiteral(columnName));
   }
 
   /**

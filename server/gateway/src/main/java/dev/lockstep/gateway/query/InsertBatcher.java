@@ -2,16 +2,22 @@ package dev.lockstep.gateway.query;
 
 import dev.lockstep.gateway.session.MemoryBudget;
 import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.route.ArrayInsert;
+import dev.lockstep.sql.route.OrderedSequences;
 import dev.lockstep.sql.route.QueryPlan;
 import dev.lockstep.sql.route.Route;
 import dev.lockstep.wire.DataRows;
 import dev.lockstep.wire.Field;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.Message;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * impossible, they have a VALUES list.
  */
 final class InsertBatcher {
+  private static final int BIGINT_OID = 20;
   private static final int TEXT_OID = 25;
   private static final int FIRST_BATCH_ROW_COUNT = 32;
   private static final int MAX_BATCH_VALUE_COUNT = 16_384;
@@ -31,6 +38,12 @@ final class InsertBatcher {
   private final List<Parameter> clientParameters;
   private final PreparedRead source;
   private final Formats formats;
+  private final OrderedSequences sequences;
+
+  /** The sequence columns whose values are appended to each source row. */
+  private final List<String> drawnColumns;
+
+  private final Set<Integer> writtenShardIds = new HashSet<>();
   private Route.InsertSelect route;
   private @Nullable ArrayInsert arrayInsert;
   private @Nullable QueryPlan batchPlan;
@@ -41,7 +54,14 @@ final class InsertBatcher {
       QueryContext context,
       List<Parameter> clientParameters,
       PreparedRead source) {
-    this.route = route;
+    this.sequences = OrderedSequences.findColumns(route.target(), source.fields().size());
+    // The sequences of adopted servers can overlap, so each server must draw its own values.
+    this.drawnColumns = route.target().getTable().isAdopted() ? List.of() : sequences.columns();
+    this.route =
+        drawnColumns.isEmpty()
+            ? route
+            : new Route.InsertSelect(
+                route.router(), route.statement(), sequences.extendTarget(), route.source());
     this.context = context;
     this.clientParameters = clientParameters;
     this.source = source;
@@ -52,7 +72,10 @@ final class InsertBatcher {
   private @Nullable ArrayInsert planArrayInsert() {
     return ArrayInsert.planInsert(
         route.target(),
-        source.fields().stream().map(Field::typeOid).toList(),
+        Stream.concat(
+                source.fields().stream().map(Field::typeOid),
+                drawnColumns.stream().map(_ -> BIGINT_OID))
+            .toList(),
         clientParameters,
         context);
   }
@@ -67,7 +90,7 @@ final class InsertBatcher {
         Math.min(
             MAX_BATCH_ROW_COUNT,
             (arrayInsert == null ? MAX_BATCH_VALUE_COUNT : MAX_ARRAY_VALUE_COUNT)
-                / Math.max(1, source.fields().size()));
+                / Math.max(1, source.fields().size() + drawnColumns.size()));
     try (RowCursor cursor =
         new CrossShardRead(route.source(), context, source, formats, FIRST_BATCH_ROW_COUNT)
             .openCursor()) {
@@ -134,23 +157,60 @@ final class InsertBatcher {
         TARGET_BATCH_BYTES * sampleRows.size() / countBytes(sampleRows), 1, maxRowCount);
   }
 
-  private Route routeBatch(List<Message> rows) {
+  private Route routeBatch(List<Message> messages) {
+    List<List<byte @Nullable []>> rows = new ArrayList<>(messages.size());
+    messages.forEach(message -> rows.add(new ArrayList<>(DataRows.decodeValues(message))));
+    for (String column : drawnColumns) {
+      List<@Nullable String> values =
+          context.evaluateVolatileQuery(sequences.renderDrawQuery(column, rows.size()), List.of());
+      for (int index = 0; index < rows.size(); index++) {
+        rows.get(index).add(encodeBigint(values.get(index)));
+      }
+    }
+    Route batch = routeRows(rows);
+    if (drawnColumns.size() < sequences.columns().size()
+        && route.target().insert().hasReturning()) {
+      checkSingleShard(batch);
+    }
+    return batch;
+  }
+
+  private static byte @Nullable [] encodeBigint(@Nullable String text) {
+    return text == null
+        ? null
+        : ByteBuffer.allocate(Long.BYTES).putLong(Long.parseLong(text)).array();
+  }
+
+  private void checkSingleShard(Route batch) {
+    Route.getWriteStatements(batch).forEach(statement -> writtenShardIds.add(statement.shardId()));
+    if (writtenShardIds.size() > 1) {
+      throw SqlException.createUnsupported(
+          "INSERT ... SELECT ... ORDER BY ... RETURNING cannot generate column \"%s\" in row order on several adopted servers"
+              .formatted(sequences.columns().getFirst()),
+          "Use INSERT ... VALUES, or omit ORDER BY. In SQLAlchemy, set"
+              + " use_insertmanyvalues=False.");
+    }
+  }
+
+  private Route routeRows(List<List<byte @Nullable []>> rows) {
     if (arrayInsert != null) {
-      return arrayInsert.routeRows(rows.stream().map(DataRows::decodeValues).toList(), context);
+      return arrayInsert.routeRows(rows, context);
     }
     List<Field> fields = source.fields();
     if (batchPlan == null || plannedRowCount != rows.size()) {
       plannedRowCount = rows.size();
-      batchPlan = route.planBatch(rows.size(), fields.size());
+      batchPlan = route.planBatch(rows.size(), fields.size() + drawnColumns.size());
     }
     List<Parameter> parameters = new ArrayList<>(clientParameters);
-    for (Message row : rows) {
-      List<byte @Nullable []> values = DataRows.decodeValues(row);
-      for (int index = 0; index < values.size(); index++) {
+    for (List<byte @Nullable []> values : rows) {
+      for (int index = 0; index < fields.size(); index++) {
         boolean typed = formats.isBinary(index);
         parameters.add(
             new Parameter(typed ? fields.get(index).typeOid() : 0, typed, values.get(index)));
       }
+      values
+          .subList(fields.size(), values.size())
+          .forEach(value -> parameters.add(new Parameter(BIGINT_OID, true, value)));
     }
     return batchPlan.resolveRoute(parameters, context);
   }
