@@ -2,7 +2,10 @@
 """clients2-9: settings and modes of a transaction that do not reach the work that depends on them.
 
 --control moves each setting before that work, or uses its other form.
+--named-constraint runs the case of SET CONSTRAINTS instead of the others.
 """
+
+import sys
 
 import psycopg
 from trial_support import IS_CONTROL, Cluster, create_table, exit_with_verdict, log_message
@@ -82,6 +85,8 @@ def run_trial():
         create_table(connection, "events", "id int, created timestamptz DEFAULT '2027-01-01Z'")
         connection.execute("INSERT INTO events VALUES (1, 1), (1, 2)")
         for name, statements, expected in CASES:
+            if (name == "named constraint") != ("--named-constraint" in sys.argv):
+                continue
             actual = execute_all(cluster, statements)
             log_message(f"{name}: expected {expected}, got {actual}")
             if actual not in (expected, "0A000"):

@@ -123,6 +123,7 @@ public final class ShardSession implements AutoCloseable {
 
   /** Continues a suspended portal of the open transaction. */
   public Response fetchRows(String portalName, int rowLimit) {
+    sendSettings();
     writer.beginMessage(LinkProtocol.FETCH).writeString(portalName).writeInt(rowLimit);
     return endRequest();
   }
@@ -168,6 +169,8 @@ public final class ShardSession implements AutoCloseable {
 
   /** Sends one step of a two-phase commit on {@code shardIds} at once. */
   public Response endTransaction(TransactionAction action, String argument, BitSet shardIds) {
+    // Deferred triggers read them.
+    sendSettings();
     writer
         .beginMessage(LinkProtocol.END_TRANSACTION)
         .writeString(action.name())

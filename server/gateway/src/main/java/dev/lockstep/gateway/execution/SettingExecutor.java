@@ -37,14 +37,18 @@ record SettingExecutor(Session session) {
           "SET LOCAL can only be used in transaction blocks");
     }
     for (Statement.Assignment assignment : statement.assignments()) {
-      if (Set.of("transaction_isolation", "transaction_read_only", "transaction_deferrable")
-          .contains(assignment.name())) {
-        throw SqlException.createUnsupported(
-            "SET " + assignment.name() + " is not supported", "Use SET TRANSACTION.");
-      }
+      checkNotTransactionMode(assignment.name());
       session.assignSetting(assignment.name(), assignment.value(), statement.local());
     }
     return "SET";
+  }
+
+  private static void checkNotTransactionMode(String name) {
+    if (Set.of("transaction_isolation", "transaction_read_only", "transaction_deferrable")
+        .contains(name)) {
+      throw SqlException.createUnsupported(
+          "SET " + name + " is not supported", "Use SET TRANSACTION.");
+    }
   }
 
   String executeReset(Statement.ResetSetting statement) {
@@ -108,6 +112,7 @@ record SettingExecutor(Session session) {
               .toList();
       Message row = querySetting(shardSession, BoundStatement.ofSql(sql, parameters, Formats.TEXT));
       String name = requireNonNull(DataRows.decodeText(row, 0));
+      checkNotTransactionMode(name);
       if (name.equals(SEARCH_PATH)) {
         // The call has removed the internal namespaces, and the agent adds them only to a changed
         // path.

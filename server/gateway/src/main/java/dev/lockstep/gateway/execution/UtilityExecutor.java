@@ -7,7 +7,6 @@ import dev.lockstep.gateway.routing.PlannedQuery;
 import dev.lockstep.gateway.schema.CatalogEditor;
 import dev.lockstep.gateway.schema.SchemaExecutor;
 import dev.lockstep.gateway.schema.SharedObjectExecutor;
-import dev.lockstep.gateway.session.ClientErrors;
 import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.MaintenanceStatement;
@@ -21,8 +20,6 @@ import dev.lockstep.sql.route.Router;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
-import dev.lockstep.wire.link.LinkException;
-import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
 import java.util.ArrayList;
@@ -36,10 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs TRUNCATE, and passes DDL and utility statements on unsharded objects to the home shard. */
 record UtilityExecutor(Session session) {
-  /** Commands that PostgreSQL can refuse in a transaction block, or that can commit themselves. */
-  private static final Set<String> AUTOCOMMIT_COMMANDS =
-      Set.of("vacuum", "reindex", "cluster", "call", "do");
-
   Result executeUtility(Execution execution) {
     Statement statement = execution.statement().getStatement();
 
@@ -76,11 +69,14 @@ record UtilityExecutor(Session session) {
                   PlannedQuery.getVersions(router.getCatalog(), List.of()),
                   Access.WRITE,
                   false);
-          return executeOnHomeShard(
-              new BoundStatement(
-                  template,
-                  BoundStatement.encodeBindings(execution.parameters(), execution.resultFormats())),
-              execution.rowLimit());
+          return new HomeShardStatement(
+                  session,
+                  new BoundStatement(
+                      template,
+                      BoundStatement.encodeBindings(
+                          execution.parameters(), execution.resultFormats())),
+                  execution.rowLimit())
+              .executeStatement();
         });
   }
 
@@ -94,32 +90,6 @@ record UtilityExecutor(Session session) {
           SqlState.WARNING,
           "skipping sharded tables: their privileges are those of the logins");
     }
-  }
-
-  private Result executeOnHomeShard(BoundStatement statement, int rowLimit) {
-    Participants participants = session.getTransaction().getParticipants();
-    TokenRange tokens = TokenRange.tokenize(statement.template().sql());
-    if (session.getTransaction().isSingleStatement()
-        && (tokens.get(0).isAnyWord(AUTOCOMMIT_COMMANDS)
-            || tokens.containsKeywords("concurrently"))) {
-      try {
-        return new ShardResult(
-            participants.getSession(Session.HOME_SHARD_ID, false), statement, 0, () -> {});
-      } catch (LinkException failure) {
-        throw ClientErrors.translateCommitFailure(failure);
-      }
-    }
-    ShardSession shardSession = participants.getWriteSession(Session.HOME_SHARD_ID);
-    participants.markWritten(Session.HOME_SHARD_ID);
-    return new ShardResult(
-        shardSession,
-        statement,
-        rowLimit,
-        () -> {
-          if (tokens.get(0).isWord("do") || tokens.get(0).isWord("call")) {
-            new RoutineStateFollower(session, shardSession).adoptState(tokens.getSource());
-          }
-        });
   }
 
   private Result truncateRelations(Router router, Statement.Truncate truncate) {

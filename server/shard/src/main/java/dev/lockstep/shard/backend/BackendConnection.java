@@ -92,6 +92,16 @@ public final class BackendConnection implements AutoCloseable {
     return socket.isClosed();
   }
 
+  /** Like {@link #pollUnreplicatedCommit}, but does not reset the result. */
+  public boolean hasUnreplicatedCommit() {
+    return replicationWaitCancelled;
+  }
+
+  /** Records that the last statement may have committed without waiting for a standby. */
+  public void markUnreplicatedCommit() {
+    replicationWaitCancelled = true;
+  }
+
   /** Returns whether a commit since the last call became visible without having replicated. */
   boolean pollUnreplicatedCommit() {
     boolean cancelled = replicationWaitCancelled;

@@ -45,6 +45,9 @@ public final class DataService implements AutoCloseable {
   /** How long a planned stop waits for open transactions, which then get 40001. */
   private static final Duration STOP_GRACE = Duration.ofMillis(100);
 
+  /** How long a planned stop waits for procedures that commit by themselves, which get 40003. */
+  private static final Duration PROCEDURE_GRACE = Duration.ofSeconds(2);
+
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
 
   /** The first message of a link. */
@@ -205,6 +208,11 @@ public final class DataService implements AutoCloseable {
             Duration.ofMillis(2),
             () -> sessions.getSessions().stream().noneMatch(GatedSession::holdsConnection));
     barrier.refuseCommits(COMMIT_TIMEOUT);
+    var _ =
+        Polling.waitUntil(
+            PROCEDURE_GRACE,
+            Duration.ofMillis(2),
+            () -> sessions.getSessions().stream().noneMatch(GatedSession::isSelfCommitting));
   }
 
   /**

@@ -11,6 +11,7 @@ import dev.lockstep.shard.session.GatedSession;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -29,11 +30,22 @@ final class DeadlockDetector implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DeadlockDetector.class);
   private static final RpcMethod<WaitsRequest, WaitGraph> GET_LOCK_WAITS =
       new RpcMethod<>("GetLockWaits", WaitsRequest.class, WaitGraph.class, Set.of(NodeRole.SHARD));
+  private static final RpcMethod<WaitsRequest, WaitGraph> GET_CHANGE_WAITS =
+      new RpcMethod<>(
+          "GetChangeWaits", WaitsRequest.class, WaitGraph.class, Set.of(NodeRole.SHARD));
   private static final Duration SCAN_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RPC_TIMEOUT = Duration.ofSeconds(2);
 
   /** Above deadlock_timeout, so that PostgreSQL breaks a local deadlock first. */
   private static final Duration MIN_REQUEST_AGE = Duration.ofMillis(1500);
+
+  /** The pid by which pg_blocking_pids reports a prepared transaction. */
+  private static final int PREPARED_PID = 0;
+
+  /** A concurrent index build waits for the virtual ids of the transactions with old snapshots. */
+  private static final String QUERY_AWAITED_PIDS =
+      "SELECT unnest(pg_blocking_pids(pid)) FROM pg_locks"
+          + " WHERE locktype = 'virtualxid' AND NOT granted AND pid <> ALL (?)";
 
   record WaitsRequest() {}
 
@@ -48,6 +60,7 @@ final class DeadlockDetector implements AutoCloseable {
     this.services = services;
     node.rpcServer()
         .register(GET_LOCK_WAITS, _ -> new WaitGraph(List.copyOf(readLocalWaits().keySet())));
+    node.rpcServer().register(GET_CHANGE_WAITS, _ -> readChangeWaits());
     task.start();
   }
 
@@ -56,30 +69,38 @@ final class DeadlockDetector implements AutoCloseable {
     if (localWaits.isEmpty()) {
       return;
     }
-    WaitGraph graph = collectWaits();
+    List<RpcMethod<WaitsRequest, WaitGraph>> methods =
+        localWaits.keySet().stream().anyMatch(edge -> edge.blockerId() == WaitGraph.MIGRATION_ID)
+            ? List.of(GET_LOCK_WAITS, GET_CHANGE_WAITS)
+            : List.of(GET_LOCK_WAITS);
+    WaitGraph graph = collectWaits(methods);
     if (localWaits.keySet().stream().noneMatch(graph::isVictim)) {
       return;
     }
     // Nodes answer at different times. Edges that two rounds report existed simultaneously.
-    WaitGraph confirmed = graph.intersectWith(collectWaits());
+    WaitGraph confirmed = graph.intersectWith(collectWaits(methods));
     localWaits.forEach(
         (edge, session) -> {
           if (confirmed.isVictim(edge)) {
             LOG.info("cancelling a statement to break a deadlock across shards");
-            session.cancelDeadlockedRequest(edge.requestStartNanos());
+            session.cancelDeadlockedRequest(
+                edge.requestStartNanos(), edge.blockerId() == WaitGraph.MIGRATION_ID);
           }
         });
   }
 
   /** Omits the nodes that do not answer. */
-  private WaitGraph collectWaits() {
+  private WaitGraph collectWaits(List<RpcMethod<WaitsRequest, WaitGraph>> methods) {
     List<CompletableFuture<WaitGraph>> calls =
         node.cluster().getNodes(NodeRole.SHARD).stream()
-            .map(
+            .flatMap(
                 peer ->
-                    node.rpcClient()
-                        .callAsync(peer.name(), GET_LOCK_WAITS, new WaitsRequest(), RPC_TIMEOUT)
-                        .exceptionally(_ -> new WaitGraph(List.of())))
+                    methods.stream()
+                        .map(
+                            method ->
+                                node.rpcClient()
+                                    .callAsync(peer.name(), method, new WaitsRequest(), RPC_TIMEOUT)
+                                    .exceptionally(_ -> new WaitGraph(List.of()))))
             .toList();
     return new WaitGraph(calls.stream().flatMap(call -> call.join().edges().stream()).toList());
   }
@@ -95,8 +116,33 @@ final class DeadlockDetector implements AutoCloseable {
     return waits;
   }
 
-  private static void readShardWaits(DataService service, Map<WaitGraph.Edge, GatedSession> waits)
-      throws SQLException {
+  /** Returns an edge to each client for whose transaction a change waits on this node. */
+  private WaitGraph readChangeWaits() throws SQLException {
+    List<WaitGraph.Edge> edges = new ArrayList<>();
+    for (DataService service : services) {
+      Map<Integer, GatedSession.Activity> activities = getActivities(service);
+      if (service.getResources().isClosed() || activities.isEmpty()) {
+        continue;
+      }
+      try (Connection connection = service.getResources().getAgentLogin().openConnection()) {
+        for (int pid :
+            Jdbc.queryList(
+                connection,
+                QUERY_AWAITED_PIDS,
+                row -> row.getInt(1),
+                connection.createArrayOf("int4", activities.keySet().toArray()))) {
+          GatedSession.Activity blocker = activities.get(pid);
+          if (blocker != null) {
+            edges.add(new WaitGraph.Edge(WaitGraph.MIGRATION_ID, 0, blocker.clientId()));
+          }
+        }
+      }
+    }
+    return new WaitGraph(edges);
+  }
+
+  /** Returns the sessions that hold a connection, by backend pid. */
+  private static Map<Integer, GatedSession.Activity> getActivities(DataService service) {
     Map<Integer, GatedSession.Activity> activities = new HashMap<>();
     service
         .getSessions()
@@ -105,6 +151,12 @@ final class DeadlockDetector implements AutoCloseable {
                 session
                     .findActivity()
                     .ifPresent(activity -> activities.put(activity.backendPid(), activity)));
+    return activities;
+  }
+
+  private static void readShardWaits(DataService service, Map<WaitGraph.Edge, GatedSession> waits)
+      throws SQLException {
+    Map<Integer, GatedSession.Activity> activities = getActivities(service);
     Object[] waiterPids =
         activities.values().stream()
             .filter(activity -> activity.hasRunFor(MIN_REQUEST_AGE))
@@ -125,6 +177,12 @@ final class DeadlockDetector implements AutoCloseable {
         if (blocker != null) {
           waits.put(
               new WaitGraph.Edge(waiter.clientId(), waiter.requestStartNanos(), blocker.clientId()),
+              waiter.session());
+        } else if (pids.getValue() == PREPARED_PID
+            && service.getResources().getCommits().hasWaitingMigration()) {
+          waits.put(
+              new WaitGraph.Edge(
+                  waiter.clientId(), waiter.requestStartNanos(), WaitGraph.MIGRATION_ID),
               waiter.session());
         }
       }

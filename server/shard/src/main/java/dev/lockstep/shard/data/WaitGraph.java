@@ -10,6 +10,12 @@ import java.util.stream.Collectors;
 
 /** Which clients wait for the locks of which others. */
 record WaitGraph(List<Edge> edges) {
+  /**
+   * Stands for the running changes, which wait for clients' snapshots, and for the prepared
+   * transactions that wait for those changes. It is never a victim.
+   */
+  static final long MIGRATION_ID = Long.MIN_VALUE;
+
   /** {@code requestStartNanos} distinguishes the requests of one waiter on one node. */
   record Edge(long waiterId, long requestStartNanos, long blockerId) {}
 
@@ -18,7 +24,10 @@ record WaitGraph(List<Edge> edges) {
     return new WaitGraph(edges.stream().filter(Set.copyOf(other.edges)::contains).toList());
   }
 
-  /** Returns whether {@code edge} is on a cycle in which its waiter has the highest id. */
+  /**
+   * Returns whether {@code edge} is on a cycle in which its waiter has the highest id, or waits for
+   * a migration.
+   */
   boolean isVictim(Edge edge) {
     Map<Long, List<Edge>> edgesByWaiter =
         edges.stream().collect(Collectors.groupingBy(Edge::waiterId));
@@ -28,7 +37,8 @@ record WaitGraph(List<Edge> edges) {
       long blockerId = pending.remove().blockerId();
       if (blockerId == edge.waiterId()) {
         return true;
-      } else if (blockerId < edge.waiterId() && reachedIds.add(blockerId)) {
+      } else if ((blockerId < edge.waiterId() || edge.blockerId() == MIGRATION_ID)
+          && reachedIds.add(blockerId)) {
         pending.addAll(edgesByWaiter.getOrDefault(blockerId, List.of()));
       }
     }

@@ -4,11 +4,11 @@ import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.table.RoutineRole;
 import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.shard.backend.ParserMemory;
+import dev.lockstep.sql.DoBlocks;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.wire.link.StatementTemplate;
 import java.io.IOException;
-import java.util.regex.Pattern;
 
 /**
  * A DO or CALL statement on a server of Lockstep's own. Immutable.
@@ -16,8 +16,6 @@ import java.util.regex.Pattern;
  * @param tokens the tokens from DO or CALL, without semicolons
  */
 public record RoutineInvocation(StatementTemplate template, TokenRange tokens) {
-  private static final Pattern COMMITTING_WORD =
-      Pattern.compile("\\b(commit|rollback|call)\\b", Pattern.CASE_INSENSITIVE);
 
   private static final String QUERY_INVOKER_PROCEDURES =
       "SELECT oid FROM pg_catalog.pg_proc WHERE prokind = 'p' AND NOT prosecdef AND proname = ";
@@ -32,7 +30,7 @@ public record RoutineInvocation(StatementTemplate template, TokenRange tokens) {
   /** Returns false only if the code runs as SECURITY DEFINER with {@link #restrictTemplate}. */
   public boolean mayCommit(BackendConnection connection) throws IOException {
     return isBlock()
-        ? !connection.isInTransaction() && COMMITTING_WORD.matcher(template.sql()).find()
+        ? !connection.isInTransaction() && DoBlocks.mayCommit(template.sql())
         : !connection
             .queryValues(QUERY_INVOKER_PROCEDURES + Sql.quoteLiteral(getProcedureName()))
             .isEmpty();

@@ -53,6 +53,7 @@ public final class GatedSession implements AutoCloseable {
   private final AtomicBoolean partitionAttached = new AtomicBoolean();
   private final AtomicLong silenceNanos = new AtomicLong();
   private boolean rowsReturned;
+  private boolean walWritten;
   private volatile @Nullable ConnectionLease lease;
 
   /** The session's own lease, while one request uses the routine login. */
@@ -65,6 +66,8 @@ public final class GatedSession implements AutoCloseable {
   private boolean requiresReset;
   private volatile long clientId;
   private volatile boolean truncating;
+  private volatile boolean selfCommitting;
+  private volatile boolean blockingMigration;
   private volatile long requestStartNanos = NO_REQUEST;
   private volatile long deadlockedRequestStartNanos = NO_REQUEST;
 
@@ -96,11 +99,27 @@ public final class GatedSession implements AutoCloseable {
     return truncating && requestStartNanos != NO_REQUEST;
   }
 
-  public void cancelDeadlockedRequest(long startNanos) {
+  /** Records that the current request is a DO or CALL that commits outside the commit barrier. */
+  void markSelfCommitting() {
+    selfCommitting = true;
+  }
+
+  /** Thread-safe. */
+  public boolean isSelfCommitting() {
+    return selfCommitting;
+  }
+
+  /** {@code blocksMigration} is whether the cycle includes a change and its prepared writes. */
+  public void cancelDeadlockedRequest(long startNanos, boolean blocksMigration) {
+    blockingMigration = blocksMigration;
     deadlockedRequestStartNanos = startNanos;
     if (isDeadlocked()) {
       cancelStatement();
     }
+  }
+
+  boolean isBlockingMigration() {
+    return blockingMigration;
   }
 
   boolean isDeadlocked() {
@@ -297,6 +316,7 @@ public final class GatedSession implements AutoCloseable {
   /** Releases the tables that the session no longer needs after a complete response. */
   void exitAfterResponse() {
     requestStartNanos = NO_REQUEST;
+    selfCommitting = false;
     closeRoutineLogin();
     if (!isInTransaction()) {
       endTransactionScope();
@@ -321,6 +341,7 @@ public final class GatedSession implements AutoCloseable {
   private void endTransactionScope() {
     removeRestartableReader();
     rowsReturned = false;
+    walWritten = false;
     bindingTableIds.addAll(writtenTableIds);
     writtenTableIds.clear();
     truncating = false;
@@ -336,9 +357,13 @@ public final class GatedSession implements AutoCloseable {
     return routines.hasTransactionId() ? LinkProtocol.STATUS_TRANSACTION_ID_ASSIGNED : (byte) 'T';
   }
 
-  /** Returns whether a statement may have left state, such as a sequence's, in the connection. */
-  boolean mayHaveSessionState() {
-    return requiresReset;
+  void markWalWritten() {
+    walWritten = true;
+  }
+
+  /** Returns whether the transaction may have used a sequence without writing WAL. */
+  boolean mayLackWal() {
+    return requiresReset && !walWritten;
   }
 
   Set<Long> getWrittenTableIds() {

@@ -9,6 +9,7 @@ import dev.lockstep.wire.MessageReader;
 import dev.lockstep.wire.MessageWriter;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.StatementTemplate;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,6 +25,9 @@ final class ResponseRelay {
   private static final Pattern DDL_TAG =
       Pattern.compile("(ALTER|CREATE(?! TABLE AS)|DROP|DO|CALL)\\b.*");
 
+  private static final Pattern WRITTEN_ROWS_TAG =
+      Pattern.compile("(INSERT 0|UPDATE|DELETE|COPY) [1-9]\\d*");
+
   private static final int MAX_COPY_NOTICE_BYTES = 32 << 10;
   private static final Message DEADLOCK_ERROR =
       new PostgresException("40P01", "deadlock detected across shards")
@@ -34,6 +38,12 @@ final class ResponseRelay {
   private final MessageReader reader;
   private final MessageWriter writer;
   private boolean ddlExecuted;
+
+  /** Whether a rollback undoes all that the last statement has done. */
+  private boolean repeatable;
+
+  /** Whether the last statement can write a managed table. */
+  private boolean writesTable;
 
   /** The statement of the current request, until its partitions are confirmed. */
   private @Nullable StatementTemplate unconfirmedTemplate;
@@ -62,6 +72,8 @@ final class ResponseRelay {
   void beginStatement(StatementTemplate template) {
     unconfirmedTemplate = template;
     startingTemplate = template;
+    writesTable = template.access() != Access.READ && !template.versions().tables().isEmpty();
+    repeatable = template.access() == Access.READ || session.isInTransaction();
   }
 
   void addPipelinedRequest() {
@@ -108,7 +120,9 @@ final class ResponseRelay {
         case BackendType.COMMAND_COMPLETE -> {
           String tag = message.openPayload().readString();
           ddlExecuted |= DDL_TAG.matcher(tag).matches();
-          if (tag.equals("ROLLBACK")) {
+          if (writesTable && WRITTEN_ROWS_TAG.matcher(tag).matches()) {
+            session.markWalWritten();
+          } else if (tag.equals("ROLLBACK")) {
             connection.recordRollback();
           }
           relayMessage(message);
@@ -120,10 +134,16 @@ final class ResponseRelay {
           beginRow();
           relayMessage(message);
         }
+        case BackendType.NOTICE_RESPONSE -> {
+          if (connection.hasUnreplicatedCommit()) {
+            // The commit of a procedure is visible while the procedure continues.
+            resources.getAdmission().recordUnreplicatedCommit();
+          }
+          relayMessage(message);
+        }
         case BackendType.ROW_DESCRIPTION,
             BackendType.PARAMETER_DESCRIPTION,
             BackendType.PORTAL_SUSPENDED,
-            BackendType.NOTICE_RESPONSE,
             BackendType.COPY_OUT_RESPONSE ->
             relayMessage(message);
         default -> {}
@@ -180,6 +200,12 @@ final class ResponseRelay {
   }
 
   private void relayError(Message error) {
+    if (session.isDeadlocked() && session.isBlockingMigration() && repeatable) {
+      // The gateway repeats the statement if it is the first of its transaction on this shard.
+      throw new LinkException(
+          LinkException.Kind.ABORTED,
+          "the statement waited for a lock of a migration whose change waited for its snapshot");
+    }
     relayMessage(session.isDeadlocked() ? DEADLOCK_ERROR : error);
   }
 

@@ -1,6 +1,7 @@
 package dev.lockstep.shard.session;
 
 import dev.lockstep.core.ClientLogin;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.table.RoutineRole;
 import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.shard.backend.ParserMemory;
@@ -47,8 +48,6 @@ final class RoutineIsolation {
           true);
   private static final Set<String> DDL_COMMANDS = Set.of("create", "alter", "drop");
   private static final byte[] NO_BINDINGS = BoundStatement.encodeBindings(List.of(), Formats.TEXT);
-
-  private static final String INVALID_TRANSACTION_TERMINATION = "2D000";
 
   private final ShardResources resources;
   private @Nullable RoutineInvocation invocation;
@@ -174,7 +173,7 @@ final class RoutineIsolation {
     }
     if (invocation.mayCommit(connection)) {
       throw new SqlException(
-          INVALID_TRANSACTION_TERMINATION,
+          SqlState.INVALID_TRANSACTION_TERMINATION,
           "procedure \"%s\" can run COMMIT or ROLLBACK, so it cannot be called in a transaction block"
               .formatted(invocation.getProcedureName()),
           "Send the CALL by itself in autocommit mode.");

@@ -5,6 +5,7 @@ import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.shard.backend.ConnectionLease;
 import dev.lockstep.shard.resources.RequestMemory;
 import dev.lockstep.shard.resources.ShardResources;
+import dev.lockstep.sql.Lexer;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.wire.BackendType;
 import dev.lockstep.wire.FrontendType;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * an IOException concerns PostgreSQL, and an UncheckedIOException the gateway.
  */
 public final class SessionLinkHandler {
+  private static final Set<String> ROUTINE_COMMANDS = Set.of("call", "do");
   private static final Message SKIPPED_ERROR =
       new PostgresException(
               SqlState.IN_FAILED_SQL_TRANSACTION,
@@ -48,6 +51,7 @@ public final class SessionLinkHandler {
   private Map<String, String> settings = Map.of();
   private @Nullable LinkException terminalFailure;
   private boolean beginPending;
+  private boolean settingsPending;
 
   public SessionLinkHandler(
       ShardResources resources, GatedSession session, MessageReader reader, MessageWriter writer) {
@@ -101,6 +105,7 @@ public final class SessionLinkHandler {
     switch (request.type()) {
       case LinkProtocol.SETTINGS -> {
         settings = LinkProtocol.decodeSettings(request.openPayload());
+        settingsPending = true;
         session.selectLogin(settings);
       }
       case LinkProtocol.CLIENT_ID -> {
@@ -202,6 +207,11 @@ public final class SessionLinkHandler {
           writer.beginMessage(BackendType.COMMAND_COMPLETE).writeString("BEGIN").endMessage();
           return;
         }
+        if (!connection.isInTransaction()
+            && template.access() == Access.WRITE
+            && Lexer.readFirstToken(template.sql()).isAnyWord(ROUTINE_COMMANDS)) {
+          session.markSelfCommitting();
+        }
         if (session.getRoutines().requiresRoutineLogin(connection)) {
           connection = session.switchToRoutineLogin(settings);
         } else {
@@ -211,6 +221,7 @@ public final class SessionLinkHandler {
         sendExecutions(connection, template, request, payload);
       }
       case LinkProtocol.FETCH -> {
+        applyPendingSettings(connection);
         session.getRoutines().prepareFetch(connection, settings);
         connection.sendExecute(payload.readString(), payload.readInt());
       }
@@ -239,6 +250,10 @@ public final class SessionLinkHandler {
           LinkException.Kind.ABORTED, "BEGIN failed on shard " + resources.getShardId());
     }
     beginPending = false;
+    if (session.isSelfCommitting()) {
+      // The code may have changed synchronous_commit, or used a sequence without writing WAL.
+      connection.markUnreplicatedCommit();
+    }
     resources.getAdmission().checkReplicated(connection);
   }
 
@@ -248,6 +263,7 @@ public final class SessionLinkHandler {
     precedingCommits.awaitCommits(template, settings);
     barrier.beginStatement(template);
     session.admitStatement(template, settings, relay.hasExecutedDdl());
+    settingsPending = false;
     relay.beginStatement(template);
     beginPending = template.sql().startsWith("BEGIN");
     return template;
@@ -332,10 +348,21 @@ public final class SessionLinkHandler {
             + " took no snapshot within the time that a cross-shard commit can wait");
   }
 
+  /** An open portal or a deferred trigger reads the settings that follow its statement. */
+  private void applyPendingSettings(BackendConnection connection) throws IOException {
+    if (settingsPending && connection.isInTransaction()) {
+      settingsPending = false;
+      connection.applySettings(settings, resources.getAdmission().getLiveNamespaces());
+    }
+  }
+
   private void endTransaction(TransactionAction action, String argument, BitSet shardIds)
       throws IOException, InterruptedException {
     ConnectionLease lease = session.acquireLease();
 
+    if (action != TransactionAction.ROLLBACK) {
+      applyPendingSettings(lease.getConnection());
+    }
     session.getRoutines().restoreRole(lease.getConnection(), settings);
     try {
       finisher.endTransaction(lease, action, argument, shardIds);

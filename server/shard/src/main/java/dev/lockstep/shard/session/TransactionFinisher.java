@@ -23,8 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class TransactionFinisher implements AutoCloseable {
   private static final String UNDEFINED_OBJECT = "42704";
 
-  /** A function may have changed the setting, and an acknowledged commit must have replicated. */
-  private static final String SYNCHRONOUS_COMMIT = "SET synchronous_commit = on;";
+  /**
+   * A function may have changed the setting, and an acknowledged commit must have replicated.
+   * Deferred triggers would otherwise run after the assignment.
+   */
+  private static final String SYNCHRONOUS_COMMIT =
+      "SET CONSTRAINTS ALL IMMEDIATE;SET synchronous_commit = on;";
 
   /**
    * Most nextval calls write no WAL and rely on another transaction's record, and a commit without
@@ -34,7 +38,10 @@ final class TransactionFinisher implements AutoCloseable {
   private static final String REPLICATE_SEQUENCES =
       """
       DO $$BEGIN
-        PERFORM pg_catalog.lastval();
+        BEGIN
+          PERFORM pg_catalog.lastval();
+        EXCEPTION WHEN insufficient_privilege THEN NULL;
+        END;
         PERFORM pg_catalog.pg_logical_emit_message(true, 'lockstep', '');
       EXCEPTION WHEN object_not_in_prerequisite_state OR insufficient_privilege THEN NULL;
       END$$;
@@ -66,10 +73,8 @@ final class TransactionFinisher implements AutoCloseable {
         lease.getConnection().recordRollback();
       }
       case COMMIT -> {
-        boolean mayLackWal = session.mayHaveSessionState() && !session.hasWrittenTables();
-        commitTransaction(
-            lease,
-            () -> runSynchronously(lease, (mayLackWal ? REPLICATE_SEQUENCES : "") + "COMMIT"));
+        String command = (session.mayLackWal() ? REPLICATE_SEQUENCES : "") + "COMMIT";
+        commitTransaction(lease, () -> runSynchronously(lease, command));
       }
       case PREPARE -> prepareTransaction(lease, argument, shardIds);
       case COMMIT_WITH_DECISION -> decideTransaction(lease, argument, shardIds);
@@ -120,7 +125,14 @@ final class TransactionFinisher implements AutoCloseable {
     // A backend that was terminated while idle is a rollback, not a commit of unknown outcome.
     lease.getConnection().checkAlive();
     checkTransactionOpen(lease.getConnection());
-    lease.runCommit(command);
+    try {
+      lease.runCommit(command);
+    } catch (PostgresException error) {
+      if (lease.getConnection().isInTransaction()) {
+        lease.getConnection().runScript("ROLLBACK");
+      }
+      throw error;
+    }
     if (session.hasWrittenTables()) {
       resources.getLatencyMonitor().recordWrite(System.nanoTime() - startNanos);
     }

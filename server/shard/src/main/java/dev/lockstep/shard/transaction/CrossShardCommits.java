@@ -192,6 +192,11 @@ public final class CrossShardCommits {
         timeout.minusNanos(nowNanos - startNanos));
   }
 
+  /** Returns whether a prepared transaction keeps its locks until a change is decided. */
+  public synchronized boolean hasWaitingMigration() {
+    return commits.values().stream().anyMatch(Commit::isWaitingForChange);
+  }
+
   synchronized Set<String> getPreparedIds() {
     return commits.entrySet().stream()
         .filter(entry -> entry.getValue().prepared)
