@@ -14,6 +14,6 @@
   index they are refused. (4) DROP counts as a replacement, a domain's default as a call, and a replacement after a
   possible caller is refused. (6) Every ADD records custom settings.
 - **Test:** `DeparsedDefinitionTest.arraysWithATypeModifierCanBeCopied`,
-  `ComputedValueTest.replacedFunctionFailsTheChange`, and the cases clients-2 and adoption-5. The two forms with a
-  domain and the later replacement were checked only with the tester's scripts.
+  `ComputedValueTest.replacedFunctionFailsTheChange`, and the cases
+  engine2-1 to -4 and -6.
 - **Cost:** A copy turns `(ARRAY[a, b])::text[]` without constants into the equivalent `ARRAY[a::text, b::text]`.
