@@ -43,6 +43,8 @@ def run_trial():
                 cluster.create_partitions("visits", [0])
             start_time = time.monotonic()
             reply = execute_statement(connection, update)
+            if "40003" in str(reply):  # The write was in flight at the failover; it is idempotent.
+                reply = execute_statement(connection, update)
             log_message(f"{update} -> {reply} after {time.monotonic() - start_time:.1f} s")
             cluster.log_command("cluster", "status")
         finally:

@@ -1,5 +1,6 @@
 package dev.lockstep.cluster;
 
+import dev.lockstep.client.MembershipFollower;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.ReplicaMethods;
 import dev.lockstep.client.ShardMethods;
@@ -156,6 +157,12 @@ public record ClusterConnection(
   @FunctionalInterface
   public interface PrimaryRead<T> {
     T readFrom(Connection primary) throws SQLException, InterruptedException;
+  }
+
+  /** Adds the shards that other operators have added, and their nodes, to the cluster file. */
+  void updateMembership() throws IOException {
+    MembershipFollower.adoptNewestMembership(rpcClient, PROBE_TIMEOUT);
+    ClusterConfig.updateFile(directory, stored -> stored.withMembership(config().membership()));
   }
 
   /** Rereads the nodes of the cluster file, which change with its hosts and shards. */

@@ -34,6 +34,7 @@ public record CredentialRotation(ClusterConnection connection) {
    */
   public Map<String, String> rotateCertificates(List<String> identities)
       throws IOException, GeneralSecurityException, InterruptedException {
+    connection.updateMembership();
     Map<String, String> hosts = new TreeMap<>();
     for (String identity : identities) {
       boolean isNode = !identity.equals(Credentials.CLIENT_IDENTITY);
@@ -125,11 +126,12 @@ public record CredentialRotation(ClusterConnection connection) {
     return failures;
   }
 
-  private List<NodeConfig> getSupervisingNodes() {
+  private List<NodeConfig> getSupervisingNodes() throws IOException {
     if (connection.config().externalShards()) {
       throw new IllegalArgumentException(
           "the shards are adopted servers; change their passwords there and run adopt again");
     }
+    connection.updateMembership();
     return connection.config().getNodes(NodeRole.SHARD);
   }
 

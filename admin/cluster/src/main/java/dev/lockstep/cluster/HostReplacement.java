@@ -43,6 +43,7 @@ public record HostReplacement(ClusterConnection connection) {
   public Report replaceHost(
       String oldHost, String newHost, List<String> nodeNames, @Nullable Integer basePort)
       throws IOException, InterruptedException, GeneralSecurityException {
+    connection.updateMembership();
     ClusterConfig config = connection.config();
     nodeNames.forEach(config::getNode);
     List<NodeConfig> moved = selectNodes(oldHost, nodeNames);

@@ -34,6 +34,7 @@ public final class FailoverPlanner {
   private static final long MAX_WAL_SILENCE_MILLIS = 1_400;
   private static final long ISOLATION_TIMEOUT_MILLIS = 5_000;
   private static final long COMMIT_TIMEOUT_MILLIS = 30_000;
+  private static final long IMPAIRMENT_TIMEOUT_MILLIS = 8_000;
 
   /** A probe to send. The caller reports its outcome exactly once. */
   public record ProbeTask(String nodeName, ReplicaProbe request) {}
@@ -63,6 +64,7 @@ public final class FailoverPlanner {
   private final Map<String, Node> nodes = new LinkedHashMap<>();
   private final ConditionTimer majorityDetached = new ConditionTimer();
   private final ConditionTimer readyToRebalance = new ConditionTimer();
+  private final ConditionTimer primaryImpaired = new ConditionTimer();
   private final Map<Integer, Long> resigningTerms = new HashMap<>();
 
   /** The last time at which each recently resigning shard was asked to resign. */
@@ -148,7 +150,7 @@ public final class FailoverPlanner {
       Optional<ElectionStart> start = planElectionStart(placement, statuses, nowMillis);
       start.ifPresent(starts::add);
       if (start.isEmpty() && placement.primary() == null) {
-        Election.chooseWinner(placement, statuses, majorityAgeMillis, this::isDrained)
+        Election.chooseWinner(placement, statuses, majorityAgeMillis, this::isAvoided)
             .ifPresent(results::add);
       }
       planRebalance(placement, statuses, nowMillis);
@@ -188,6 +190,9 @@ public final class FailoverPlanner {
 
   private Optional<ElectionStart> planElectionStart(
       ShardPlacement placement, Map<String, ReplicaStatus> statuses, long nowMillis) {
+    long impairedMillis =
+        primaryImpaired.measureAge(
+            placement.shardId(), isPrimaryImpaired(placement, statuses), nowMillis);
     // Deposing a primary helps only if an election can follow: the caller may be the isolated one.
     boolean canElect =
         statuses.size() == placement.replicas().size()
@@ -203,6 +208,8 @@ public final class FailoverPlanner {
     String reason = null;
     if (highestTerm > placement.term()) {
       reason = "a replica is ahead of the recovered metadata";
+    } else if (impairedMillis >= IMPAIRMENT_TIMEOUT_MILLIS) {
+      reason = primary + " does not reach the metadata, or cannot start serving";
     } else if (primary != null) {
       reason = diagnosePrimary(placement, primary, statuses, nowMillis);
     }
@@ -210,6 +217,30 @@ public final class FailoverPlanner {
         .map(
             text ->
                 new ElectionStart(placement.shardId(), placement.term(), highestTerm + 1, text));
+  }
+
+  /**
+   * Returns whether the primary answers probes but is cut off from the metadata or fails to start,
+   * while a standby could serve instead.
+   */
+  private boolean isPrimaryImpaired(ShardPlacement placement, Map<String, ReplicaStatus> statuses) {
+    String primary = placement.primary();
+    ReplicaStatus status = primary == null ? null : statuses.get(primary);
+    if (primary == null || status == null) {
+      return false;
+    }
+    boolean isImpaired =
+        isInState(status, placement, ReplicaState.PROMOTING)
+            ? status.problem() != null || isIsolated(primary)
+            : isIsolated(primary)
+                && hasMajorityInState(placement, statuses, ReplicaState.STREAMING);
+    return isImpaired
+        && statuses.entrySet().stream()
+            .anyMatch(
+                standby ->
+                    !isIsolated(standby.getKey())
+                        && standby.getValue().caughtUp()
+                        && isInState(standby.getValue(), placement, ReplicaState.STREAMING));
   }
 
   /** Returns the lowest current term that is consistent with {@code status}. */
@@ -283,7 +314,7 @@ public final class FailoverPlanner {
             && !placement.listStandbys().stream().allMatch(this::isDrained);
     boolean ready =
         rebalanceAllowed
-            && !isDrained(placement.replicas().getFirst())
+            && !isAvoided(placement.replicas().getFirst())
             && preferred != null
             && preferred.caughtUp()
             && isInState(preferred, placement, ReplicaState.STREAMING)
@@ -300,6 +331,15 @@ public final class FailoverPlanner {
   private boolean isDrained(String nodeName) {
     ReplicaProbe.Response response = getNode(nodeName).response;
     return response != null && response.drained();
+  }
+
+  private boolean isIsolated(String nodeName) {
+    ReplicaProbe.Response response = getNode(nodeName).response;
+    return response != null && response.isolated();
+  }
+
+  private boolean isAvoided(String nodeName) {
+    return isDrained(nodeName) || isIsolated(nodeName);
   }
 
   private ReplicaProbe buildProbe(Node node) {

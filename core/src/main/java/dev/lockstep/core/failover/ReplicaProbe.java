@@ -14,10 +14,18 @@ import java.util.Optional;
 public record ReplicaProbe(List<ShardPlacement> placements, List<Integer> resigningShardIds) {
   public static final ReplicaProbe STATUS_ONLY = new ReplicaProbe(List.of(), List.of());
 
-  /** The replicas of one node. A {@code drained} node is to be the primary of no shard. */
-  public record Response(List<ReplicaStatus> replicas, @OptionalField boolean drained) {
+  /**
+   * The replicas of one node.
+   *
+   * @param drained the node is to be the primary of no shard
+   * @param isolated the node does not reach a metadata quorum
+   */
+  public record Response(
+      List<ReplicaStatus> replicas,
+      @OptionalField boolean drained,
+      @OptionalField boolean isolated) {
     public Response(List<ReplicaStatus> replicas) {
-      this(replicas, false);
+      this(replicas, false, false);
     }
 
     public Optional<ReplicaStatus> findReplica(int shardId) {

@@ -76,8 +76,8 @@ final class PlacementHandler {
     state.recordClusterEvent(
         loss.timestampMillis(),
         TimelineEvent.Kind.FAILOVER,
-        "shard %d, term %d: the operator accepted the loss of writes after %s"
-            .formatted(loss.shardId(), loss.term(), loss.position()));
+        "shard %d, term %d: %s after %s"
+            .formatted(loss.shardId(), loss.term(), TimelineEvent.DATA_LOSS_TEXT, loss.position()));
     return state.acceptCommand();
   }
 

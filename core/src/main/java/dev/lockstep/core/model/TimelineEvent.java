@@ -6,6 +6,13 @@ package dev.lockstep.core.model;
  * @param timestampMillis the wall clock of the command's sender, for display only
  */
 public record TimelineEvent(long timestampMillis, Kind kind, long epoch, String detail) {
+  /** Follows the shard and the term in the detail of an accepted data loss. */
+  public static final String DATA_LOSS_TEXT = "the operator accepted the loss of writes";
+
+  public boolean isDataLossOf(int shardId) {
+    return detail.matches("shard " + shardId + ", term \\d+: " + DATA_LOSS_TEXT + ".*");
+  }
+
   /** The transition that the event records. */
   public enum Kind {
     SUBMITTED,

@@ -24,6 +24,8 @@ class FailoverPlannerTest {
   private final FailoverPlanner planner = new FailoverPlanner(0);
   private final Map<String, Long> latencyMillis = new HashMap<>();
   private final Map<FailoverPlanner.ProbeTask, Long> sentAtMillis = new HashMap<>();
+  private List<String> isolatedNodes = List.of();
+  private List<String> failingNodes = List.of();
   private long walSilenceMillis = UNREACHABLE;
   private ShardPlacement stalePlacement;
   private long nowMillis;
@@ -104,6 +106,26 @@ class FailoverPlannerTest {
   }
 
   @Test
+  void replacesAnIsolatedPrimaryAndDoesNotReturnToIt() {
+    planner.setRebalanceAllowed(true);
+    isolatedNodes = List.of("a", "b", "c");
+    advanceClock(60_000);
+    assertThat(getPlacement().term()).isEqualTo(1);
+
+    isolatedNodes = List.of("a", "b");
+    advanceClock(60_000);
+    assertThat(getPlacement().primary()).isEqualTo("c");
+    assertThat(getPlacement().term()).isEqualTo(2);
+  }
+
+  @Test
+  void startsAnElectionIfThePrimaryCannotStartServing() {
+    failingNodes = List.of("a");
+    advanceClock(10_000);
+    assertThat(getPlacement().term()).isEqualTo(2);
+  }
+
+  @Test
   void metadataRejectsAnElectionFromAnotherEpoch() {
     var start = new PlacementCommand.ElectionStart(0, 1, 2, "test");
     assertThat(
@@ -151,10 +173,17 @@ class FailoverPlannerTest {
               ? ReplicaState.PRIMARY
               : ReplicaState.RESIGNED;
     }
+    String problem = null;
+    if (state == ReplicaState.PRIMARY && failingNodes.contains(task.nodeName())) {
+      state = ReplicaState.PROMOTING;
+      problem = "cannot start serving";
+    }
     return new ReplicaProbe.Response(
         List.of(
-            new ReplicaStatus(0, placement.term(), state, true, POSITION, true, 0, 0, null, null)
-                .withWalSilence(walSilenceMillis)));
+            new ReplicaStatus(0, placement.term(), state, true, POSITION, true, 0, 0, problem, null)
+                .withWalSilence(walSilenceMillis)),
+        false,
+        isolatedNodes.contains(task.nodeName()));
   }
 
   private ShardPlacement getPlacement() {

@@ -3,7 +3,9 @@ package dev.lockstep.client;
 import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.common.PeriodicTask;
 import dev.lockstep.core.model.Membership;
+import dev.lockstep.rpc.Credentials;
 import dev.lockstep.rpc.NodeContext;
+import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcMethod;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,8 +18,7 @@ public final class MembershipFollower implements AutoCloseable {
   public static final RpcMethod<Membership, Boolean> APPLY_MEMBERSHIP =
       new RpcMethod<>("ApplyMembership", Membership.class, Boolean.class, Set.of());
 
-  /** Returns the membership that the node has adopted. It requires no metadata quorum. */
-  public static final RpcMethod<String, Membership> GET_MEMBERSHIP =
+  private static final RpcMethod<String, Membership> GET_MEMBERSHIP =
       new RpcMethod<>("GetMembership", String.class, Membership.class, Set.of());
 
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
@@ -46,6 +47,20 @@ public final class MembershipFollower implements AutoCloseable {
         .rpcServer()
         .register(GET_MEMBERSHIP, _ -> context.rpcClient().getCluster().membership());
     task.start();
+  }
+
+  /**
+   * Gives {@code rpc} the newest membership of the nodes that answer within {@code timeout},
+   * because an operator's cluster file can predate added and removed shards. It requires no
+   * metadata quorum.
+   */
+  public static void adoptNewestMembership(RpcClient rpc, Duration timeout) {
+    ClusterConfig queried;
+    do {
+      queried = rpc.getCluster();
+      rpc.collectReplies(queried.nodes(), GET_MEMBERSHIP, Credentials.CLIENT_IDENTITY, timeout)
+          .forEach(rpc::applyMembership);
+    } while (!rpc.getCluster().equals(queried));
   }
 
   private void pollMembership(Source source) throws IOException {

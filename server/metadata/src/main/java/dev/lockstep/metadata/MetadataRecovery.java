@@ -6,14 +6,12 @@ import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.client.MetadataWitness;
 import dev.lockstep.client.WitnessedPosition;
-import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.metadata.MetadataSnapshot;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Change;
-import dev.lockstep.core.model.Membership;
 import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.rpc.Credentials;
@@ -65,7 +63,8 @@ public record MetadataRecovery(RpcClient rpc) {
                     statuses, Comparator.comparing(ReplicaSurvey.Status::getLastEntry))));
     MetadataSnapshot survivingLog =
         rpc.call(newestReplica.name(), REPLAY_LOG, Credentials.CLIENT_IDENTITY, TIMEOUT);
-    adoptNewestMembership(survivingLog.membership());
+    rpc.applyMembership(survivingLog.membership());
+    MembershipFollower.adoptNewestMembership(rpc, TIMEOUT);
     Map<String, WitnessedPosition> witnesses = readWitnessedPositions();
     Collection<WitnessedPosition> witnessed = witnesses.values();
     List<ShardSurvey.Result> shards = surveyShards(survivingLog.placements());
@@ -101,21 +100,6 @@ public record MetadataRecovery(RpcClient rpc) {
         snapshot.catalog().tables().size(),
         snapshot.changes().size(),
         backups);
-  }
-
-  /** The operator's cluster file can predate added and removed shards. */
-  private void adoptNewestMembership(Membership logged) {
-    rpc.applyMembership(logged);
-    ClusterConfig queried;
-    do {
-      queried = rpc.getCluster();
-      rpc.collectReplies(
-              queried.nodes(),
-              MembershipFollower.GET_MEMBERSHIP,
-              Credentials.CLIENT_IDENTITY,
-              TIMEOUT)
-          .forEach(rpc::applyMembership);
-    } while (!rpc.getCluster().equals(queried));
   }
 
   /** One at a time, a restored majority could elect a leader while the last replica is closing. */

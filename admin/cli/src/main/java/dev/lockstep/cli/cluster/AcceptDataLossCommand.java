@@ -5,12 +5,14 @@ import dev.lockstep.cli.option.ExitCodes;
 import dev.lockstep.cli.option.JsonOption;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.ClusterStatus;
+import dev.lockstep.cluster.SharedObjectRepair;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.metadata.PlacementCommand.ElectionResult;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.WalPosition;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -75,8 +77,19 @@ final class AcceptDataLossCommand implements Callable<Integer> {
       output.printReport(
           new Report(shardId, copy.primary(), copy.position(), recorded, confirmed),
           AcceptDataLossCommand::printText);
-      return confirmed ? 0 : ExitCodes.REFUSED;
+      return confirmed ? repairSharedObjects(connection) : ExitCodes.REFUSED;
     }
+  }
+
+  private int repairSharedObjects(ClusterConnection connection) throws InterruptedException {
+    Optional<String> problem = new SharedObjectRepair(connection, shardId).repairObjects();
+    problem.ifPresent(
+        text ->
+            System.err.printf(
+                "lockstep: correct the types, routines and roles in the PostgreSQL of shard %d:"
+                    + " %s%n",
+                shardId, text));
+    return problem.isPresent() ? 1 : 0;
   }
 
   private static void printText(Report report) {

@@ -170,6 +170,14 @@ public final class PostgresServer implements AutoCloseable {
     return postmaster.readStartupTitle();
   }
 
+  public ProcessActivity readStartupActivity() {
+    return postmaster.readStartupActivity();
+  }
+
+  public ProcessActivity readPostmasterActivity() {
+    return postmaster.readActivity();
+  }
+
   public boolean isRunning() {
     return postmaster.isRunning();
   }

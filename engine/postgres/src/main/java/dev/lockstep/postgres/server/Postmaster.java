@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,19 +47,32 @@ final class Postmaster {
   }
 
   String readStartupTitle() {
+    return findStartupProcess().map(Postmaster::readTitle).orElse("");
+  }
+
+  ProcessActivity readStartupActivity() {
+    return ProcessActivity.readActivity(findStartupProcess().orElse(null));
+  }
+
+  ProcessActivity readActivity() {
     Process current = process;
-    for (ProcessHandle child :
-        current == null ? List.<ProcessHandle>of() : current.children().toList()) {
-      try {
-        String title = Files.readString(Path.of("/proc", Long.toString(child.pid()), "cmdline"));
-        if (title.contains(": startup")) {
-          return title.trim();
-        }
-      } catch (IOException _) {
-        // The child has exited.
-      }
+    return ProcessActivity.readActivity(current == null ? null : current.toHandle());
+  }
+
+  private Optional<ProcessHandle> findStartupProcess() {
+    return Stream.ofNullable(process)
+        .flatMap(Process::children)
+        .filter(child -> readTitle(child).contains(": startup"))
+        .findFirst();
+  }
+
+  private static String readTitle(ProcessHandle child) {
+    try {
+      return Files.readString(Path.of("/proc", Long.toString(child.pid()), "cmdline")).trim();
+    } catch (IOException _) {
+      // The child has exited.
+      return "";
     }
-    return "";
   }
 
   /** Returns once the postmaster handles signals. */

@@ -27,7 +27,7 @@ public record SequenceStride(int shardId, int shardCount) {
             sequence));
   }
 
-  int readStride(Connection connection) throws SQLException {
+  public int readStride(Connection connection) throws SQLException {
     return Jdbc.queryOne(
             connection,
             "SELECT to_regclass('lockstep.sequence_stride_v1') IS NULL",

@@ -24,6 +24,9 @@ public final class ConnectionPool implements AutoCloseable {
 
   private record IdleConnection(BackendConnection connection, long releaseNanos) {}
 
+  /** The time from one acquisition to its release, which {@code permit} identifies. */
+  public record ConnectionUse(int backendPid, Object permit) {}
+
   /** Uses a connection without keeping it. */
   @FunctionalInterface
   public interface ConnectionAction<T> {
@@ -64,6 +67,13 @@ public final class ConnectionPool implements AutoCloseable {
   /** Does not block. */
   public int[] listBackendPids() {
     return connections.stream().mapToInt(BackendConnection::getBackendPid).toArray();
+  }
+
+  /** Returns the present uses of connections. Does not block. */
+  public List<ConnectionUse> listUses() {
+    return heldPermits.entrySet().stream()
+        .map(held -> new ConnectionUse(held.getKey().getBackendPid(), held.getValue()))
+        .toList();
   }
 
   PostgresLogin getDefaultLogin() {

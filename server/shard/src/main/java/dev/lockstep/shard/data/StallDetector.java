@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.shard.backend.ConnectionPool.ConnectionUse;
 import dev.lockstep.shard.batch.WriteBatcher;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.resources.ShardResources;
@@ -14,13 +15,16 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Requests a failover if batched writes make no progress although replication works. The
- * coordinator's probes do not use the data path, so they cannot detect that. It takes no lock of
- * the data path. Not thread-safe.
+ * Requests a failover if one or all batches of writes make no progress although replication works.
+ * The coordinator's probes do not use the data path, so they cannot detect that. It takes no lock
+ * of the data path. Not thread-safe.
  */
 final class StallDetector {
   static final Duration INTERVAL = Duration.ofSeconds(1);
@@ -43,6 +47,10 @@ final class StallDetector {
   private final PrimaryContext primary;
   private final ShardResources resources;
   private final WriteBatcher batcher;
+
+  /** The consecutive checks at which each batch has held its connection. */
+  private final Map<ConnectionUse, Integer> heldCheckCounts = new HashMap<>();
+
   private long lastEndedCount;
   private int stalledCheckCount;
 
@@ -58,36 +66,52 @@ final class StallDetector {
     if (dataDirectory == null) {
       return;
     }
-    stalledCheckCount = pollStalled() ? stalledCheckCount + 1 : 0;
-    if (stalledCheckCount >= MAX_STALLED_CHECK_COUNT && !hasRecentStatement()) {
+    boolean hasNoProgress = pollNoBatchEnded();
+    List<ConnectionUse> uses = resources.getBatchPool().listUses();
+    heldCheckCounts.keySet().retainAll(uses);
+    // Writes that wait for a swap are no stall, because the next primary would repeat the swap.
+    if ((hasNoProgress || !heldCheckCounts.isEmpty())
+        && (resources.getGate().hasClosedTable()
+            || !primary.replication().confirmReplication(INTERVAL))) {
       stalledCheckCount = 0;
-      requestFailover(dataDirectory.resolveSibling("stalled-threads.txt").toAbsolutePath());
+      heldCheckCounts.clear();
+      return;
+    }
+    stalledCheckCount = hasNoProgress ? stalledCheckCount + 1 : 0;
+    Path dumpFile = dataDirectory.resolveSibling("stalled-threads.txt").toAbsolutePath();
+    if (stalledCheckCount >= MAX_STALLED_CHECK_COUNT
+        && !hasRecentStatement(resources.getBatchPool().listBackendPids())) {
+      stalledCheckCount = 0;
+      heldCheckCounts.clear();
+      requestFailover("no batch of writes has ended", dumpFile);
+      return;
+    }
+    for (ConnectionUse use : uses) {
+      if (heldCheckCounts.merge(use, 1, Integer::sum) > MAX_STALLED_CHECK_COUNT
+          && !hasRecentStatement(use.backendPid())) {
+        heldCheckCounts.clear();
+        requestFailover("the batch in backend " + use.backendPid() + " has not ended", dumpFile);
+        return;
+      }
     }
   }
 
-  /** Writes that wait for a swap are no stall, because the next primary would repeat the swap. */
-  private boolean pollStalled() {
+  private boolean pollNoBatchEnded() {
     long previousEndedCount = lastEndedCount;
     lastEndedCount = batcher.getEndedCount();
-    return lastEndedCount == previousEndedCount
-        && batcher.getAcceptedCount() > lastEndedCount
-        && !resources.getGate().hasClosedTable()
-        && primary.replication().confirmReplication(INTERVAL);
+    return lastEndedCount == previousEndedCount && batcher.getAcceptedCount() > lastEndedCount;
   }
 
   /** A batch of slow statements returns no result until the last one has ended. */
-  private boolean hasRecentStatement() throws SQLException {
+  private boolean hasRecentStatement(int... backendPids) throws SQLException {
     try (Connection connection = requireNonNull(primary.superuserLogin()).openConnection()) {
       return Jdbc.queryOne(
-          connection,
-          QUERY_HAS_RECENT_STATEMENT,
-          row -> row.getBoolean(1),
-          (Object) resources.getBatchPool().listBackendPids());
+          connection, QUERY_HAS_RECENT_STATEMENT, row -> row.getBoolean(1), (Object) backendPids);
     }
   }
 
-  private void requestFailover(Path dumpFile) throws IOException {
-    String reason = "no batch of writes has ended for " + MAX_STALLED_CHECK_COUNT + " s";
+  private void requestFailover(String symptom, Path dumpFile) throws IOException {
+    String reason = symptom + " for " + MAX_STALLED_CHECK_COUNT + " s";
     try {
       LOG.error("shard={} {}; writing a thread dump to {}", primary.shardId(), reason, dumpFile);
       Files.deleteIfExists(dumpFile);

@@ -2,12 +2,19 @@ package dev.lockstep.shard.replica;
 
 import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.metadata.PlacementCommand;
+import dev.lockstep.core.model.Membership;
 import dev.lockstep.core.model.ShardPlacement;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** A replica's calls to other nodes. Every method throws an unchecked exception on failure. */
 public interface ClusterAccess {
+  /** Returns the host and port of a node, as known to this node. Does not block. */
+  String getAddress(String nodeName);
+
+  /** Returns the membership that this node has adopted. Does not block. */
+  Membership getMembership();
+
   /** Reads a placement linearizably. */
   ShardPlacement readPlacement(int shardId);
 

@@ -30,15 +30,22 @@ final class CommitQuorum {
 
   private final ReplicaEnvironment environment;
   private final ShardPlacement placement;
+  private final StandbyNames names;
   private final Replication replication;
 
   private List<String> connectedStandbys = List.of();
+  private List<String> settledSlotNames = List.of();
   private long connectedSinceNanos;
   private @Nullable String configuredStandby;
   private RequiredStandby requested = new RequiredStandby(0, null);
   private Future<?> request = CompletableFuture.allOf();
 
-  CommitQuorum(ReplicaEnvironment environment, ShardPlacement placement, Replication replication) {
+  CommitQuorum(
+      ReplicaEnvironment environment,
+      ShardPlacement placement,
+      StandbyNames names,
+      Replication replication) {
+    this.names = names;
     this.environment = environment;
     this.placement = placement;
     this.replication = replication;
@@ -49,6 +56,7 @@ final class CommitQuorum {
     if (placement.listStandbys().size() != 2) {
       return;
     }
+    applySlotNames(session);
     List<String> connected = listConnectedStandbys(session);
     if (!connected.equals(connectedStandbys)) {
       connectedStandbys = connected;
@@ -71,6 +79,30 @@ final class CommitQuorum {
     }
   }
 
+  /** Replaces the name of a standby whose node has moved to another host. */
+  void applySlotNames(AdminSession session) throws IOException, SQLException {
+    List<String> slotNames = names.listSlotNames();
+    if (!slotNames.isEmpty() && !slotNames.equals(settledSlotNames)) {
+      configureServer(configuredStandby);
+      if (dropOtherSlots(session, slotNames)) {
+        settledSlotNames = slotNames;
+      }
+    }
+  }
+
+  /** Disconnects the servers of replaced hosts. Returns whether none of them has a slot left. */
+  private static boolean dropOtherSlots(AdminSession session, List<String> slotNames)
+      throws SQLException {
+    return session.queryOne(
+        """
+        SELECT count(CASE WHEN active THEN pg_terminate_backend(active_pid)
+          ELSE pg_drop_replication_slot(slot_name)::text = '' END) = 0
+        FROM pg_replication_slots WHERE slot_name ~ '^replica_' AND slot_name <> ALL (?::text[])
+        """,
+        row -> row.getBoolean(1),
+        (Object) slotNames.toArray(String[]::new));
+  }
+
   private boolean isRequested(@Nullable String nodeName) {
     return Objects.equals(requested.nodeName(), nodeName) && request.state() != Future.State.FAILED;
   }
@@ -88,7 +120,7 @@ final class CommitQuorum {
     List<String> standbys = required == null ? placement.listStandbys() : List.of(required);
     environment
         .server()
-        .reconfigure(PrimaryStarter.buildSettings(environment, placement, standbys), null);
+        .reconfigure(PrimaryStarter.buildSettings(environment, names.formatQuorum(standbys)), null);
     configuredStandby = required;
     LOG.info(
         "shard={} term={} commits wait for one of {}",
@@ -106,7 +138,7 @@ final class CommitQuorum {
     try (AdminSession session = new AdminSession(environment.server(), QUERY_TIMEOUT)) {
       return session
               .queryOne("SHOW synchronous_standby_names", row -> row.getString(1))
-              .equals(StandbyRegistry.formatQuorum(placement, standbys))
+              .equals(names.formatQuorum(standbys))
           && listConnectedStandbys(session).equals(standbys)
           && replication.confirmReplication(QUERY_TIMEOUT);
     }
@@ -121,7 +153,7 @@ final class CommitQuorum {
                     "SELECT application_name FROM pg_stat_replication",
                     row -> row.getString(1)));
     return placement.listStandbys().stream()
-        .filter(nodeName -> slotNames.contains(StandbyRegistry.formatSlotName(placement, nodeName)))
+        .filter(nodeName -> slotNames.contains(names.getSlotName(nodeName)))
         .toList();
   }
 }

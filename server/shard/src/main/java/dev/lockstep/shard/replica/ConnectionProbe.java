@@ -1,5 +1,7 @@
 package dev.lockstep.shard.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.postgres.server.PostgresServer;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -8,19 +10,22 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Detects a server that refuses new connections until it is restarted, which its established
- * sessions do not reveal. Confined to the role's thread; connections are opened on another.
+ * Detects a server that refuses or ignores new connections until it is restarted, which its
+ * established sessions do not reveal. Confined to the role's thread; connections are opened on
+ * another.
  */
 final class ConnectionProbe {
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(10);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration HANG_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_CONSECUTIVE_FAILURES = 3;
   private static final String SYSTEM_ERROR_CLASS = "58";
   private static final String INTERNAL_ERROR_CLASS = "XX";
 
   private final PostgresServer server;
   private @Nullable CompletableFuture<Optional<String>> attempt;
+  private @Nullable HangDetector hangDetector;
   private long nextAttemptNanos = System.nanoTime() + PROBE_INTERVAL.toNanos();
   private int failureCount;
 
@@ -34,9 +39,14 @@ final class ConnectionProbe {
       attempt =
           CompletableFuture.supplyAsync(
               () -> findServerError(server, CONNECT_TIMEOUT), Thread::startVirtualThread);
+      hangDetector = new HangDetector(server::readPostmasterActivity, HANG_TIMEOUT);
     }
-    if (attempt == null || !attempt.isDone()) {
+    if (attempt == null) {
       return Optional.empty();
+    } else if (!attempt.isDone()) {
+      return requireNonNull(hangDetector).pollHung()
+          ? Optional.of("its postmaster has not run for " + HANG_TIMEOUT.toSeconds() + " s")
+          : Optional.empty();
     }
     Optional<String> error = attempt.join();
     attempt = null;

@@ -34,13 +34,18 @@ public final class HostedReplicas implements AutoCloseable {
 
   private final PeriodicTask removal;
   private final NodeDrain drain;
+  private final IsolationMonitor isolation;
 
   private HostedReplicas(
-      NodeContext context, Map<Integer, ShardReplica> replicas, CheckpointTuner tuner) {
+      NodeContext context,
+      MetadataClient metadata,
+      Map<Integer, ShardReplica> replicas,
+      CheckpointTuner tuner) {
     this.removal =
         new PeriodicTask(
             "replica removal", Duration.ofSeconds(1), () -> stopRemovedReplicas(context));
     this.drain = new NodeDrain(context.dataDirectory());
+    this.isolation = new IsolationMonitor(metadata);
     this.tuner = tuner;
     this.replicas = replicas;
   }
@@ -86,8 +91,9 @@ public final class HostedReplicas implements AutoCloseable {
     if (tuning.walShareBytes() > 0) {
       tuner.start();
     }
-    HostedReplicas hosted = new HostedReplicas(context, replicas, tuner);
+    HostedReplicas hosted = new HostedReplicas(context, metadata, replicas, tuner);
     hosted.removal.start();
+    hosted.isolation.start();
     context.rpcServer().register(ReplicaMethods.PROBE, hosted::handleProbe);
     context.rpcServer().register(ReplicaMethods.SET_DRAINED, hosted.drain::setDrained);
     context
@@ -141,6 +147,7 @@ public final class HostedReplicas implements AutoCloseable {
     removal.close();
     drain.handOverPrimaries(
         () -> replicas.values().stream().anyMatch(ShardReplica::isReplaceablePrimary));
+    isolation.close();
     tuner.close();
     Parallel.forEach(List.copyOf(replicas.values()), ShardReplica::close);
   }
@@ -149,7 +156,8 @@ public final class HostedReplicas implements AutoCloseable {
     drain.observeProbe(probe);
     return new ReplicaProbe.Response(
         replicas.values().stream().map(replica -> replica.handleProbe(probe)).toList(),
-        drain.isDrained());
+        drain.isDrained(),
+        isolation.isIsolated());
   }
 
   private ShardReplica getReplica(int shardId) {

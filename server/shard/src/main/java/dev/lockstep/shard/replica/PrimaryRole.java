@@ -33,6 +33,7 @@ final class PrimaryRole extends ReplicaRole {
   private final AdminSession session;
   private final ConnectionProbe connectionProbe;
   private final Switchover switchover;
+  private final StandbyNames standbyNames;
   private volatile ReplicaState state = ReplicaState.PROMOTING;
   private volatile @Nullable ReplicationMonitor monitor;
   private volatile @Nullable StandbyRegistry standbys;
@@ -55,7 +56,8 @@ final class PrimaryRole extends ReplicaRole {
     this.termObservedNanos = termObservedNanos;
     this.session = new AdminSession(server, Duration.ZERO);
     this.connectionProbe = new ConnectionProbe(server);
-    this.switchover = new Switchover(server, placement.listStandbys().size());
+    this.switchover = new Switchover(environment, placement.listStandbys().size());
+    this.standbyNames = new StandbyNames(environment.cluster(), placement);
   }
 
   @Override
@@ -76,14 +78,15 @@ final class PrimaryRole extends ReplicaRole {
   private void serveTerm() throws Exception {
     AutoCloseable services = () -> {};
     try (session;
-        PrivilegeMigration migration = new PrivilegeMigration(server, placement.shardId())) {
+        PrivilegeMigration migration = new PrivilegeMigration(environment)) {
       startServer();
       environment.fingerprint().storeFingerprint();
       session.assignPasswords();
       ReplicationMonitor replication = new ReplicationMonitor(environment, placement);
       monitor = replication;
-      standbys = new StandbyRegistry(environment, placement, session, replication);
-      recordFirstCommit(replication);
+      standbys = new StandbyRegistry(environment, placement, standbyNames, session, replication);
+      CommitQuorum quorum = new CommitQuorum(environment, placement, standbyNames, replication);
+      recordFirstCommit(replication, quorum);
       if (elected) {
         logEvent("replicated the first commit");
         awaitEarlierLeases();
@@ -93,7 +96,7 @@ final class PrimaryRole extends ReplicaRole {
       state = ReplicaState.PRIMARY;
       setProblem(null);
       logEvent("serving as the primary");
-      monitorServer(replication);
+      monitorServer(replication, quorum);
       environment.lifecycle().stopCommits(placement.shardId());
     } finally {
       standbys = null;
@@ -102,7 +105,7 @@ final class PrimaryRole extends ReplicaRole {
   }
 
   private void startServer() throws IOException, SQLException, InterruptedException {
-    PrimaryStarter starter = new PrimaryStarter(environment, placement);
+    PrimaryStarter starter = new PrimaryStarter(environment, placement, standbyNames);
     if (elected) {
       try {
         starter.promoteServer(session);
@@ -128,11 +131,15 @@ final class PrimaryRole extends ReplicaRole {
   /**
    * Replicates a commit of this term, which makes all inherited commits durable, and records it.
    */
-  private void recordFirstCommit(ReplicationMonitor replication)
+  private void recordFirstCommit(ReplicationMonitor replication, CommitQuorum quorum)
       throws IOException, InterruptedException {
-
     while (!replication.confirmReplication(CONFIRMATION_TIMEOUT)) {
       checkServer();
+      try {
+        quorum.applySlotNames(session);
+      } catch (SQLException failure) {
+        logEvent("cannot drop the slot of a replaced host: " + failure.getMessage());
+      }
       sleepUnlessStopped(LEASE_POLL_MILLIS);
     }
     WalPosition position = new WalPosition(placement.term(), replication.getLastHeartbeat().lsn());
@@ -174,7 +181,7 @@ final class PrimaryRole extends ReplicaRole {
     return retryWhileRunning(
         () -> {
           ClientRoles.installRoles(server.getLogin(PostgresRole.ADMIN));
-          migration.convertUnloggedRelations();
+          migration.attemptRepairs();
           return environment.lifecycle().start(context);
         });
   }
@@ -191,9 +198,8 @@ final class PrimaryRole extends ReplicaRole {
     }
   }
 
-  private void monitorServer(ReplicationMonitor replication)
+  private void monitorServer(ReplicationMonitor replication, CommitQuorum quorum)
       throws IOException, InterruptedException {
-    CommitQuorum quorum = new CommitQuorum(environment, placement, replication);
     for (long checkCount = 0; !switchover.isDue(); checkCount++) {
       replication.checkNoFailoverRequested();
       boolean hasNewCommits = checkServer() > replication.getLastHeartbeat().oldestRunningXid() + 1;

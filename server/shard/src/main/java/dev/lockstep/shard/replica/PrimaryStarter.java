@@ -5,8 +5,8 @@ import dev.lockstep.core.model.WalPosition;
 import dev.lockstep.postgres.server.PostgresServer;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,26 +14,31 @@ import org.slf4j.LoggerFactory;
 /** Brings the local server up as a writable primary, or explains why it must not be one. */
 final class PrimaryStarter {
   private static final Logger LOG = LoggerFactory.getLogger(PrimaryStarter.class);
+
+  /** One flush of a busy disk can take many seconds, and a restart repeats the recovery. */
+  private static final Duration HANG_TIMEOUT = Duration.ofSeconds(15);
+
   private static final long POLL_MILLIS = 10;
   private static final long PROMOTION_RETRY_MILLIS = 100;
 
   private final ReplicaEnvironment environment;
   private final PostgresServer server;
   private final ShardPlacement placement;
+  private final StandbyNames names;
   private final Map<String, String> settings;
 
-  PrimaryStarter(ReplicaEnvironment environment, ShardPlacement placement) {
+  PrimaryStarter(ReplicaEnvironment environment, ShardPlacement placement, StandbyNames names) {
     this.environment = environment;
     this.server = environment.server();
     this.placement = placement;
-    this.settings = buildSettings(environment, placement, placement.listStandbys());
+    this.names = names;
+    this.settings = buildSettings(environment, names.formatQuorum(placement.listStandbys()));
   }
 
-  /** Returns the settings of a primary whose commits only {@code standbys} can acknowledge. */
-  static Map<String, String> buildSettings(
-      ReplicaEnvironment environment, ShardPlacement placement, List<String> standbys) {
+  /** Returns the settings of a primary whose commits wait for {@code quorum}. */
+  static Map<String, String> buildSettings(ReplicaEnvironment environment, String quorum) {
     Map<String, String> settings = new HashMap<>(environment.tuning().settings());
-    settings.put("synchronous_standby_names", StandbyRegistry.formatQuorum(placement, standbys));
+    settings.put("synchronous_standby_names", quorum);
     return settings;
   }
 
@@ -41,10 +46,13 @@ final class PrimaryStarter {
   void promoteServer(AdminSession session) throws IOException, SQLException, InterruptedException {
     server.preparePromotion(settings, placement.electedPosition().term(), placement.term());
     retainWalForRewind(session);
+    HangDetector startup = new HangDetector(server::readStartupActivity, HANG_TIMEOUT);
     while (server.isRunning() && !server.requestPromotion()) {
+      checkNotHung(startup);
       Thread.sleep(PROMOTION_RETRY_MILLIS);
     }
     while (isInRecovery(session)) {
+      checkNotHung(startup);
       Thread.sleep(POLL_MILLIS);
     }
     String segmentName =
@@ -85,12 +93,18 @@ final class PrimaryStarter {
   /** The old primary's rewind starts at a checkpoint before the one that the promotion requests. */
   private void retainWalForRewind(AdminSession session) {
     try {
-      StandbyRegistry.createSlots(session, placement);
+      StandbyRegistry.createSlots(session, names);
     } catch (SQLException failure) {
       LOG.info(
           "shard={} creates its slots after the promotion: {}",
           placement.shardId(),
           failure.getMessage());
+    }
+  }
+
+  private static void checkNotHung(HangDetector startup) throws IOException {
+    if (startup.pollHung()) {
+      throw new IOException("its recovery has not run for " + HANG_TIMEOUT.toSeconds() + " s");
     }
   }
 

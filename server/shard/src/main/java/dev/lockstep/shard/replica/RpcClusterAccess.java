@@ -2,11 +2,13 @@ package dev.lockstep.shard.replica;
 
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.ReplicaMethods;
+import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Membership;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcMethod;
@@ -22,6 +24,17 @@ record RpcClusterAccess(RpcClient rpc, MetadataClient metadata) implements Clust
           "PrepareStandby", StandbyRequest.class, StandbyPlan.class, Set.of(NodeRole.SHARD));
 
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  @Override
+  public String getAddress(String nodeName) {
+    NodeConfig node = rpc.getCluster().getNode(nodeName);
+    return node.host() + ":" + node.basePort();
+  }
+
+  @Override
+  public Membership getMembership() {
+    return rpc.getCluster().membership();
+  }
 
   @Override
   public ShardPlacement readPlacement(int shardId) {

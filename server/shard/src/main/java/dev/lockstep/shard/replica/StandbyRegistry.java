@@ -11,15 +11,10 @@ import dev.lockstep.rpc.RequestDeclinedException;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A primary's replication slots, and its decision on how each standby joins. Slot and standby names
- * contain the term, so a standby that was attached in another term cannot connect or acknowledge.
- * Thread-safe.
- */
+/** A primary's replication slots, and its decision on how each standby joins. Thread-safe. */
 final class StandbyRegistry {
   /** Less than a segment. A standby with a longer incomplete record restarts to discard it. */
   private static final long MAX_DISCARDED_BYTES = 2L << 20;
@@ -29,6 +24,7 @@ final class StandbyRegistry {
   private final ReplicaEnvironment environment;
   private final ReplicationMonitor replication;
   private final ShardPlacement placement;
+  private final StandbyNames names;
   private final String systemIdentifier;
 
   private record PrimaryWal(long flushedLsn, long segmentBytes, long checkpointTimeline) {
@@ -41,6 +37,7 @@ final class StandbyRegistry {
   StandbyRegistry(
       ReplicaEnvironment environment,
       ShardPlacement placement,
+      StandbyNames names,
       AdminSession session,
       ReplicationMonitor replication)
       throws IOException, SQLException {
@@ -48,26 +45,19 @@ final class StandbyRegistry {
     this.environment = environment;
     this.placement = placement;
     this.systemIdentifier = environment.server().readSystemIdentifier();
-    createSlots(session, placement);
+    this.names = names;
+    createSlots(session, names);
   }
 
   /** A slot retains the WAL from the last checkpoint or restartpoint that has started. */
-  static void createSlots(AdminSession session, ShardPlacement placement) throws SQLException {
-    for (String nodeName : placement.listStandbys()) {
-      createSlot(session, formatSlotName(placement, nodeName));
+  static void createSlots(AdminSession session, StandbyNames names) throws SQLException {
+    for (String slotName : names.listSlotNames()) {
+      createSlot(session, slotName);
     }
   }
 
-  /** Returns the value of synchronous_standby_names under which a commit reaches a majority. */
-  static String formatQuorum(ShardPlacement placement, List<String> standbys) {
-    List<String> names = standbys.stream().map(name -> formatSlotName(placement, name)).toList();
-    return names.isEmpty()
-        ? ""
-        : "ANY %d (%s)".formatted(placement.getMajoritySize() - 1, String.join(", ", names));
-  }
-
   StandbyPlan prepareStandby(StandbyRequest request) throws IOException, SQLException {
-    String slotName = formatSlotName(placement, request.nodeName());
+    String slotName = names.getSlotName(request.nodeName());
     try (AdminSession session = new AdminSession(environment.server(), Duration.ZERO)) {
       createSlot(session, slotName);
       PrimaryWal wal =
@@ -189,9 +179,5 @@ final class StandbyRegistry {
         WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = %1$s)
         """
             .formatted(Sql.quoteLiteral(slotName)));
-  }
-
-  static String formatSlotName(ShardPlacement placement, String nodeName) {
-    return "replica_" + placement.replicas().indexOf(nodeName) + "_term_" + placement.term();
   }
 }

@@ -160,7 +160,7 @@ final class StandbyRole extends ReplicaRole {
           progressNanos = System.nanoTime();
         } else if (System.nanoTime() - progressNanos > TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS)) {
           // Neither an unreachable primary nor a long crash recovery is cured by a restart.
-          if (!confirmWalAvailable() || isRecovering(plan, startupTitles)) {
+          if (!confirmWalAvailable(plan) || isRecovering(plan, startupTitles)) {
             progressNanos = System.nanoTime();
           } else if (System.nanoTime() - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
             server.stopImmediately();
@@ -215,10 +215,8 @@ final class StandbyRole extends ReplicaRole {
     }
   }
 
-  /**
-   * Returns whether the primary is reachable; throws if it no longer has the WAL that is needed.
-   */
-  private boolean confirmWalAvailable() throws IOException {
+  /** Returns whether the primary is reachable; throws if it no longer has the WAL or the slot. */
+  private boolean confirmWalAvailable(StandbyPlan current) throws IOException {
     StandbyPlan plan;
     try {
       plan = requestPlan(position);
@@ -228,6 +226,8 @@ final class StandbyRole extends ReplicaRole {
     }
     if (plan.action() != StandbyPlan.Action.FOLLOW) {
       throw new IOException(primary + " no longer has the WAL at " + position);
+    } else if (!plan.source().equals(current.source())) {
+      throw new IOException(primary + " has assigned the slot " + plan.source().slotName());
     }
     return true;
   }

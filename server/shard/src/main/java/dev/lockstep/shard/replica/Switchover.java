@@ -1,7 +1,6 @@
 package dev.lockstep.shard.replica;
 
 import dev.lockstep.common.Polling;
-import dev.lockstep.postgres.server.PostgresServer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -11,7 +10,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides when a healthy primary that was asked to resign can do so with a short interruption. That
  * requires standbys without replay lag, and a recent checkpoint, from which this server recovers
- * quickly. Thread-safe.
+ * quickly. It also requires a metadata quorum, without which no successor is elected. Thread-safe.
  */
 final class Switchover {
   private static final Logger LOG = LoggerFactory.getLogger(Switchover.class);
@@ -21,23 +20,36 @@ final class Switchover {
   /** The coordinator repeats its request, so an older result is not used. */
   private static final Duration MAX_RESULT_AGE = Duration.ofSeconds(2);
 
-  private final PostgresServer server;
+  private final ReplicaEnvironment environment;
   private final int standbyCount;
   private final AtomicBoolean preparing = new AtomicBoolean();
   private volatile long resultExpiryNanos = System.nanoTime();
   private volatile boolean due;
 
-  Switchover(PostgresServer server, int standbyCount) {
-    this.server = server;
+  Switchover(ReplicaEnvironment environment, int standbyCount) {
+    this.environment = environment;
     this.standbyCount = standbyCount;
   }
 
   /** Handles one request of the coordinator without blocking. */
   void handleRequest() {
-    if (System.nanoTime() - resultExpiryNanos < 0) {
-      due = true;
-    } else if (!due && preparing.compareAndSet(false, true)) {
-      Thread.startVirtualThread(this::prepareServers);
+    if (!due && preparing.compareAndSet(false, true)) {
+      Thread.startVirtualThread(isPrepared() ? this::confirmQuorum : this::prepareServers);
+    }
+  }
+
+  private boolean isPrepared() {
+    return System.nanoTime() - resultExpiryNanos < 0;
+  }
+
+  private void confirmQuorum() {
+    try {
+      environment.cluster().readPlacement(environment.shardId());
+      due = isPrepared();
+    } catch (RuntimeException failure) {
+      LOG.debug("cannot confirm the metadata quorum for the switchover", failure);
+    } finally {
+      preparing.set(false);
     }
   }
 
@@ -47,7 +59,7 @@ final class Switchover {
   }
 
   private void prepareServers() {
-    try (AdminSession session = new AdminSession(server, Duration.ZERO)) {
+    try (AdminSession session = new AdminSession(environment.server(), Duration.ZERO)) {
       if (awaitReplay(session)) {
         session.execute("CHECKPOINT");
         if (awaitReplay(session)) {

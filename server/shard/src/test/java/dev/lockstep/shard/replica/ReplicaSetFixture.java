@@ -23,6 +23,7 @@ import dev.lockstep.core.metadata.PlacementCommand.ElectionStart;
 import dev.lockstep.core.metadata.PlacementCommand.InitializeTopology;
 import dev.lockstep.core.metadata.PlacementCommand.StartElections;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Membership;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.server.PostgresServer;
@@ -193,6 +194,16 @@ final class ReplicaSetFixture implements AutoCloseable {
 
     DirectAccess(String caller) {
       this.caller = caller;
+    }
+
+    @Override
+    public String getAddress(String nodeName) {
+      return nodeName;
+    }
+
+    @Override
+    public Membership getMembership() {
+      return Membership.INITIAL;
     }
 
     @Override

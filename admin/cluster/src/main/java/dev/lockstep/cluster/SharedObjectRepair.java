@@ -1,0 +1,126 @@
+package dev.lockstep.cluster;
+
+import dev.lockstep.common.Polling;
+import dev.lockstep.core.Sql;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.TimelineEvent;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.table.SharedObjects;
+import dev.lockstep.sql.SharedDefinitions;
+import dev.lockstep.sql.SharedObjectStatement;
+import dev.lockstep.sql.TokenRange;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Gives a shard that serves from an old copy the types, routines and roles of a shard that has lost
+ * nothing. The metadata has no record of their DDL, so the shard cannot repeat it by itself.
+ */
+public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
+  private static final String QUERY_ENUM_VALUES =
+      """
+      SELECT format('public.%I', typname), array_agg(enumlabel::text ORDER BY enumsortorder)
+      FROM pg_enum JOIN pg_type t ON t.oid = enumtypid
+      WHERE typnamespace = 'public'::regnamespace GROUP BY typname
+      """;
+
+  private record EnumType(String name, List<String> labels) {}
+
+  /** Returns what the operator must still correct, or nothing. */
+  public Optional<String> repairObjects() throws InterruptedException {
+    Integer sourceId = findIntactShard().orElse(null);
+    if (sourceId == null) {
+      return Optional.empty();
+    }
+    if (!Polling.waitUntil(
+        START_TIMEOUT, Duration.ofMillis(100), () -> cluster.isShardServing(shardId))) {
+      return Optional.of("shard " + shardId + " has not started serving");
+    }
+    try (Connection source = cluster.connectToPrimary(sourceId);
+        Connection target = cluster.connectToPrimary(shardId)) {
+      addEnumValues(source, target);
+      revokeMemberships(source, target);
+      SharedObjects.copyObjects(source, target);
+      List<String> obsolete = readDefinitions(target);
+      obsolete.removeAll(readDefinitions(source));
+      // Shard 0 has further objects, which depend on its unpartitioned relations.
+      return shardId == 0 || obsolete.isEmpty()
+          ? Optional.empty()
+          : Optional.of(
+              "shard %d lacks: %s"
+                  .formatted(sourceId, obsolete.getFirst().lines().findFirst().orElseThrow()));
+    } catch (SQLException | IllegalStateException failure) {
+      return Optional.of("copying from shard " + sourceId + " failed: " + failure.getMessage());
+    }
+  }
+
+  private Optional<Integer> findIntactShard() {
+    List<TimelineEvent> events = cluster.metadata().query(new Query.GetTimeline()).events();
+    return cluster.config().listMemberIds().stream()
+        .filter(id -> id != shardId && events.stream().noneMatch(event -> event.isDataLossOf(id)))
+        .filter(cluster::isShardServing)
+        .findFirst();
+  }
+
+  private static void addEnumValues(Connection source, Connection target) throws SQLException {
+    List<EnumType> currentTypes = readEnumTypes(source);
+    for (EnumType old : readEnumTypes(target)) {
+      for (EnumType current : currentTypes) {
+        // A renamed value is no addition.
+        if (current.name().equals(old.name()) && current.labels().containsAll(old.labels())) {
+          addLabels(target, old, current.labels());
+        }
+      }
+    }
+  }
+
+  private static void addLabels(Connection target, EnumType old, List<String> labels)
+      throws SQLException {
+    for (int index = 0; index < labels.size(); index++) {
+      if (!old.labels().contains(labels.get(index))) {
+        Jdbc.execute(
+            target,
+            "ALTER TYPE %s ADD VALUE IF NOT EXISTS %s %s %s"
+                .formatted(
+                    old.name(),
+                    Sql.quoteLiteral(labels.get(index)),
+                    index == 0 ? "BEFORE" : "AFTER",
+                    Sql.quoteLiteral(
+                        index == 0 ? old.labels().getFirst() : labels.get(index - 1))));
+      }
+    }
+  }
+
+  private static List<EnumType> readEnumTypes(Connection shard) throws SQLException {
+    return Jdbc.queryList(
+        shard,
+        QUERY_ENUM_VALUES,
+        row -> new EnumType(row.getString(1), List.of((String[]) row.getArray(2).getArray())));
+  }
+
+  private static void revokeMemberships(Connection source, Connection target) throws SQLException {
+    List<String> obsolete = new ArrayList<>(SharedObjects.readRoleStatements(target));
+    obsolete.removeAll(SharedObjects.readRoleStatements(source));
+    for (String statement : obsolete) {
+      if (statement.startsWith("GRANT ")) {
+        String revocation =
+            statement.replaceFirst("^GRANT ((?:\"[^\"]*\")+|\\S+) TO ", "REVOKE $1 FROM ");
+        Jdbc.execute(
+            target,
+            SharedObjectStatement.parseStatement(TokenRange.tokenize(revocation))
+                .orElseThrow()
+                .sql());
+      }
+    }
+  }
+
+  private static List<String> readDefinitions(Connection shard) throws SQLException {
+    return new ArrayList<>(
+        Jdbc.queryList(shard, SharedDefinitions.OBJECT_QUERY, row -> row.getString(1)));
+  }
+}

@@ -1,0 +1,11 @@
+# An accepted old copy kept old routines and enums
+
+- **Found by** a model tester of the operator's tools.
+- **Symptom:** after `accept-data-loss`, a default's function stored different values on two shards, and a new enum value was unknown.
+- **Cause:** the metadata has no record of DDL on shared objects, so the shard cannot repeat it.
+- **Fix (partial):** the command copies routines, types, enum values, routine grants and memberships from a serving shard that has lost
+  nothing. It exits with 1 if an object was altered otherwise or dropped.
+- **Remaining:** the shard serves for about a second before that. Nothing is copied if the command is interrupted, or if no intact
+  shard serves. A complete fix needs a log of that DDL in the metadata.
+- **Test:** `testing/reproducers/operator2/accepted_copy_lacks_shared_ddl.py`.
+- **Cost:** the command waits until the shard serves.
