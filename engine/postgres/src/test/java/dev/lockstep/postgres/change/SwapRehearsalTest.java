@@ -92,6 +92,27 @@ class SwapRehearsalTest extends CutoverTestBase {
   }
 
   @Test
+  void rehearsalAcceptsDependentObjectsThatTheSwapCanDefine() throws Exception {
+    TableFixture adopted = table.registerResource(TableFixture.createAdoptedTable(POSTGRES, 30));
+    Jdbc.execute(
+        adopted.openSession(POSTGRES.getAdminLogin()), "CREATE EXTENSION citext SCHEMA public");
+    adopted.executeOnBoth(
+        """
+        ALTER TABLE t ADD email citext; CREATE TABLE customers (id int, region_id int, email citext); CREATE TABLE regions (region_id int);
+        CREATE VIEW joined AS SELECT day FROM t JOIN customers USING (email) JOIN regions USING (region_id);
+        CREATE VIEW aliased AS SELECT d FROM p1 e (d, i);
+        CREATE POLICY known ON customers USING (email IS DISTINCT FROM (SELECT email FROM t LIMIT 1));
+        CREATE STATISTICS emails ON (nullif(email, 'a')) FROM t
+        """);
+    ChangeExecution change = adopted.buildChange(WIDENING + ", DROP v, ADD region_id int");
+    change.prepare(NO_HOOK);
+    adopted.retrySwap(change, SwapGate.NONE);
+    adopted.cleanUpChange(change);
+    assertThat(adopted.queryNumber("SELECT sum(d) FROM aliased")).isEqualTo(10);
+    assertThat(adopted.queryNumber("SELECT count(*) FROM joined")).isZero();
+  }
+
+  @Test
   void rehearsalWaitsForNoClient() throws Exception {
     TableFixture adopted = table.registerResource(TableFixture.createAdoptedTable(POSTGRES, 30));
     adopted.executeOnBoth(
