@@ -349,7 +349,9 @@ class CutoverLockTest extends CutoverTestBase {
   @Test
   void maintenanceLockOnShadowAndLogBlocksNeitherStepsNorClients() throws Exception {
     ChangeExecution change = table.buildChange(DDL);
-    Connection maintenance = table.openSession(POSTGRES.getAgentLogin());
+    Connection maintenance = table.openSession(POSTGRES.getAdminLogin());
+    // The cleanup requests no lock behind a transaction older than 500 ms. This one reports no age.
+    Jdbc.execute(maintenance, "SET track_activities = off");
     maintenance.setAutoCommit(false);
     Jdbc.execute(
         maintenance,
@@ -362,6 +364,7 @@ class CutoverLockTest extends CutoverTestBase {
     table.executeOnBoth("UPDATE t SET n = 1");
     change.prepare(NO_HOOK);
     change.swap(NO_HOOK, SwapGate.NONE);
+    Thread.sleep(LockPolicy.LONG_TRANSACTION_AGE);
     Future<Boolean> cleanup =
         startTask(
             () -> {
