@@ -9,6 +9,8 @@
   adopted table, on empty clones and rolls back. A failure aborts the change with 0A000. A copy with a NOT VALID
   constraint keeps a `DependencyTable`. A foreign key is not rehearsed, because that would block the writers of its
   other table; it now requires USAGE on both schemas.
+- **Failed attempt:** The first version compared the clones only with each other, so it missed a name that already
+  resolved to another function in the first clone. It now compares their callees with the originals'.
 - **Rejected:** Rehearsing on the real tables. It needs the swap's exclusive locks on the table, its views and its
   sequences, and so a second stall.
 - **Test:** `SwapRehearsalTest`, and the cases windows-4 and adoption-9.

@@ -95,7 +95,8 @@ class SwapRehearsalTest extends CutoverTestBase {
   void rehearsalAcceptsDependentObjectsThatTheSwapCanDefine() throws Exception {
     TableFixture adopted = table.registerResource(TableFixture.createAdoptedTable(POSTGRES, 30));
     Jdbc.execute(
-        adopted.openSession(POSTGRES.getAdminLogin()), "CREATE EXTENSION citext SCHEMA public");
+        adopted.openSession(POSTGRES.getAdminLogin()),
+        "CREATE EXTENSION IF NOT EXISTS citext SCHEMA public");
     adopted.executeOnBoth(
         """
         ALTER TABLE t ADD email citext; CREATE TABLE customers (id int, region_id int, email citext); CREATE TABLE regions (region_id int);
@@ -110,6 +111,21 @@ class SwapRehearsalTest extends CutoverTestBase {
     adopted.cleanUpChange(change);
     assertThat(adopted.queryNumber("SELECT sum(d) FROM aliased")).isEqualTo(10);
     assertThat(adopted.queryNumber("SELECT count(*) FROM joined")).isZero();
+  }
+
+  @Test
+  void viewThatWouldCallAnotherFunctionFailsBegin() throws Exception {
+    TableFixture adopted = table.registerResource(TableFixture.createAdoptedTable(POSTGRES, 30));
+    Jdbc.execute(
+        adopted.openSession(POSTGRES.getAdminLogin()),
+        "CREATE EXTENSION IF NOT EXISTS citext SCHEMA public");
+    adopted.executeOnBoth(
+        "ALTER TABLE t ADD email citext; CREATE VIEW overloaded AS SELECT num_nulls(v),"
+            + " nullif(email, 'a') FROM t");
+    adopted.executeIn("public", "CREATE FUNCTION num_nulls(text) RETURNS int RETURN 7");
+    assertThatThrownBy(() -> adopted.beginChange(WIDENING))
+        .hasFieldOrPropertyWithValue("SQLState", "0A000")
+        .hasMessageContaining("other functions or operators");
   }
 
   @Test

@@ -1,10 +1,14 @@
 package dev.lockstep.postgres.change.copy;
 
 import dev.lockstep.core.Sql;
+import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.DependentObject;
 import dev.lockstep.postgres.change.plan.HierarchyDefinition;
 import dev.lockstep.sql.TokenRange;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +21,37 @@ final class DependentClones {
   /** A name with its namespace, quoted, and its offsets in a script. */
   private record NameReference(String qualifiedName, String name, int start, int end) {}
 
+  /**
+   * One row for each dependent object of a table, with the functions and operators that it calls.
+   */
+  private static final String QUERY_CALLEES =
+      """
+      SELECT ARRAY(SELECT DISTINCT refobjid FROM pg_depend WHERE (classid, objid) = (dependent.classid, dependent.objid)
+        AND refclassid = ANY ('{pg_proc,pg_operator}'::regclass[]) ORDER BY 1)
+      FROM (SELECT DISTINCT classid, objid FROM pg_depend
+        WHERE refclassid = 'pg_class'::regclass AND refobjid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass)))
+          AND classid = ANY ('{pg_rewrite,pg_trigger,pg_statistic_ext,pg_policy}'::regclass[])
+          AND NOT EXISTS (SELECT FROM pg_trigger WHERE (tableoid, oid) = (classid, objid) AND (tgisinternal OR tgparentid <> 0))) dependent
+      """;
+
   private DependentClones() {}
+
+  /**
+   * Throws 0A000 if a name in a script has resolved to another function or operator than in the
+   * original.
+   */
+  static void checkCallees(Connection connection, TableLayout layout) throws SQLException {
+    if (Jdbc.queryOne(
+        connection,
+        "SELECT EXISTS (" + QUERY_CALLEES + " EXCEPT ALL " + QUERY_CALLEES + ")",
+        row -> row.getBoolean(1),
+        layout.getShadowTable(),
+        layout.getLiveTable())) {
+      throw SqlFailures.createRefusal(
+          "a view, policy, trigger or statistics object would use other functions or operators"
+              + " after a copy");
+    }
+  }
 
   /** Returns the statements that define the objects on the shadow of {@code live}. */
   static List<String> buildStatements(HierarchyDefinition live, List<String> scripts) {

@@ -69,6 +69,9 @@ record SwapRehearsal(TableLayout layout, ChangePlan plan, ShardEnvironment envir
     HierarchyDefinition live = readNamedPartitions(connection, scratch, text);
     live.createShadow(connection);
     VerbatimSql.executeAll(connection, DependentClones.buildStatements(live, scripts));
+    if (!scripts.isEmpty()) {
+      DependentClones.checkCallees(connection, scratch);
+    }
     // The stored statements then name the clone. No table is locked.
     Jdbc.execute(
         connection,
