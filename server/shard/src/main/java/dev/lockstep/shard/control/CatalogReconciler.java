@@ -45,6 +45,7 @@ record CatalogReconciler(
     DataService dataService,
     OperationScheduler scheduler,
     UnrecordedRelations unrecordedRelations,
+    DropIdentities dropIdentities,
     Set<String> unrefreshedTables,
     Map<Long, Long> indexedVersions) {
   @FunctionalInterface
@@ -66,6 +67,7 @@ record CatalogReconciler(
         dataService,
         scheduler,
         unrecordedRelations,
+        new DropIdentities(),
         new HashSet<>(),
         new HashMap<>());
   }
@@ -250,8 +252,28 @@ record CatalogReconciler(
   private @Nullable SQLException dropPartitions(
       Table table, Map<Long, String> namesById, Catalog catalog) throws InterruptedException {
     try {
+      Set<Long> recordedIds = new HashSet<>();
       for (Map.Entry<Long, String> partition : namesById.entrySet()) {
-        dropPartition(table, partition.getKey(), partition.getValue(), catalog);
+        long partitionId = partition.getKey();
+        String name = partition.getValue();
+        if (hasDropRecord(catalog, partitionId, name)
+            && (!table.isAdopted()
+                || store.callWithConnection(
+                    connection ->
+                        dropIdentities.isSameRelation(
+                            connection, table, getLocalVersion(table), partitionId, name)))) {
+          recordedIds.add(partitionId);
+        }
+      }
+      for (Map.Entry<Long, String> partition : namesById.entrySet()) {
+        long partitionId = partition.getKey();
+        dropPartition(
+            table,
+            partitionId,
+            partition.getValue(),
+            recordedIds.contains(partitionId),
+            catalog.version());
+        dropIdentities.removePartition(partitionId);
       }
       return null;
     } catch (SQLException failure) {
@@ -337,10 +359,9 @@ record CatalogReconciler(
     }
   }
 
-  private void dropPartition(Table table, long partitionId, String storedName, Catalog catalog)
+  private void dropPartition(
+      Table table, long partitionId, String storedName, boolean recorded, long catalogVersion)
       throws SQLException, InterruptedException {
-    long catalogVersion = catalog.version();
-    boolean recorded = hasDropRecord(catalog, partitionId, storedName);
     // The relation stays on an adopted server, whose agent adds it to the catalog if it is
     // attached.
     String name =
@@ -354,6 +375,9 @@ record CatalogReconciler(
             if (!recorded) {
               unrecordedRelations.lockEmpty(
                   connection, table.tableId(), Sql.qualifyName(table.getNamespace(), name));
+            } else if (table.isAdopted()) {
+              dropIdentities.lockSameRelation(
+                  connection, table, getLocalVersion(table), partitionId, name);
             }
             getDdl(table).dropPartition(connection, name);
           }
