@@ -184,7 +184,11 @@ class SwapSafetyTest extends CutoverTestBase {
       })
   void openChangeOfAColumnPrivilegeIsNotLostByTheSwap(String statement) throws Exception {
     TableFixture adopted = table.registerResource(TableFixture.createAdoptedTable(POSTGRES, 300));
-    adopted.executeOnBoth("GRANT SELECT (v) ON t, p1 TO PUBLIC");
+    adopted.executeOnBoth(
+        "GRANT SELECT (v) ON t, p1 TO PUBLIC; ALTER TABLE t ALTER id SET (n_distinct = -1)");
+    if (adopted.getServerVersion() >= 18) {
+      adopted.executeOnBoth("ALTER TABLE t ADD doubled int GENERATED ALWAYS AS (id * 2) VIRTUAL");
+    }
     ChangeExecution change = adopted.buildChange(DDL);
     change.prepare(NO_HOOK);
     Connection migration = adopted.openSession(POSTGRES.getAdminLogin());

@@ -32,8 +32,9 @@ record ColumnPrivileges(TableLayout layout) {
           transaction,
           Jdbc.queryList(
               transaction,
-              "SELECT format('ALTER TABLE ONLY %s %s', relid, string_agg(format('ALTER %I SET"
-                  + " STATISTICS %s', attname, coalesce(attstattarget, -1)), ', ')) "
+              // Unlike SET STATISTICS, this update is valid for every kind of column.
+              "SELECT format('ALTER TABLE ONLY %s %s', relid, string_agg(format('ALTER %I RESET"
+                  + " (n_distinct)', attname), ', ')) "
                   + COLUMNS
                   + "GROUP BY relid",
               row -> row.getString(1),
