@@ -20,13 +20,21 @@ record RoutineStateFollower(Session session, ShardSession shardSession) {
   /**
    * PostgreSQL does not list custom settings, so the names come from the statement, $1, and from
    * all routines. The excluded ones differ between the client and a shard by design. A row without
-   * a name reports an advisory lock, whose level pg_locks does not show.
+   * a name reports an advisory lock, whose level pg_locks does not show. Deparsing a SQL-standard
+   * body locks its tables, so only those that call set_config are deparsed.
    */
   private static final String QUERY_STATE =
       """
-      WITH code(text) AS MATERIALIZED (
-        SELECT $1::text UNION ALL SELECT concat(prosrc, pg_get_function_sqlbody(oid)) FROM pg_catalog.pg_proc
-        WHERE oid >= 16384 AND (prosqlbody IS NOT NULL OR prosrc ~* 'set_config|set\\s+local|advisory_lock')
+      WITH call(name, pattern) AS MATERIALIZED (
+        SELECT proname, ':funcid ' || oid || ' ' FROM pg_catalog.pg_proc WHERE proname IN ('set_config',
+          'pg_advisory_lock', 'pg_advisory_lock_shared', 'pg_try_advisory_lock', 'pg_try_advisory_lock_shared')
+      ), code(text) AS MATERIALIZED (
+        SELECT $1::text
+        UNION ALL
+        SELECT prosrc FROM pg_catalog.pg_proc WHERE oid >= 16384 AND prosrc ~* 'set_config|set\\s+local|advisory_lock'
+        UNION ALL
+        SELECT CASE name WHEN 'set_config' THEN pg_get_function_sqlbody(oid) ELSE name::text END
+        FROM pg_catalog.pg_proc, call WHERE oid >= 16384 AND strpos(prosqlbody::text, pattern) > 0
       ), setting(name) AS (
         SELECT DISTINCT regexp_replace(lower(captures[1]), '[\\s"]', '', 'g') FROM code, regexp_matches(text,
           '(?:\\mset_config\\s*\\(\\s*''+|\\mset\\s+local\\s+)(time\\s+zone|[\\w."]+)', 'gi') captures
