@@ -64,7 +64,8 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
       restoreEntries(gateway, shared);
       index += shared.size();
       List<String> local = entries.stream().skip(index).takeWhile(isShared.negate()).toList();
-      restoreEntries(homeShard, local, "--role=" + RoutineRole.NAME);
+      // Rows are loaded before policies apply, but a materialized view is refreshed after that.
+      restoreEntries(homeShard, local, "--role=" + RoutineRole.NAME, "--enable-row-security");
       index += local.size();
     }
   }
