@@ -14,7 +14,8 @@ names, adopts those that changed, and reserves the connection if it holds a lock
 `sql/repeated_parameter_key.py` showed that.
 
 It then deparsed every SQL-standard body, which locks that body's tables, so any call waited for DDL on unrelated ones (swap2-3, found by a
-model tester of this fix; `swap2/routine_call_locks_unrelated_tables.py`). Only a body that calls `set_config` is deparsed now.
+model tester of this fix; `swap2/routine_call_locks_unrelated_tables.py`). Only a body that calls `set_config` is deparsed now. An autocommit call
+adopts no setting, because a value over the limit of 4,096 characters failed it (swap2-5; `swap2/large_routine_setting_fails_call.py`).
 
 **Still open.** PostgreSQL does not list custom settings, so a name that a routine computes is missed. So is state from a trigger, from a
 routine in a statement that runs on another shard, and a lock from an autocommit statement that returns no rows. `sql/routine_state_remainder.py` shows it.

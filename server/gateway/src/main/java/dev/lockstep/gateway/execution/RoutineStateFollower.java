@@ -69,7 +69,7 @@ record RoutineStateFollower(Session session, ShardSession shardSession) {
     if (holdsLock && shardSession.getShardId() == Session.HOME_SHARD_ID) {
       session.pinShardSession(shardSession);
     }
-    if (!changedValues.isEmpty()) {
+    if (!changedValues.isEmpty() && !session.getTransaction().isSingleStatement()) {
       changedValues.forEach((name, value) -> session.assignSetting(name, value, true));
       // The agent applies differences, so it must know the values before the client restores one.
       shardSession.executeSql("").awaitCompletion();

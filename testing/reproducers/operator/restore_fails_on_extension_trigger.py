@@ -1,0 +1,18 @@
+#!/usr/bin/python3
+"""A verified backup cannot be restored if a trigger calls an extension's function that the operator had to grant.
+
+Expected (BK3): restore exits with 0. Actual: it exits with 2 at CREATE TRIGGER, before any sharded table is restored.
+--control omits the trigger.
+"""
+
+from backup_trial import IS_CONTROL, report_verdict, run_round_trip
+
+STATEMENTS = [
+    "CREATE EXTENSION lo",
+    "CREATE TABLE images (id int, raster lo)",
+    "INSERT INTO images VALUES (1, NULL)",
+    "GRANT EXECUTE ON FUNCTION lo_manage() TO application",
+]
+TRIGGER = "CREATE TRIGGER unlink BEFORE UPDATE OR DELETE ON images FOR EACH ROW EXECUTE FUNCTION lo_manage(raster)"
+
+report_verdict(lambda: run_round_trip(STATEMENTS + ([] if IS_CONTROL else [TRIGGER]), "SELECT id FROM images"))
