@@ -47,9 +47,18 @@ public sealed interface CatalogCommand extends Command {
       List<NewPartition> partitions)
       implements CatalogCommand {}
 
-  /** Drops a table that has no running change. An adopted table keeps its data. */
+  /**
+   * Drops a table that has no running change. An adopted table keeps its data.
+   *
+   * @param recordsDrop false in log entries that were written before drops had records
+   */
   @TypeName("DropTable")
-  record DropTable(String requestId, long tableId) implements CatalogCommand {}
+  record DropTable(String requestId, long tableId, @OptionalField boolean recordsDrop)
+      implements CatalogCommand {
+    public DropTable(String requestId, long tableId) {
+      this(requestId, tableId, true);
+    }
+  }
 
   /** Creates all of {@code partitions} or none. Rejected with VOTE_OPEN during a vote. */
   @TypeName("CreatePartitions")
@@ -72,11 +81,20 @@ public sealed interface CatalogCommand extends Command {
    * Rejected with VOTE_OPEN during a vote.
    *
    * @param keepsRelation a direct client has removed the partition, so its shard drops nothing
+   * @param recordsDrop false in log entries that were written before drops had records
    */
   @TypeName("DropPartition")
   record DropPartition(
-      String requestId, long tableId, long partitionId, @OptionalField boolean keepsRelation)
+      String requestId,
+      long tableId,
+      long partitionId,
+      @OptionalField boolean keepsRelation,
+      @OptionalField boolean recordsDrop)
       implements CatalogCommand {
+    public DropPartition(String requestId, long tableId, long partitionId, boolean keepsRelation) {
+      this(requestId, tableId, partitionId, keepsRelation, !keepsRelation);
+    }
+
     public DropPartition(String requestId, long tableId, long partitionId) {
       this(requestId, tableId, partitionId, false);
     }
@@ -122,6 +140,7 @@ public sealed interface CatalogCommand extends Command {
    * A partition to create; the state machine selects the shard if {@code shardId} is null.
    *
    * @param considersHosts false in log entries that were written before placement did so
+   * @param hasChosenShard whether {@code shardId} is set; false in log entries of 0.2.0
    */
   record NewPartition(
       String name,
@@ -130,10 +149,11 @@ public sealed interface CatalogCommand extends Command {
       @Nullable Integer shardId,
       @OptionalField boolean considersHosts,
       @OptionalField @Nullable DiscreteBound discreteBound,
-      @OptionalField @Nullable PartitionedRange parent) {
+      @OptionalField @Nullable PartitionedRange parent,
+      @OptionalField boolean hasChosenShard) {
     /** Creates a request for a range partition. */
     public NewPartition(String name, long lowerBound, long upperBound, @Nullable Integer shardId) {
-      this(name, lowerBound, upperBound, shardId, true, null, null);
+      this(name, lowerBound, upperBound, shardId, true, null, null, shardId != null);
     }
 
     /** Creates a request for a leaf of {@code parent}, or of the table if that is null. */
@@ -149,7 +169,8 @@ public sealed interface CatalogCommand extends Command {
           shardId,
           true,
           bound,
-          parent);
+          parent,
+          shardId != null);
     }
 
     public Partition toPartition(long partitionId, int ownerShardId) {

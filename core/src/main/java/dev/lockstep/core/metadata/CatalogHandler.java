@@ -47,7 +47,8 @@ final class CatalogHandler {
           case CatalogCommand.AdoptTable adopt -> adoptTable(adopt);
           case CatalogCommand.DropTable drop ->
               drops.dropRelations(
-                  List.of(new RelationId(drop.tableId(), null)), DropHandler.Mode.DROP);
+                  List.of(new RelationId(drop.tableId(), null)),
+                  drop.recordsDrop() ? DropHandler.Mode.DROP : DropHandler.Mode.KEEP);
           case CatalogCommand.CreatePartitions create ->
               modifyPartitions(
                   create.tableId(), table -> createPartitions(table, create.partitions()));
@@ -58,7 +59,7 @@ final class CatalogHandler {
           case CatalogCommand.DropPartition drop ->
               drops.dropRelations(
                   List.of(new RelationId(drop.tableId(), drop.partitionId())),
-                  drop.keepsRelation() ? DropHandler.Mode.KEEP : DropHandler.Mode.DROP);
+                  drop.recordsDrop() ? DropHandler.Mode.DROP : DropHandler.Mode.KEEP);
           case CatalogCommand.DropRelations drop ->
               drops.dropRelations(drop.targets(), DropHandler.Mode.DROP_AND_CONFIRM);
           case CatalogCommand.RaiseMinimumVersion _ -> raiseMinimumVersion();

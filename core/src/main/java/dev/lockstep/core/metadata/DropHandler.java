@@ -16,7 +16,7 @@ record DropHandler(MetadataState state) {
   /** With these, a shard that returns with an older copy repeats the drops. */
   private static final int MAX_CONFIRMED_DROPS = 1_000;
 
-  /** What a shard does with the relation of a partition that leaves the catalog. */
+  /** What a shard does with a relation that leaves the catalog. */
   enum Mode {
     KEEP,
     DROP,
@@ -37,7 +37,9 @@ record DropHandler(MetadataState state) {
       if (table != null && target.partitionId() == null) {
         state.removeTable(table.tableId());
         drops.removeIf(drop -> drop.tableId() == table.tableId());
-        drops.add(new DropRecord(state.catalog.version(), table.tableId(), null, false));
+        if (mode != Mode.KEEP) {
+          drops.add(new DropRecord(state.catalog.version(), table.tableId(), null, false));
+        }
       } else if (table != null && target.partitionId() != null) {
         for (Partition partition : removePartition(table, target.partitionId())) {
           if (mode != Mode.KEEP) {

@@ -120,7 +120,7 @@ final class PartitionLayout {
     putPartition(
         request
             .toPartition(partitionId, shardId)
-            .withFoundOnServer(adopted && request.shardId() != null));
+            .withFoundOnServer(adopted && request.hasChosenShard()));
   }
 
   List<Partition> getPartitions() {

@@ -35,7 +35,7 @@ class PartitionLayoutTest {
       layout.addPartition(
           day,
           new CatalogCommand.NewPartition(
-              "p" + day, day, day + 1L, null, considersHosts, null, null));
+              "p" + day, day, day + 1L, null, considersHosts, null, null, false));
     }
     return layout.getPartitions().stream().map(Partition::shardId).toList();
   }

@@ -5,6 +5,7 @@ import dev.lockstep.client.MetadataMethods;
 import dev.lockstep.common.Json;
 import dev.lockstep.common.NodeRole;
 import dev.lockstep.common.PeriodicTask;
+import dev.lockstep.core.metadata.CatalogCommand;
 import dev.lockstep.core.metadata.Command;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.LeaseCommand;
@@ -53,7 +54,10 @@ public final class MetadataNode
     MetadataNode node = new MetadataNode(context);
     context
         .rpcServer()
-        .register(MetadataMethods.EXECUTE, CommandSenders::getRoles, node::executeCommand);
+        .register(
+            MetadataMethods.EXECUTE,
+            CommandSenders::getRoles,
+            command -> node.executeCommand(addDropRecord(command)));
     context
         .rpcServer()
         .register(
@@ -91,6 +95,18 @@ public final class MetadataNode
     if (replica.isLeader()) {
       decisions.repairWitnesses(replica.getAppliedState().changes());
     }
+  }
+
+  /** A gateway of 0.2.0 requests no record, without which an upgraded shard would keep the rows. */
+  private static Command addDropRecord(Command command) {
+    return switch (command) {
+      case CatalogCommand.DropTable drop ->
+          new CatalogCommand.DropTable(drop.requestId(), drop.tableId());
+      case CatalogCommand.DropPartition drop ->
+          new CatalogCommand.DropPartition(
+              drop.requestId(), drop.tableId(), drop.partitionId(), drop.keepsRelation());
+      default -> command;
+    };
   }
 
   private void registerGauges() {
