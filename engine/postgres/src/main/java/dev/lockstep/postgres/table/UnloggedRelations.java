@@ -49,7 +49,7 @@ public final class UnloggedRelations {
   /**
    * A logged table cannot reference an unlogged one, and references can form a cycle, so the
    * foreign keys are recreated. A promotion can leave an unlogged sequence unreadable until the
-   * next start.
+   * next start; its table, and the tables that reference that one, must wait for it.
    */
   private static final String CONVERT_RELATIONS =
       """
@@ -60,6 +60,20 @@ public final class UnloggedRelations {
         drop_script text;
         add_script text;
       BEGIN
+        FOR relation IN SELECT oid FROM pg_class WHERE oid = ANY (relations::oid[]) AND relkind = 'S' LOOP
+          BEGIN
+            EXECUTE format('SELECT last_value FROM %s', relation);
+          EXCEPTION WHEN internal_error THEN
+            RAISE WARNING '% and its dependents stay unlogged until the next start: %', relation, SQLERRM;
+            relations := ARRAY(
+              WITH RECURSIVE skipped(oid) AS (
+                SELECT relation::oid
+                UNION SELECT refobjid FROM pg_depend
+                WHERE (classid, objid) = ('pg_class'::regclass, relation) AND refclassid = classid
+                UNION SELECT conrelid FROM skipped JOIN pg_constraint ON confrelid = skipped.oid)
+              SELECT unnest(relations)::oid EXCEPT TABLE skipped);
+          END;
+        END LOOP;
         SELECT string_agg(format('ALTER TABLE %s DROP CONSTRAINT %I;', conrelid::regclass, conname), ''),
           string_agg(format('ALTER TABLE %1$s ADD CONSTRAINT %2$I %3$s; COMMENT ON CONSTRAINT %2$I ON %1$s IS %4$L;',
             conrelid::regclass, conname, pg_get_constraintdef(oid), obj_description(oid, 'pg_constraint')), '')
@@ -67,11 +81,7 @@ public final class UnloggedRelations {
         FROM pg_constraint WHERE contype = 'f' AND confrelid = ANY (relations::oid[]) AND confrelid <> conrelid;
         EXECUTE concat(drop_script);
         FOREACH relation IN ARRAY relations LOOP
-          BEGIN
-            EXECUTE format('ALTER TABLE %s SET LOGGED', relation);
-          EXCEPTION WHEN internal_error THEN
-            RAISE WARNING '% stays unlogged until the next start: %', relation, SQLERRM;
-          END;
+          EXECUTE format('ALTER TABLE %s SET LOGGED', relation);
         END LOOP;
         EXECUTE concat(add_script);
       END $$

@@ -1,0 +1,42 @@
+#!/usr/bin/python3
+"""A promoted primary converts no UNLOGGED table of release 0.2.0 if one with a recent sequence is referenced.
+
+The script creates the tables of that release as the superuser without event triggers, and kills the primary, as a
+rolling upgrade does. It then inserts a row into an unrelated table and restarts the cluster.
+Expected (P5): the row remains. Actual: it is lost. --control has no foreign key.
+--serial-table inserts into the table of that sequence.
+"""
+
+import sys
+import time
+
+from backup_trial import IS_CONTROL, Cluster, execute_statements, report_verdict
+
+TABLE = "batches" if "--serial-table" in sys.argv else "sessions"
+OLD_TABLES = f"""
+    SET session_replication_role = replica; SET ROLE lockstep_routine;
+    CREATE UNLOGGED TABLE batches (id serial PRIMARY KEY);
+    CREATE UNLOGGED TABLE batch_items (batch_id int {"" if IS_CONTROL else "REFERENCES batches"});
+    CREATE UNLOGGED TABLE sessions (id int PRIMARY KEY)
+"""
+
+
+def run_trial():
+    with Cluster(shards=1, replicas=3) as cluster:
+        cluster.wait_until_healthy()
+        password = cluster.read_json("credentials/passwords.json")["postgresSuperuser"]
+        address = cluster.get_replica_urls(0)["shard-0"].split("@")[1]
+        with cluster.open_connection(f"postgresql://lockstep_admin:{password}@{address}") as superuser:
+            superuser.execute(OLD_TABLES)
+        cluster.kill_nodes(["shard-0"])
+        cluster.log_statement("SELECT count(*) FROM sessions")
+        time.sleep(3)  # The conversion is repeated every second.
+        execute_statements(cluster, [f"INSERT INTO {TABLE} VALUES (1)"])
+        cluster.log_statement("SELECT relname FROM pg_class WHERE relpersistence = 'u' AND relkind = 'r'")
+        cluster.run_command("cluster", "down", check=True)
+        cluster.run_command("cluster", "up", check=True)
+        [(row_count,)] = cluster.log_statement(f"SELECT count(*) FROM {TABLE}")
+        return row_count != 1, f"{row_count} of 1 acknowledged rows remain after a clean restart"
+
+
+report_verdict(run_trial)
