@@ -129,6 +129,13 @@ class SwapRehearsalTest extends CutoverTestBase {
   }
 
   @Test
+  void tableThatUsesAPrefixOperatorIsCopied() throws Exception {
+    table.executeIn("public", "CREATE OPERATOR ## (RIGHTARG = int, FUNCTION = int4abs)");
+    table.executeOnBoth("ALTER TABLE t ADD CHECK (## n >= 0)");
+    table.commitAndCompare(table.buildChange(WIDENING));
+  }
+
+  @Test
   void rehearsalWaitsForNoClient() throws Exception {
     TableFixture adopted = table.registerResource(TableFixture.createAdoptedTable(POSTGRES, 30));
     adopted.executeOnBoth(

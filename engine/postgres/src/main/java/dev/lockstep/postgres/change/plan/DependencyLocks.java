@@ -12,7 +12,10 @@ import java.sql.SQLException;
  * function does not see it. pg_get_object_address takes that lock.
  */
 public final class DependencyLocks {
-  /** The address of an object whose DROP has committed is null, or names its successor. */
+  /**
+   * The address of an object whose DROP has committed is null, or names its successor. That of a
+   * prefix operator is not valid input for pg_get_object_address.
+   */
   private static final String QUERY_DROPPED_COUNT =
       """
       WITH part(classid, objid) AS (
@@ -20,7 +23,8 @@ public final class DependencyLocks {
         UNION SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = ?::regclass),
       referenced AS MATERIALIZED (
         SELECT DISTINCT refclassid, refobjid FROM part JOIN pg_depend USING (classid, objid) WHERE refobjid >= 16384
-          AND refclassid = ANY ('{pg_type,pg_proc,pg_operator,pg_collation,pg_opclass,pg_ts_config,pg_ts_dict}'::regclass[]))
+          AND refclassid = ANY ('{pg_type,pg_proc,pg_operator,pg_collation,pg_opclass,pg_ts_config,pg_ts_dict}'::regclass[])
+          AND NOT EXISTS (SELECT FROM pg_operator WHERE (tableoid, oid) = (refclassid, refobjid) AND oprleft = 0))
       SELECT count(*) FROM referenced, pg_identify_object_as_address(refclassid, refobjid, 0)
       WHERE refobjid IS DISTINCT FROM (pg_get_object_address(type, object_names, object_args)).objid
       """;
