@@ -9,3 +9,6 @@
   The gateway's guard now also reads the `DependencyTable`.
 - **Test:** `SwapRehearsalTest.openDropOfANewColumnsTypeFailsTheChange`, and the case known-6.
 - **Cost:** One catalog query at Begin.
+- **Regression, found by a model tester of this fix (swap2-4):** The address of a prefix operator is not valid input for that function,
+  so every change of a table that used one failed with 22023. Such an operator is no longer locked.
+  `swap2/prefix_operator_fails_change.py`, `SwapRehearsalTest.tableThatUsesAPrefixOperatorIsCopied`.

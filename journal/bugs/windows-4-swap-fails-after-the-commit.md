@@ -16,3 +16,7 @@
 - **Test:** `SwapRehearsalTest`, and the cases windows-4 and adoption-9.
 - **Cost:** Two clones of the parent, and of the partitions that a statement names, at Begin and at each attempt of the
   vote. A table without sequences, triggers, NOT VALID constraints and dependent objects has none.
+- **Also:** core2-4, which a model tester of the core found, is the renamed sequence through `lockstep alter`.
+- **Regressions, found by a model tester of this fix:** On PostgreSQL 18 the swap of an adopted table ran `SET STATISTICS` on a virtual
+  column and never succeeded (swap2-1; fixed). The clones' names and row types make the rehearsal refuse some valid policies and
+  views (swap2-2; open, `swap2/rehearsal_refuses_valid_dependents.py`). That abort has no effect, so the fix stays.
