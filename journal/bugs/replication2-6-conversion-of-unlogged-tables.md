@@ -9,6 +9,8 @@ it, could not add the foreign key again, and rolled everything back.
 
 **Fix.** The conversion first finds the unreadable sequences, and leaves out only their tables and the tables that reference those.
 
+**Failed first.** `SELECT last_value` scans the empty page without an error. `pg_sequence_last_value` checks it.
+
 **Still open.** Those tables stay unlogged until the next start, which empties them (`--serial-table`). `SET LOGGED` must read the sequence.
 The upgrade step in the changelog avoids it.
 

@@ -19,6 +19,11 @@ ROOT_DIRECTORY = SCRIPT_DIRECTORY.parents[1]
 PORTS_PER_JOB = 400
 TIMEOUT_SECONDS = 900
 SKIPPED_EXIT_CODE = 77
+# Like those of the Java tests, the clusters are too short-lived for the optimizing compiler.
+DEFAULT_ENVIRONMENT = {
+    "LOCKSTEP": str(ROOT_DIRECTORY / "bin/lockstep"),
+    "LOCKSTEP_JAVA_OPTIONS": "-XX:TieredStopAtLevel=1",
+}
 ACCEPTED_RESULTS = {"fixed": {"correct"}, "open": {"bug"}, "racing": {"correct", "bug"}}
 
 
@@ -58,7 +63,7 @@ def run_case(case: Case, base_port: int, log_directory: Path) -> str:
             stdout=log,
             stderr=log,
             cwd="/",
-            env={"LOCKSTEP": str(ROOT_DIRECTORY / "bin/lockstep"), **os.environ, "BASE_PORT": str(base_port)},
+            env={**DEFAULT_ENVIRONMENT, **os.environ, "BASE_PORT": str(base_port)},
         )
     output = log_file.read_text(errors="replace")
     result = classify_result(exit_code, output)

@@ -30,7 +30,10 @@ def run_trial():
             superuser.execute(OLD_TABLES)
         cluster.kill_nodes(["shard-0"])
         cluster.log_statement("SELECT count(*) FROM sessions")
-        time.sleep(3)  # The conversion is repeated every second.
+        query = "SELECT relpersistence::text FROM pg_class WHERE relname = 'sessions'"
+        deadline = time.monotonic() + 30
+        while cluster.log_statement(query) != [("p",)] and time.monotonic() < deadline:
+            time.sleep(2)
         execute_statements(cluster, [f"INSERT INTO {TABLE} VALUES (1)"])
         cluster.log_statement("SELECT relname FROM pg_class WHERE relpersistence = 'u' AND relkind = 'r'")
         cluster.run_command("cluster", "down", check=True)

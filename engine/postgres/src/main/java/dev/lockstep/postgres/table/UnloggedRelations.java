@@ -62,7 +62,7 @@ public final class UnloggedRelations {
       BEGIN
         FOR relation IN SELECT oid FROM pg_class WHERE oid = ANY (relations::oid[]) AND relkind = 'S' LOOP
           BEGIN
-            EXECUTE format('SELECT last_value FROM %s', relation);
+            PERFORM pg_sequence_last_value(relation);
           EXCEPTION WHEN internal_error THEN
             RAISE WARNING '% and its dependents stay unlogged until the next start: %', relation, SQLERRM;
             relations := ARRAY(
