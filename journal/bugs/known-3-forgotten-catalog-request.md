@@ -11,4 +11,4 @@ acknowledgement by the shards would need a new log command, and so a new metadat
 **Cost.** About 50 bytes of metadata for each transaction that has both writes and table or partition DDL. Until all metadata
 replicas are upgraded, an older one still evicts these ids.
 
-**Tests.** `CatalogHandlerTest`, `known/version_row_after_many_requests.py`.
+**Tests.** `CatalogHandlerTest`, `known/version_row_after_many_requests.py`. The script passed once. It must send 4,100 requests in 190 s, so `bin/test` omits it.
