@@ -1,19 +1,16 @@
-# replication2-6: one table kept all UNLOGGED tables unlogged after an upgrade
+# UNLOGGED relations that were not made logged (replication2-3, -5, -6)
 
 **Found by** a model tester of the fix of protocol-7.
 
-**Symptom.** After a rolling upgrade, rows of an unrelated table were lost at the next restart.
+| Id | Symptom | Cause | Fix |
+|---|---|---|---|
+| replication2-6 | After a rolling upgrade, tables stayed unlogged, and the next restart emptied them. | A promotion can leave the page of a recent unlogged sequence empty. `SET LOGGED` reads it, and failed. | The conversion first gives such a sequence the file of a new one, by exchanging `relfilenode` in `pg_class`. |
+| replication2-3 | `IDENTITY (UNLOGGED)` on a sharded table repeated ids after a restart. | The conversion skipped the namespaces of sharded tables. | It includes the sequences of all namespaces. |
+| replication2-5 | `SET UNLOGGED` of a child and then its parent got `42P16`. | The child was logged again before PostgreSQL checked the parent. | The gateway sends `SET LOGGED` instead. Inside a routine the error remains. |
 
-**Cause.** A promotion can leave a recent unlogged sequence unreadable. The conversion skipped its table, converted a table that references
-it, could not add the foreign key again, and rolled everything back.
+**Failed first.** `SELECT last_value` scans the empty page without an error; `pg_sequence_last_value` checks it. Skipping only the tables
+of unreadable sequences still lost their rows. Every `ALTER SEQUENCE` reads the page, so none can repair it.
 
-**Fix.** The conversion first finds the unreadable sequences, and leaves out only their tables and the tables that reference those.
-
-**Failed first.** `SELECT last_value` scans the empty page without an error. `pg_sequence_last_value` checks it.
-
-**Still open.** Those tables stay unlogged until the next start, which empties them (`--serial-table`). `SET LOGGED` must read the sequence.
-The upgrade step in the changelog avoids it.
-
-**Test.** `operator/upgrade_leaves_tables_unlogged.py`.
+**Tests.** `operator/{upgrade_leaves_tables_unlogged,unlogged_identity_repeats_ids,set_unlogged_fails_with_foreign_key}.py`.
 
 **Cost.** None.

@@ -2,17 +2,15 @@
 """A promoted primary converts no UNLOGGED table of release 0.2.0 if one with a recent sequence is referenced.
 
 The script creates the tables of that release as the superuser without event triggers, and kills the primary, as a
-rolling upgrade does. It then inserts a row into an unrelated table and restarts the cluster.
-Expected (P5): the row remains. Actual: it is lost. --control has no foreign key.
---serial-table inserts into the table of that sequence.
+rolling upgrade does. It then inserts a row into each table and restarts the cluster.
+Expected (P5): the rows remain, and the serial column continues. Actual: they are lost. --control has no foreign key.
 """
 
-import sys
 import time
 
 from backup_trial import IS_CONTROL, Cluster, execute_statements, report_verdict
 
-TABLE = "batches" if "--serial-table" in sys.argv else "sessions"
+TABLES = ["batches", "batch_items", "sessions"]
 OLD_TABLES = f"""
     SET session_replication_role = replica; SET ROLE lockstep_routine;
     CREATE UNLOGGED TABLE batches (id serial PRIMARY KEY);
@@ -34,12 +32,14 @@ def run_trial():
         deadline = time.monotonic() + 30
         while cluster.log_statement(query) != [("p",)] and time.monotonic() < deadline:
             time.sleep(2)
-        execute_statements(cluster, [f"INSERT INTO {TABLE} VALUES (1)"])
+        cluster.log_statement("INSERT INTO batches DEFAULT VALUES")
+        execute_statements(cluster, [f"INSERT INTO {table} VALUES (100)" for table in TABLES])
         cluster.log_statement("SELECT relname FROM pg_class WHERE relpersistence = 'u' AND relkind = 'r'")
         cluster.run_command("cluster", "down", check=True)
         cluster.run_command("cluster", "up", check=True)
-        [(row_count,)] = cluster.log_statement(f"SELECT count(*) FROM {TABLE}")
-        return row_count != 1, f"{row_count} of 1 acknowledged rows remain after a clean restart"
+        cluster.log_statement("INSERT INTO batches DEFAULT VALUES")
+        row_counts = cluster.log_statement("SELECT " + ", ".join(f"(SELECT count(*) FROM {table})" for table in TABLES))
+        return row_counts != [(3, 1, 1)], f"after a clean restart {TABLES} have {row_counts} rows; expected 3, 1, 1"
 
 
 report_verdict(run_trial)

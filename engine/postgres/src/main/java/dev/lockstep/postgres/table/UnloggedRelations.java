@@ -14,8 +14,8 @@ import java.util.Map;
 public final class UnloggedRelations {
   private static final String IS_UNLOGGED =
       """
-      relpersistence = 'u' AND relkind IN ('r', 'S')
-        AND relnamespace::regnamespace::text !~ '^lockstep(_[a-z0-9_]+)?$'
+      relpersistence = 'u' AND (relkind = 'S'
+        OR (relkind = 'r' AND relnamespace::regnamespace::text !~ '^lockstep(_[a-z0-9_]+)?$'))
       """;
 
   /** The nested ALTER fires the trigger again, which then finds a logged relation. */
@@ -47,9 +47,42 @@ public final class UnloggedRelations {
           .replace("{unlogged}", IS_UNLOGGED);
 
   /**
+   * A promotion can leave the page of an unlogged sequence empty, and every ALTER SEQUENCE reads
+   * it. Such a sequence exchanges its file with a new one, as a table does in CLUSTER, and so keeps
+   * its OID, privileges and dependents. It restarts, as after any other recovery.
+   */
+  private static final String REPAIR_SEQUENCES =
+      """
+      DO $$
+      DECLARE
+        damaged record;
+        replacement oid;
+      BEGIN
+        FOR damaged IN
+          SELECT oid::regclass, relowner::regrole, seqmin, seqmax, seqstart
+          FROM pg_class JOIN pg_sequence ON seqrelid = oid WHERE relpersistence = 'u'
+        LOOP
+          BEGIN
+            PERFORM pg_sequence_last_value(damaged.oid);
+          EXCEPTION WHEN internal_error THEN
+            -- Takes the exclusive lock without reading the page.
+            EXECUTE format('ALTER TABLE %s OWNER TO %s', damaged.oid, damaged.relowner);
+            EXECUTE format('CREATE SEQUENCE lockstep_isolation.replacement MINVALUE %s MAXVALUE %s START %s',
+              damaged.seqmin, damaged.seqmax, damaged.seqstart);
+            replacement := to_regclass('lockstep_isolation.replacement');
+            UPDATE pg_class target SET (relfilenode, reltablespace, relpersistence)
+              = (source.relfilenode, source.reltablespace, source.relpersistence)
+            FROM pg_class source
+            WHERE (target.oid, source.oid) IN ((damaged.oid::oid, replacement), (replacement, damaged.oid::oid));
+            DROP SEQUENCE lockstep_isolation.replacement;
+          END;
+        END LOOP;
+      END $$;
+      """;
+
+  /**
    * A logged table cannot reference an unlogged one, and references can form a cycle, so the
-   * foreign keys are recreated. A promotion can leave an unlogged sequence unreadable until the
-   * next start; its table, and the tables that reference that one, must wait for it.
+   * foreign keys are recreated.
    */
   private static final String CONVERT_RELATIONS =
       """
@@ -60,20 +93,6 @@ public final class UnloggedRelations {
         drop_script text;
         add_script text;
       BEGIN
-        FOR relation IN SELECT oid FROM pg_class WHERE oid = ANY (relations::oid[]) AND relkind = 'S' LOOP
-          BEGIN
-            PERFORM pg_sequence_last_value(relation);
-          EXCEPTION WHEN internal_error THEN
-            RAISE WARNING '% and its dependents stay unlogged until the next start: %', relation, SQLERRM;
-            relations := ARRAY(
-              WITH RECURSIVE skipped(oid) AS (
-                SELECT relation::oid
-                UNION SELECT refobjid FROM pg_depend
-                WHERE (classid, objid) = ('pg_class'::regclass, relation) AND refclassid = classid
-                UNION SELECT conrelid FROM skipped JOIN pg_constraint ON confrelid = skipped.oid)
-              SELECT unnest(relations)::oid EXCEPT TABLE skipped);
-          END;
-        END LOOP;
         SELECT string_agg(format('ALTER TABLE %s DROP CONSTRAINT %I;', conrelid::regclass, conname), ''),
           string_agg(format('ALTER TABLE %1$s ADD CONSTRAINT %2$I %3$s; COMMENT ON CONSTRAINT %2$I ON %1$s IS %4$L;',
             conrelid::regclass, conname, pg_get_constraintdef(oid), obj_description(oid, 'pg_constraint')), '')
@@ -102,7 +121,9 @@ public final class UnloggedRelations {
             .withConnectScript("SET synchronous_commit = local; SET lock_timeout = '2s'")
             .openConnection(Map.of("currentSchema", "pg_catalog"))) {
       Jdbc.execute(connection, CREATE_EVENT_TRIGGER);
-      Jdbc.execute(connection, "SET session_replication_role = replica;" + CONVERT_RELATIONS);
+      Jdbc.execute(
+          connection,
+          "SET session_replication_role = replica;" + REPAIR_SEQUENCES + CONVERT_RELATIONS);
       return true;
     } catch (SQLException failure) {
       if (SqlState.LOCK_NOT_AVAILABLE.equals(failure.getSQLState())) {

@@ -64,7 +64,7 @@ record UtilityExecutor(Session session) {
           router.checkUnmanaged(statement);
           StatementTemplate template =
               new StatementTemplate(
-                  statement.sql(),
+                  replaceSetUnlogged(statement),
                   BoundStatement.getTypes(execution.parameters()),
                   PlannedQuery.getVersions(router.getCatalog(), List.of()),
                   Access.WRITE,
@@ -78,6 +78,23 @@ record UtilityExecutor(Session session) {
                   execution.rowLimit())
               .executeStatement();
         });
+  }
+
+  /**
+   * A shard would make the table logged again, and refuses SET UNLOGGED if a logged table
+   * references it. The replacement has the same length, which preserves error positions.
+   */
+  private String replaceSetUnlogged(Statement statement) {
+    StringBuilder sql = new StringBuilder(statement.sql());
+    if (statement instanceof Statement.AlterTable alter
+        && !session.getServices().shards().hasExternalShards()) {
+      for (TokenRange action : alter.actions()) {
+        if (action.matchesWords(0, "set", "unlogged")) {
+          sql.replace(action.get(1).start(), action.get(1).end(), "  LOGGED");
+        }
+      }
+    }
+    return sql.toString();
   }
 
   private void warnOfSchemaWideGrant(TokenRange tokens) {
