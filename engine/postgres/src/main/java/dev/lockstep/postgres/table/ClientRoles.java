@@ -107,6 +107,9 @@ public final class ClientRoles {
         RoutineRole.createEventTriggers(connection);
       }
       RoutineGrants.installEventTriggers(connection);
+      if (isTrue(connection, RoutineFlags.IS_INACCESSIBLE)) {
+        Jdbc.execute(connection, RoutineFlags.GRANT_SCRIPT);
+      }
       if (isTrue(connection, SharedObjects.IS_MISSING)) {
         Jdbc.execute(
             connection, RoutineRole.CREATE_ISOLATION_FUNCTION + SharedObjects.INSTALL_SCRIPT);
