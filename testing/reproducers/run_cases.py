@@ -9,6 +9,7 @@ import re
 import shlex
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -19,6 +20,8 @@ ROOT_DIRECTORY = SCRIPT_DIRECTORY.parents[1]
 PORTS_PER_JOB = 400
 TIMEOUT_SECONDS = 900
 SKIPPED_EXIT_CODE = 77
+MIN_IDLE_FRACTION = 0.25
+IDLE_SAMPLE_SECONDS = 4
 # Like those of the Java tests, the clusters are too short-lived for the optimizing compiler.
 DEFAULT_ENVIRONMENT = {
     "LOCKSTEP": str(ROOT_DIRECTORY / "bin/lockstep"),
@@ -78,11 +81,28 @@ def run_case(case: Case, base_port: int, log_directory: Path) -> str:
     return status
 
 
+def read_cpu_ticks() -> tuple[int, int]:
+    """Returns the idle and the total ticks of all processors."""
+    ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+    return ticks[3], sum(ticks)
+
+
+def wait_for_idle_cpu(marker_file: Path) -> None:
+    """Returns once MIN_IDLE_FRACTION of the processors are idle, or marker_file does not exist."""
+    while marker_file.exists():
+        start_idle, start_total = read_cpu_ticks()
+        time.sleep(IDLE_SAMPLE_SECONDS)
+        idle, total = read_cpu_ticks()
+        if idle - start_idle >= MIN_IDLE_FRACTION * (total - start_total):
+            return
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("selectors", nargs="*", metavar="ID_OR_STATE", help="the cases to run (default: all)")
     parser.add_argument("--jobs", type=int, default=1, help=f"concurrent cases; each uses {PORTS_PER_JOB} ports")
     parser.add_argument("--case-file", type=Path, default=SCRIPT_DIRECTORY / "cases.txt")
+    parser.add_argument("--yield-while", type=Path, metavar="FILE", help="while FILE exists, use only idle processors")
     arguments = parser.parse_args()
     cases = read_cases(arguments.case_file)
     if selectors := set(arguments.selectors):
@@ -96,7 +116,12 @@ def main() -> int:
     for index in range(arguments.jobs):
         base_ports.put(int(os.environ.get("BASE_PORT", 9000)) + index * PORTS_PER_JOB)
 
+    start_lock = threading.Lock()
+
     def run_on_free_ports(case: Case) -> str:
+        if arguments.yield_while:
+            with start_lock:
+                wait_for_idle_cpu(arguments.yield_while)
         base_port = base_ports.get()
         try:
             return run_case(case, base_port, log_directory)
