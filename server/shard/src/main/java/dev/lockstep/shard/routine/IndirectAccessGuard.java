@@ -43,7 +43,11 @@ public final class IndirectAccessGuard {
   /** Identifies the state of everything that a verdict depends on. */
   public record CatalogVersion(String signature, List<String> shardedTables) {}
 
-  private record Analysis(boolean selfContained, boolean containsDdl, boolean signalsBackends) {}
+  /**
+   * @param selfContained whether the statement names only sharded relations and built-in code
+   * @param containsDdl whether code that it runs can alter, replace or drop an object
+   */
+  public record Analysis(boolean selfContained, boolean containsDdl, boolean signalsBackends) {}
 
   private record Verdict(
       CatalogVersion version, Analysis analysis, @Nullable SqlException refusal) {}
@@ -112,14 +116,13 @@ public final class IndirectAccessGuard {
   }
 
   /**
-   * Throws 0A000 if {@code template} can access a sharded table indirectly. Returns whether code
-   * that it runs can alter, replace or drop an object.
+   * Throws 0A000 if {@code template} can access a sharded table indirectly.
    *
    * @param ddlExecuted whether {@code connection} has uncommitted DDL, so that the check must use
    *     it
    * @param signalsDenied whether to throw 42501 if the statement can signal a backend
    */
-  public boolean checkStatement(
+  public Analysis checkStatement(
       StatementTemplate template,
       BackendConnection connection,
       boolean ddlExecuted,
@@ -127,7 +130,7 @@ public final class IndirectAccessGuard {
       throws IOException, InterruptedException {
     ReferencedNames names = getNames(template);
     if (names.names().isEmpty()) {
-      return false;
+      return new Analysis(true, false, false);
     } else if (ddlExecuted
         && !connection.queryValues("SHOW transaction_isolation").contains("read committed")) {
       // The transaction's snapshot hides later DDL, which its statements execute nevertheless.
@@ -140,16 +143,17 @@ public final class IndirectAccessGuard {
           "permission denied to signal a backend of an adopted server",
           "Use the login \"operator\".");
     }
-    return analysis.containsDdl();
+    return analysis;
   }
 
   /**
-   * Throws 0A000 if {@code write} may have accessed a sharded table indirectly. Call it between the
-   * execution and the commit: the write's locks then block DDL on its tables, so the check also
-   * sees DDL that committed after {@link #checkStatement}.
+   * Throws 0A000 if {@code template} may have accessed a sharded table indirectly. Call it after
+   * the execution, and before a commit. It sees DDL that committed after {@link #checkStatement},
+   * such as a migration for whose lock the statement waited.
    */
-  public void recheckWrite(StatementTemplate write) throws IOException, InterruptedException {
-    checkCommittedCatalog(getNames(write));
+  public void recheckStatement(StatementTemplate template)
+      throws IOException, InterruptedException {
+    checkCommittedCatalog(getNames(template));
   }
 
   static TokenRange tokenizeStatement(String sql) {

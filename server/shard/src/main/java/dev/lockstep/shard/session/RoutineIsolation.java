@@ -51,7 +51,7 @@ final class RoutineIsolation {
 
   private final ShardResources resources;
   private @Nullable RoutineInvocation invocation;
-  private @Nullable StatementTemplate uncheckedWrite;
+  private @Nullable StatementTemplate uncheckedTemplate;
   private @Nullable DependencyGuard dependencyGuard;
   private boolean probeRequired;
   private boolean readOnlyRequired;
@@ -75,7 +75,7 @@ final class RoutineIsolation {
     probeRequired = false;
     readOnlyRequired = false;
     invocation = null;
-    uncheckedWrite = null;
+    uncheckedTemplate = null;
     dependencyGuard = null;
     if (!resources.hostsUserObjects()
         && template.access() == Access.WRITE
@@ -92,9 +92,11 @@ final class RoutineIsolation {
       boolean isOperator =
           ClientLogin.fromSettings(settings, ClientLogin.OPERATOR) == ClientLogin.OPERATOR;
       // On an adopted server, the application can have the same role as the operator.
-      boolean runsNestedDdl =
-          guard != null && guard.checkStatement(template, connection, ddlExecuted, !isOperator);
-      if (runsNestedDdl
+      IndirectAccessGuard.Analysis analysis =
+          guard == null
+              ? null
+              : guard.checkStatement(template, connection, ddlExecuted, !isOperator);
+      if ((analysis != null && analysis.containsDdl())
           || (command.isAnyWord(DDL_COMMANDS)
               && template.versions().tables().isEmpty()
               && connection.isInTransaction()
@@ -103,9 +105,13 @@ final class RoutineIsolation {
                       ParserMemory.parseStatement(template.sql(), TokenRange::tokenize))))) {
         guardDependencies(connection);
       }
-      if (guard != null) {
-        if (template.access() != Access.READ && !template.versions().tables().isEmpty()) {
-          uncheckedWrite = template;
+      if (analysis != null) {
+        // An error must not follow a commit, and the committed catalog lacks the session's own DDL.
+        boolean isRefusable =
+            !ddlExecuted && (template.access() == Access.READ || connection.isInTransaction());
+        if ((template.access() != Access.READ && !template.versions().tables().isEmpty())
+            || (isRefusable && !analysis.selfContained())) {
+          uncheckedTemplate = template;
         }
       } else if (!isQuery
           && !command.isWord("copy")
@@ -189,16 +195,16 @@ final class RoutineIsolation {
   /**
    * Must follow the response of each statement.
    *
-   * @throws SqlException 0A000 from {@link IndirectAccessGuard#recheckWrite}, after failing the
-   *     transaction so that the write cannot commit
+   * @throws SqlException 0A000 from {@link IndirectAccessGuard#recheckStatement}, after failing the
+   *     transaction so that it cannot commit
    */
-  void recheckWrite(BackendConnection connection) throws IOException, InterruptedException {
+  void recheckStatement(BackendConnection connection) throws IOException, InterruptedException {
     IndirectAccessGuard guard = resources.getAccessGuard();
-    StatementTemplate write = uncheckedWrite;
-    uncheckedWrite = null;
-    if (guard != null && write != null) {
+    StatementTemplate template = uncheckedTemplate;
+    uncheckedTemplate = null;
+    if (guard != null && template != null) {
       try {
-        guard.recheckWrite(write);
+        guard.recheckStatement(template);
       } catch (SqlException refusal) {
         connection.failTransaction();
         throw refusal;

@@ -242,7 +242,7 @@ public final class SessionLinkHandler {
     session.getRoutines().sendWriteProbe(connection);
     relay.relayResponse(connection);
     session.getRoutines().readWriteProbe(connection);
-    session.getRoutines().recheckWrite(connection);
+    session.getRoutines().recheckStatement(connection);
     session.getRoutines().checkDependencies(connection);
     if (beginPending && !session.isInTransaction()) {
       // The statements that the gateway has pipelined behind it would otherwise autocommit.
