@@ -44,6 +44,7 @@ final class RaftReplica implements AutoCloseable {
   private final ReadBarrier readBarrier;
   private final RedundancyBarrier redundancyBarrier;
   private final DiskVerifier diskVerifier;
+  private final FlushMonitor flushMonitor;
 
   /**
    * Starts the server. A non-null {@code seed} becomes the first snapshot of an empty directory.
@@ -79,6 +80,8 @@ final class RaftReplica implements AutoCloseable {
       disk.markAsCurrent();
     }
     diskVerifier.start();
+    flushMonitor = new FlushMonitor(division);
+    flushMonitor.start();
   }
 
   DivisionInfo getInfo() {
@@ -119,11 +122,14 @@ final class RaftReplica implements AutoCloseable {
   /** Returns why the replica does not count toward a quorum, or null if it does. */
   @Nullable String findProblem() {
     String failure = findFailure();
-    return failure != null || gate.isOpen() ? failure : diskVerifier.describeWait();
+    if (failure != null) {
+      return failure;
+    }
+    return gate.isOpen() ? flushMonitor.findStall() : diskVerifier.describeWait();
   }
 
   boolean isCaughtUp() {
-    return findProblem() == null;
+    return findFailure() == null && gate.isOpen();
   }
 
   boolean isLeader() {
@@ -176,6 +182,7 @@ final class RaftReplica implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    flushMonitor.close();
     diskVerifier.close();
     server.close();
   }
