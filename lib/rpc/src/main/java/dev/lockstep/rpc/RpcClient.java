@@ -213,6 +213,9 @@ public final class RpcClient implements AutoCloseable {
     Throwable cause = status.getCause();
     String detail =
         cause == null || cause.getMessage() == null ? status.getDescription() : cause.getMessage();
+    if (status.getCode() == Status.Code.UNIMPLEMENTED) {
+      detail = "the node is still starting, or runs an earlier release";
+    }
     return new RpcException(kind, method.name() + " on " + nodeName + ": " + detail, failure);
   }
 

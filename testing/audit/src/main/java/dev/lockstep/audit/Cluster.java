@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -18,6 +19,8 @@ import java.util.stream.Stream;
  */
 record Cluster(Path executable, Path path, History history) {
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(10);
+  private static final Pattern INTERNAL_ERROR =
+      Pattern.compile("\\tat |java\\.(lang|util)\\.(?!IllegalState|concurrent)");
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   /** The arguments are the words of {@code command}, followed by {@code lastArguments}. */
@@ -75,13 +78,15 @@ record Cluster(Path executable, Path path, History history) {
 
   /**
    * Repeats {@code command} until it exits with 0 or {@code timeout} ends, and records which
-   * occurred.
+   * occurred. An internal error is not repeated.
    */
   Invocation completeCommand(String command, Duration timeout)
       throws IOException, InterruptedException {
     long deadlineMicros = History.getTimeMicros() + TimeUnit.MICROSECONDS.convert(timeout);
     Invocation invocation = runCommand(command);
-    while (invocation.exitCode() != 0 && invocation.endMicros() < deadlineMicros) {
+    while (invocation.exitCode() != 0
+        && invocation.endMicros() < deadlineMicros
+        && !INTERNAL_ERROR.matcher(invocation.errorOutput()).find()) {
       Thread.sleep(2000);
       invocation = runCommand(command);
     }

@@ -69,7 +69,7 @@ final class Recorder {
     }
     StatusMonitor monitor = new StatusMonitor(cluster, tables, operatorUrls);
     startObserver(monitor::pollChanges);
-    startObserver(() -> monitor.sampleQuorum(injectFaults));
+    startObserver(monitor::sampleQuorum);
     startDriver(() -> createPartition(operatorUrls.getFirst()));
     ReadWriteLock changeLock = new ReentrantReadWriteLock(true);
     List<ChangeDriver> changeDrivers =

@@ -1,24 +1,31 @@
 package dev.lockstep.audit;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.audit.History.ChangeReply;
 import dev.lockstep.audit.History.QuorumSample;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Polls {@code lockstep.changes}, and whether a majority of the metadata replicas is up. */
 final class StatusMonitor {
-  private static final long SLOW_STATUS_MICROS = 4_000_000;
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final HttpClient HTTP_CLIENT = HttpClient.newHttpClient();
 
   private final Cluster cluster;
   private final Tables tables;
   private final List<String> gatewayUrls;
   private final Set<List<String>> recordedDecisions = new HashSet<>();
+  private List<URI> healthUris = List.of();
   private int sessionCount;
 
   StatusMonitor(Cluster cluster, Tables tables, List<String> gatewayUrls) {
@@ -59,18 +66,34 @@ final class StatusMonitor {
     }
   }
 
-  /**
-   * {@code cluster status} waits for a quorum before it probes the nodes, so it hides a short
-   * outage. Unless {@code outagesRecorded} is true, a slow reply therefore counts as one.
-   */
-  void sampleQuorum(boolean outagesRecorded) throws IOException, InterruptedException {
+  /** Asks the replicas directly, because {@code cluster status} first waits for a quorum. */
+  void sampleQuorum() throws IOException, InterruptedException {
+    if (healthUris.isEmpty()) {
+      healthUris = readHealthUris();
+    }
     long startMicros = History.getTimeMicros();
-    List<JsonNode> replicas = Cluster.listNodes(cluster.readStatus(), "metadata");
-    boolean majorityUp =
-        2 * replicas.stream().filter(node -> node.path("up").asBoolean()).count() > replicas.size();
-    boolean conclusive =
-        outagesRecorded || History.getTimeMicros() - startMicros < SLOW_STATUS_MICROS;
-    cluster.history().quorumSamples().add(new QuorumSample(startMicros, majorityUp && conclusive));
+    long upCount =
+        healthUris.stream().map(this::probeHealth).toList().stream()
+            .filter(CompletableFuture::join)
+            .count();
+    cluster
+        .history()
+        .quorumSamples()
+        .add(new QuorumSample(startMicros, 2 * upCount > healthUris.size()));
     Thread.sleep(1000);
+  }
+
+  private List<URI> readHealthUris() throws IOException, InterruptedException {
+    return Cluster.listNodes(cluster.readStatus(), "metadata").stream()
+        .map(node -> URI.create(node.path("metrics_url").asText()).resolve("/health"))
+        .toList();
+  }
+
+  private CompletableFuture<Boolean> probeHealth(URI uri) {
+    return HTTP_CLIENT
+        .sendAsync(
+            HttpRequest.newBuilder(uri).timeout(PROBE_TIMEOUT).build(),
+            HttpResponse.BodyHandlers.discarding())
+        .handle((_, failure) -> failure == null);
   }
 }

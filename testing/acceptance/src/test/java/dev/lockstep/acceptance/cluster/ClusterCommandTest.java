@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lockstep.bench.load.EventTable;
+import dev.lockstep.client.ReplicaMethods;
 import dev.lockstep.cluster.ClusterInitializer;
 import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.cluster.LocalNode;
@@ -139,6 +140,15 @@ class ClusterCommandTest {
               () -> client.call("shard-0", NodeHealth.METHOD, "shard-0", Duration.ofSeconds(30)))
           .isInstanceOf(RpcException.class);
     }
+  }
+
+  @Test
+  void explainsAMethodThatANodeHasNotRegistered() {
+    RpcClient client = cluster.getConnection().rpcClient();
+    assertThatThrownBy(
+            () ->
+                client.call("gateway-0", ReplicaMethods.SET_DRAINED, false, Duration.ofSeconds(30)))
+        .hasMessageEndingWith("the node is still starting, or runs an earlier release");
   }
 
   private static JsonNode readGatewayStatus() throws Exception {

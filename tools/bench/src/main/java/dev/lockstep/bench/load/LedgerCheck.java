@@ -7,22 +7,26 @@ import dev.lockstep.postgres.Jdbc;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Compares a {@link WriteLedger} with the rows in each shard's PostgreSQL. Used once. */
 final class LedgerCheck {
 
-  private record ShardRows(
+  record ShardRows(
       List<Map.Entry<Integer, PartitionSummary>> summaries,
-      List<Map.Entry<Event, Long>> revisions) {}
+      List<Map.Entry<Event, Long>> revisions,
+      List<String> partitionNames) {}
 
   private final WriteLedger ledger;
   private final Map<Integer, PartitionSummary> summaries = new ConcurrentHashMap<>();
   private final Map<Event, Long> revisions = new ConcurrentHashMap<>();
+  private final Set<String> partitionNames = new HashSet<>();
   private final Queue<String> violations = new ConcurrentLinkedQueue<>();
 
   LedgerCheck(WriteLedger ledger) {
@@ -32,10 +36,21 @@ final class LedgerCheck {
   /** Describes each difference. {@code relation} is the table's qualified name on the shards. */
   List<String> findViolations(ClusterConnection cluster, String relation, int partitionCount)
       throws IOException, InterruptedException {
-    for (ShardRows rows :
+    return findViolations(
         Parallel.map(
             cluster.config().listMemberIds(),
-            shardId -> cluster.readFromPrimary(shardId, primary -> readShard(primary, relation)))) {
+            shardId -> cluster.readFromPrimary(shardId, primary -> readShard(primary, relation))),
+        partitionCount);
+  }
+
+  /** A day can have leaves on several shards, but each leaf is on one. */
+  List<String> findViolations(List<ShardRows> shards, int partitionCount) {
+    for (ShardRows rows : shards) {
+      for (String name : rows.partitionNames()) {
+        if (!partitionNames.add(name)) {
+          violations.add("the partition " + name + " exists twice");
+        }
+      }
       rows.summaries()
           .forEach(
               entry ->
@@ -80,7 +95,12 @@ final class LedgerCheck {
                 + relation
                 + " WHERE revision <> 1 OR event_id < 0",
             row -> Map.entry(new Event(row.getInt(1), row.getLong(2)), row.getLong(3)),
-            Event.TODAY));
+            Event.TODAY),
+        Jdbc.queryList(
+            connection,
+            "SELECT relid::text FROM pg_partition_tree(?::regclass) WHERE isleaf",
+            row -> row.getString(1),
+            relation));
   }
 
   private void addRevisions(List<Map.Entry<Event, Long>> entries) {

@@ -20,6 +20,12 @@ record DecisionCheck(History history, List<Violation> violations) {
   /** A vote that opens during the election after a loss, or 5 s later, counts as interrupted. */
   private static final long QUORUM_RETURN_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** A vote can be open for this long after the last reply that showed it. */
+  private static final long POLL_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A failover, an election or a takeover can last this long beyond its fault. */
+  private static final long RECOVERY_NANOS = Duration.ofSeconds(10).toNanos();
+
   /** The documented ways in which a fault ends a valid change. */
   private static final Pattern FAULT_REASON =
       Pattern.compile(
@@ -32,7 +38,9 @@ record DecisionCheck(History history, List<Violation> violations) {
         .forEach(
             replies -> {
               checkOutcomeIsStable(replies);
-              checkAnswerTime(replies);
+              if (checkAnswerTime(replies)) {
+                checkRepeatedVotes(replies);
+              }
             });
     history.listOutcomes().forEach(this::checkOutcomeHasCause);
     checkMutualExclusion();
@@ -53,9 +61,9 @@ record DecisionCheck(History history, List<Violation> violations) {
 
   /**
    * UNKNOWN requires any answer, and an open vote or a decision must end. After a quorum loss in a
-   * vote, only a final answer counts.
+   * vote, only a final answer counts. Returns false after a violation.
    */
-  private void checkAnswerTime(List<ChangeReply> replies) {
+  private boolean checkAnswerTime(List<ChangeReply> replies) {
     ChangeReply pending = null;
     ChangeReply lastVoting = null;
     boolean interrupted = false;
@@ -65,10 +73,10 @@ record DecisionCheck(History history, List<Violation> violations) {
                   new Interval(pending.interval().endNanos(), reply.interval().endNanos()))
               > ANSWER_TIMEOUT_NANOS) {
         violations.add(new Violation("P4", "no answer in 60 s with a quorum after " + pending));
-        return;
+        return false;
       }
+      interrupted |= lastVoting != null && hasQuorumLossInVote(lastVoting, reply);
       if (reply.voting()) {
-        interrupted |= lastVoting != null && hasQuorumLossBetween(lastVoting, reply);
         lastVoting = reply;
       }
       if (reply.isFinal() || (reply.state() == State.RUNNING && !reply.voting() && !interrupted)) {
@@ -78,17 +86,49 @@ record DecisionCheck(History history, List<Violation> violations) {
         pending = reply;
       }
     }
+    return true;
   }
 
-  private boolean hasQuorumLossBetween(ChangeReply earlier, ChangeReply later) {
+  private boolean hasQuorumLossInVote(ChangeReply voting, ChangeReply later) {
+    Interval interval = new Interval(voting.interval().endNanos(), later.interval().endNanos());
     return history.faults().stream()
         .filter(Fault::removesQuorum)
         .map(Fault::interval)
-        .anyMatch(
+        .filter(
             loss ->
-                Math.min(loss.endNanos(), later.interval().endNanos())
-                        - Math.max(loss.startNanos(), earlier.interval().endNanos())
-                    >= MIN_QUORUM_LOSS_NANOS);
+                later.voting() || loss.startNanos() <= interval.startNanos() + POLL_INTERVAL_NANOS)
+        .anyMatch(loss -> getOverlapNanos(loss, interval) >= MIN_QUORUM_LOSS_NANOS);
+  }
+
+  /** From its first vote, a change has 60 s beside the faults that can make it miss a vote. */
+  private void checkRepeatedVotes(List<ChangeReply> replies) {
+    ChangeReply firstVoting = replies.stream().filter(ChangeReply::voting).findFirst().orElse(null);
+    ChangeReply outcome = replies.stream().filter(ChangeReply::isFinal).findFirst().orElse(null);
+    if (firstVoting == null || outcome == null) {
+      return;
+    }
+    Interval votes = new Interval(firstVoting.interval().endNanos(), outcome.interval().endNanos());
+    long faultNanos =
+        history.faults().stream()
+            .filter(
+                fault ->
+                    fault.role().equals("shard")
+                        || fault.removesQuorum()
+                        || fault.removesAllCoordinators())
+            .map(Fault::interval)
+            .map(fault -> new Interval(fault.startNanos(), fault.endNanos() + RECOVERY_NANOS))
+            .mapToLong(fault -> getOverlapNanos(fault, votes))
+            .sum();
+    if (votes.endNanos() - votes.startNanos() - faultNanos > ANSWER_TIMEOUT_NANOS) {
+      violations.add(new Violation("P4", "no answer in 60 s without a fault after " + firstVoting));
+    }
+  }
+
+  private static long getOverlapNanos(Interval first, Interval second) {
+    return Math.max(
+        0,
+        Math.min(first.endNanos(), second.endNanos())
+            - Math.max(first.startNanos(), second.startNanos()));
   }
 
   private boolean hasQuorumLossBefore(ChangeReply outcome) {

@@ -139,9 +139,8 @@ class HistoryCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"41, 105, P4", "41, 104,", "36, 200,", "71, 200,"})
-  void boundsRepeatedVotesOnlyAfterAQuorumLossInAVote(
-      int lossSecond, int endSecond, String promise) {
+  @CsvSource({"41, 105, P4", "41, 104,", "46, 110, P4", "47, 110,", "71, 113,", "71, 114, P4"})
+  void boundsRepeatedVotes(int lossSecond, int endSecond, String promise) {
     history
         .addQuorumLoss(lossSecond, lossSecond + 3)
         .addReply(3, 35, State.RUNNING)
