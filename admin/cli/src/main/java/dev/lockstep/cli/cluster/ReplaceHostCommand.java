@@ -52,7 +52,7 @@ final class ReplaceHostCommand implements Callable<Integer> {
   }
 
   private void printText(HostReplacement.Report report) {
-    System.out.println("Copy the cluster file and credentials to " + newHost + ", and run there:");
+    System.out.println("Copy the output of cluster export-host to " + newHost + ", and run there:");
     report.movedNodes().forEach(node -> System.out.println("  lockstep node run " + node.name()));
     report
         .unnotifiedNodes()
