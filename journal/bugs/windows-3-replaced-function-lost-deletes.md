@@ -10,5 +10,7 @@
 - **Rejected:** A comparison at Prepare alone misses a function that is replaced and restored, or replaced after the
   vote.
 - **Cost:** One `pg_get_functiondef` per function and statement, so per row between Prepare and the swap. A replacement
-  in that window fails writes with 22P02 until the swap. Functions are found by name, so those behind a user-defined
-  operator or cast are not covered.
+  in that window fails writes with 22P02 until the swap.
+- **Remainder, found by a review:** Functions were found only by name, so those behind an operator or cast, or in a volatile
+  default, gave mixed values. Each expression is now parsed as a view, whose dependencies name them; in a function's body,
+  operators and casts are found by name. `ComputedValueTest.replacedFunctionThatNoConversionNamesFailsTheChange`.

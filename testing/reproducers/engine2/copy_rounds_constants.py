@@ -1,27 +1,40 @@
 #!/usr/bin/python3
-"""A copy that is submitted with extra_float_digits = 0 rounds floating-point constants.
+"""A copy that is submitted with extra_float_digits = 0 rounded floating-point constants.
 
-Expected (CS1, CS3): existing rows get the new column's default, and an existing CHECK keeps its bound.
-Actual: the rows get a rounded default; the CHECK is rounded, so a valid row aborts the change with 23514.
-
---control uses extra_float_digits = 1.
+Expected (CS1, CS3): 0A000 without an effect; with extra_float_digits = 1 the same change keeps each constant.
+Before the fix the rows got a rounded default, and a rounded CHECK made a valid row abort the change with 23514.
 """
 
-from trial_support import IS_CONTROL, check_migrations, run_main
+from trial_support import Cluster, execute_statement, run_main
 
-SETTING = f"SET extra_float_digits = {int(IS_CONTROL)}"
-REWRITE = "ALTER TABLE {table} ALTER amount TYPE bigint"
-CASES = {
-    "new_default": (
-        [SETTING, REWRITE + ", ADD ratio float8 DEFAULT '0.30000000000000004'"],
+REWRITE = "ALTER TABLE events ALTER amount TYPE bigint"
+# (change, expression, its expected value). The second change must copy the CHECK that the first one adds.
+CASES = [
+    (
+        REWRITE + ", ADD ratio float8 DEFAULT '0.30000000000000004'"
+        ", ADD weight real DEFAULT 16777215 CHECK (weight <= '16777215')",
         "ratio",
         "0.30000000000000004",
     ),
-    "old_check": (
-        ["ALTER TABLE {table} ADD weight real DEFAULT 16777215 CHECK (weight <= '16777215')", SETTING, REWRITE],
-        "weight::int",
-        "16777215",
-    ),
-}
+    ("ALTER TABLE events ALTER amount TYPE numeric", "weight::int", "16777215"),
+]
 
-run_main(lambda: check_migrations(CASES))
+
+def find_violations():
+    violations = []
+    with Cluster(shards=2) as cluster, cluster.open_connection() as connection:
+        cluster.create_table("events", partition_count=2, row_count=2)
+        for change, expression, expected in CASES:
+            connection.execute("SET extra_float_digits = 0")
+            result = execute_statement(connection, change)
+            if not result.startswith("ERROR 0A000") or "SET extra_float_digits" not in result:
+                return [f"{change}: {result}, expected 0A000"]
+            connection.execute("SET extra_float_digits = 1")
+            connection.execute(change)
+            rows = cluster.log_statement(f"SELECT DISTINCT ({expression})::text FROM events")
+            if rows != [(expected,)]:
+                violations.append(f"{expression} is {rows}, expected {expected}")
+    return violations
+
+
+run_main(find_violations)

@@ -41,6 +41,12 @@ public record ChangePlan(
    */
   public static final String GATEWAY_CLIENTS_ONLY = "lockstep.gateway_clients_only";
 
+  /** Starts the key "default:statement index:column name" of the value that existing rows get. */
+  public static final String DEFAULT_PREFIX = "default:";
+
+  /** The key of the constant that replaces now() in expressions which each row evaluates. */
+  public static final String TIME_KEY = "now";
+
   /** The plan of a tombstone. */
   public static final ChangePlan EMPTY =
       new ChangePlan(List.of(), Map.of(), Strategy.COPY, "", Map.of(), TableSchema.EMPTY);
@@ -113,6 +119,24 @@ public record ChangePlan(
   public ChangePlan withSubpartitionKey(PartitionKey key) {
     Map<String, String> newConstants = new HashMap<>(constants);
     newConstants.put(SUBPARTITION_COLUMN, key.column());
+    return withConstants(newConstants);
+  }
+
+  /**
+   * Returns this plan with the time and the defaults that {@code sharedLiterals} has from the plans
+   * of other shards, and adds its other ones to that map.
+   */
+  public ChangePlan shareLiterals(Map<String, String> sharedLiterals) {
+    Map<String, String> newConstants = new HashMap<>(constants);
+    newConstants.replaceAll(
+        (key, literal) ->
+            key.equals(TIME_KEY) || key.startsWith(DEFAULT_PREFIX)
+                ? sharedLiterals.computeIfAbsent(key.replaceFirst(":[0-9]+:", ":"), _ -> literal)
+                : literal);
+    return withConstants(newConstants);
+  }
+
+  private ChangePlan withConstants(Map<String, String> newConstants) {
     return new ChangePlan(
         statements,
         settings,

@@ -44,11 +44,15 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
     Topology topology = cache.refreshTopology();
     List<ChangePreview> previews = new ArrayList<>();
     List<ChangePlan.ShardPlan> shardPlans = new ArrayList<>();
+    // Each plan evaluates now() at another time.
+    Map<String, String> sharedLiterals = new HashMap<>();
     for (ShardScript script : scripts) {
       ChangeRequest request =
           new ChangeRequest(changeId, script.statements(), Map.of(), ChangeOptions.DEFAULT);
       previews.add(previewOnShards(table, request, topology, script.shardIds()));
-      shardPlans.add(new ChangePlan.ShardPlan(script.shardIds(), previews.getLast().plan()));
+      shardPlans.add(
+          new ChangePlan.ShardPlan(
+              script.shardIds(), previews.getLast().plan().shareLiterals(sharedLiterals)));
     }
     ChangePlan first = previews.getFirst().plan();
     boolean copies =

@@ -6,6 +6,8 @@ import dev.lockstep.core.model.ShardEstimate;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.WalUsage;
+import dev.lockstep.postgres.change.ClientSearchPath;
+import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.Throttle;
@@ -73,6 +75,7 @@ public final class ChangeEstimator {
       throws SQLException {
     try (Connection connection = environment.openConnection()) {
       checkIndexNames(connection, layout, plan);
+      checkConstants(connection, layout, plan);
       if (plan.strategy() == Strategy.COPY) {
         Privileges.checkGrantors(connection, layout);
       }
@@ -134,6 +137,18 @@ public final class ChangeEstimator {
           environment.getFreeDiskBytes(),
           List.of());
     }
+  }
+
+  private static void checkConstants(Connection connection, TableLayout layout, ChangePlan plan)
+      throws SQLException {
+    connection.setAutoCommit(false);
+    Jdbc.execute(
+        connection,
+        ClientSearchPath.confineSettings(new SessionSettings(plan.settings()), layout)
+            .buildApplyStatement());
+    ConstantRoundTrip.checkDefinitions(connection, layout.getLiveTable());
+    connection.rollback();
+    connection.setAutoCommit(true);
   }
 
   /** Each adopted server can have other dependent objects than the planning shard. */

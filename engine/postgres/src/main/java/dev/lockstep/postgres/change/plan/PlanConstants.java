@@ -78,14 +78,15 @@ public final class PlanConstants {
     if (planning
         && !ClientSearchPath.callWithPath(
             connection, layout, _ -> isVolatile(connection, layout, expression))) {
-      literals.put(
-          key,
+      String literal =
           ClientSearchPath.callWithPath(
               connection,
               layout,
               _ ->
                   evaluateLiteral(
-                      connection, column.buildAssignmentCast(freezeRole(layout, expression)))));
+                      connection, column.buildAssignmentCast(freezeRole(layout, expression))));
+      ConstantRoundTrip.checkNullElements(connection, literal);
+      literals.put(key, literal);
     }
     return findDefault(statementIndex, column.name());
   }
@@ -96,14 +97,17 @@ public final class PlanConstants {
   }
 
   private static String getDefaultKey(int statementIndex, String columnName) {
-    return "default:" + statementIndex + ":" + columnName;
+    return ChangePlan.DEFAULT_PREFIX + statementIndex + ":" + columnName;
   }
 
   /**
    * Returns {@code expression} with each reference to the transaction's time replaced by a
-   * constant.
+   * constant. A plan of release 0.2.0 has none for a volatile default.
    */
   String freezeTime(Connection connection, TokenRange expression) throws SQLException {
+    if (!planning && !literals.containsKey(ChangePlan.TIME_KEY)) {
+      return expression.getText();
+    }
     StringBuilder result = new StringBuilder();
     int copiedOffset = expression.getStartOffset();
     for (int index = 0; index < expression.size(); index++) {
@@ -173,9 +177,9 @@ public final class PlanConstants {
 
   private String resolveTime(Connection connection) throws SQLException {
     if (planning) {
-      literals.put("now", evaluateLiteral(connection, "now()"));
+      literals.put(ChangePlan.TIME_KEY, evaluateLiteral(connection, "now()"));
     }
-    return requireNonNull(literals.get("now"), "the plan lacks the constant \"now\"");
+    return requireNonNull(literals.get(ChangePlan.TIME_KEY));
   }
 
   /** Lets PostgreSQL decide: it stores a missing value exactly when a default is not volatile. */
@@ -197,15 +201,16 @@ public final class PlanConstants {
         row -> row.getBoolean(1));
   }
 
+  /** Evaluates {@code expression} under the client's settings, and then prints it exactly. */
   private static String evaluateLiteral(Connection connection, String expression)
       throws SQLException {
     return VerbatimSql.queryOne(
         connection,
         """
         SAVEPOINT exact_output;
-        SET LOCAL extra_float_digits = 3;
-        SELECT CASE pg_catalog.num_nulls(value) WHEN 1 THEN 'NULL' ELSE pg_catalog.format('%%L', value) END
-        FROM (SELECT %s AS value) constant;
+        SELECT CASE WHEN pg_catalog.set_config('extra_float_digits', '3', true) IS NOT NULL
+          THEN pg_catalog.format('%%L', value) END
+        FROM (SELECT %s AS value OFFSET 0) constant;
         ROLLBACK TO exact_output;
         RELEASE exact_output
         """

@@ -70,7 +70,7 @@ public final class ShadowDdl {
   /** The numbers of the columns that the statements add, convert or recompute. */
   private final Set<Integer> computedNumbers = new HashSet<>();
 
-  /** The USING and generation expressions that compute them. */
+  /** The expressions that compute them for each row. */
   private final List<String> expressions = new ArrayList<>();
 
   private ShadowDdl(Connection connection, TableLayout layout, PlanConstants constants) {
@@ -119,6 +119,9 @@ public final class ShadowDdl {
       } else {
 
         executeDdl(statement.redirectTo(layout.shadowNamespace()));
+      }
+      if (constants.isPlanning()) {
+        ConstantRoundTrip.checkDefinitions(connection, layout.getShadowTable());
       }
       currentNames = ReservedNames.readRelationNames(connection, layout.shadowNamespace());
       if (statement.kind() != DdlStatement.Kind.ALTER_INDEX) {
@@ -242,6 +245,9 @@ public final class ShadowDdl {
     }
     executeDdl(
         isSplit ? buildAlterTable(rowActions) : statement.redirectTo(layout.shadowNamespace()));
+    if (isSplit && constants.isPlanning()) {
+      ConstantRoundTrip.checkDefinitions(connection, layout.getShadowTable());
+    }
     List<ColumnDefinition> after = readColumns();
 
     boolean isRename =
@@ -269,7 +275,7 @@ public final class ShadowDdl {
         }
       }
       if (column.isGenerated() && numbers.contains(column.number())) {
-        expressions.add(requireNonNull(column.expression()));
+        recordExpression(requireNonNull(column.expression()), after);
       }
       if (column.isGenerated()
           && !isRename
@@ -326,31 +332,50 @@ public final class ShadowDdl {
       return new Term("NULL", Set.of(), Kind.IMMUTABLE).assignTo(column);
     }
     Optional<String> literal = constants.resolveDefault(connection, layout, statementIndex, column);
-    return new Term(
-            literal.orElse(PlanConstants.freezeRole(layout, expression)),
-            Set.of(),
-            literal.isPresent() ? Kind.IMMUTABLE : Kind.VOLATILE)
-        .assignTo(column);
+    if (literal.isPresent()) {
+      return new Term(literal.get(), Set.of(), Kind.IMMUTABLE).assignTo(column);
+    }
+    String frozen =
+        PlanConstants.freezeRole(
+            layout, constants.freezeTime(connection, TokenRange.tokenize(expression)));
+    Term term = new Term(frozen, Set.of(), Kind.VOLATILE).assignTo(column);
+    recordExpression(term.expression(), List.of());
+    return term;
+  }
+
+  /**
+   * Records that each row evaluates {@code expression}, and returns the functions that it calls.
+   */
+  private UserRoutines recordExpression(String expression, List<ColumnDefinition> columns)
+      throws SQLException {
+    String calls = UserRoutines.appendImplicitCalls(connection, layout, expression, columns);
+    expressions.add(calls);
+    UserRoutines routines = UserRoutines.readRoutines(connection, calls);
+    if (constants.isPlanning()) {
+      routines.checkNoTransactionTime();
+    }
+    return routines;
   }
 
   private Term buildConversion(
       AlterAction.ChangeType change, ColumnDefinition column, List<ColumnDefinition> before)
       throws SQLException {
     if (change.using().isEmpty()) {
-      return Term.ofColumn(change.column());
+      Term term = Term.ofColumn(change.column());
+      return recordExpression(term.assignTo(column).expression(), before).areImmutable()
+          ? term
+          : new Term(term.expression(), term.inputs(), Kind.STABLE);
     }
     String expression =
-        PlanConstants.freezeRole(layout, constants.freezeTime(connection, change.using()));
-    expressions.add(expression);
-    UserRoutines routines = UserRoutines.readRoutines(connection, expression);
-    if (constants.isPlanning()) {
-      routines.checkNoTransactionTime();
-    }
-    Kind kind = routines.areImmutable() ? Kind.IMMUTABLE : Kind.STABLE;
+        assignFields(
+            PlanConstants.freezeRole(layout, constants.freezeTime(connection, change.using())),
+            column);
+    Kind kind =
+        recordExpression(column.buildAssignmentCast(expression), before).areImmutable()
+            ? Kind.IMMUTABLE
+            : Kind.STABLE;
     return Term.ofExpression(
-        assignFields(expression, column),
-        before,
-        isDeterministic(change.using()) ? kind : Kind.VOLATILE);
+        expression, before, isDeterministic(change.using()) ? kind : Kind.VOLATILE);
   }
 
   /** The cast of a row constructor would truncate a field that an assignment rejects. */

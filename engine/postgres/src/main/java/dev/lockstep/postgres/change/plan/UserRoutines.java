@@ -6,14 +6,17 @@ import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.change.TableLayout;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.util.List;
 import java.util.regex.Pattern;
 
 /**
  * The user-defined functions that some expressions can call, directly or through each other.
- * PostgreSQL records no dependency of a body, so they are found by name, which may overestimate.
+ * PostgreSQL records no dependency of a body, so they are found by their names and those of their
+ * operators and cast types, which may overestimate.
  */
 record UserRoutines(List<Routine> routines) {
   record Routine(String signature, String definition, long hash, String volatility) {}
@@ -23,14 +26,28 @@ record UserRoutines(List<Routine> routines) {
       WITH RECURSIVE routine(oid, code) AS (
         SELECT 0::oid, ?::text COLLATE "C"
         UNION SELECT p.oid, pg_get_functiondef(p.oid)
-        FROM routine, regexp_matches(code, '(?:"((?:[^"]|"")+)"|([\\w$]+))\\s*[(]', 'g') name,
-          pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
-        WHERE proname = coalesce(replace(name[1], '""', '"'), lower(name[2]))::name
-          AND p.oid >= 16384 AND prokind = 'f' AND lanname NOT IN ('c', 'internal')
-          AND strpos(concat('public ', code, current_setting(?, true)), nspname) > 0)
+        FROM routine, LATERAL (
+            SELECT named.oid FROM regexp_matches(code, '(?:"((?:[^"]|"")+)"|([\\w$]+))\\s*[(]', 'g') name,
+              pg_proc named JOIN pg_namespace n ON n.oid = pronamespace
+            WHERE proname = coalesce(replace(name[1], '""', '"'), lower(name[2]))::name
+              AND strpos(concat('public ', code, current_setting(?, true)), nspname) > 0
+            UNION SELECT oprcode FROM pg_operator o WHERE routine.oid <> 0 AND o.oid >= 16384 AND strpos(code, oprname) > 0
+            UNION SELECT castfunc FROM pg_cast JOIN pg_type t ON t.oid IN (castsource, casttarget)
+            WHERE routine.oid <> 0 AND t.oid >= 16384 AND strpos(lower(code), lower(typname)) > 0) callee(oid)
+          JOIN pg_proc p ON p.oid = callee.oid JOIN pg_language l ON l.oid = prolang
+        WHERE p.oid >= 16384 AND prokind = 'f' AND lanname NOT IN ('c', 'internal'))
       SELECT format('%s.%I(%s)', pronamespace::regnamespace, proname, oidvectortypes(proargtypes)), code,
         hashtextextended(code, 0), provolatile::text
       FROM routine JOIN pg_proc USING (oid) ORDER BY 1
+      """;
+
+  private static final String QUERY_CALLS_OF_VIEW =
+      """
+      SELECT coalesce(string_agg(format(', %s.%I()', pronamespace::regnamespace, proname), ''), '')
+      FROM pg_rewrite r JOIN pg_depend ON (classid, objid) = (r.tableoid, r.oid)
+        LEFT JOIN pg_operator o ON (refclassid, refobjid) = (o.tableoid, o.oid)
+        JOIN pg_proc p ON p.oid = coalesce(oprcode::oid, CASE refclassid WHEN p.tableoid THEN refobjid END)
+      WHERE ev_class = ?::regclass
       """;
 
   private static final Pattern TRANSACTION_TIME =
@@ -55,14 +72,53 @@ record UserRoutines(List<Routine> routines) {
             : List.of());
   }
 
+  /**
+   * Returns {@code expression}, which reads {@code columns}, followed by the names of the functions
+   * behind its operators and casts, as input for {@link #readRoutines}.
+   */
+  static String appendImplicitCalls(
+      Connection connection, TableLayout layout, String expression, List<ColumnDefinition> columns)
+      throws SQLException {
+    String view = layout.qualifyShadow("lockstep_call_probe");
+    Savepoint savepoint = connection.setSavepoint();
+    try {
+      ClientSearchPath.executeScript(
+          connection,
+          layout,
+          "CREATE VIEW %s AS SELECT pg_catalog.num_nulls(%s) FROM (SELECT %s) AS %s"
+              .formatted(
+                  view,
+                  expression,
+                  columns.stream()
+                      .map(
+                          column ->
+                              "NULL::%s AS %s"
+                                  .formatted(
+                                      column.getCollatedType(), Sql.quoteIdentifier(column.name())))
+                      .collect(joining(", ")),
+                  Sql.quoteIdentifier(layout.tableName())));
+      return expression
+          + Jdbc.queryOne(connection, QUERY_CALLS_OF_VIEW, row -> row.getString(1), view);
+    } catch (SQLException failure) {
+      // The planner refuses an expression that a copy cannot evaluate, such as a system column.
+      if (!SqlFailures.getState(failure).startsWith("42")) {
+        throw failure;
+      }
+      return expression;
+    } finally {
+      connection.rollback(savepoint);
+      connection.releaseSavepoint(savepoint);
+    }
+  }
+
   boolean areImmutable() {
     return routines.stream().allMatch(routine -> routine.volatility().equals("i"));
   }
 
-  /** Throws 0A000 if a STABLE function reads the time, which differs between a copy's batches. */
+  /** Throws 0A000 if a function reads the time, which differs between a copy's batches. */
   void checkNoTransactionTime() throws SQLException {
     for (Routine routine : routines) {
-      if (routine.volatility().equals("s")
+      if (!routine.volatility().equals("i")
           && TRANSACTION_TIME
               .matcher(STRING_OR_COMMENT.matcher(routine.definition()).replaceAll("$1 "))
               .find()) {
