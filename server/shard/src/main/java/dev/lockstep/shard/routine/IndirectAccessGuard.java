@@ -44,6 +44,8 @@ public final class IndirectAccessGuard {
   public record CatalogVersion(String signature, List<String> shardedTables) {}
 
   /**
+   * The properties of an accepted statement.
+   *
    * @param selfContained whether the statement names only sharded relations and built-in code
    * @param containsDdl whether code that it runs can alter, replace or drop an object
    */
