@@ -18,7 +18,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from trial_support import IS_CONTROL, Cluster, execute_statement, log_message, report_verdict, run_main
-from metadata_proxy import restart_behind_proxy
+from node_proxy import start_behind_proxies
 
 ISOLATION_SECONDS = 15
 # Each statement, and a query that returns true if it has had its effect.
@@ -48,7 +48,8 @@ def run_trial():
                 f"CREATE TABLE {table} (day int, id bigint, amount int, PRIMARY KEY (day, id)) PARTITION BY RANGE (day)"
             )
             cluster.create_partitions(table, range(2))
-        restart_behind_proxy(cluster, "gateway-1", is_forwarding)
+        cluster.kill_nodes(["gateway-1"])
+        start_behind_proxies(cluster, "gateway-1", ["metadata-0"], is_forwarding)
         cluster.wait_until_healthy()
         isolated_connections = [cluster.open_connection(isolated_url) for _ in CASES]
         isolated_connections[0].execute("SELECT count(*) FROM events")

@@ -16,7 +16,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from trial_support import IS_CONTROL, Cluster, execute_statement, log_message, report_verdict, run_main, wait_until
-from metadata_proxy import restart_behind_proxy
+from node_proxy import start_behind_proxies
 
 
 def run_trial():
@@ -27,7 +27,8 @@ def run_trial():
         connection.execute("CREATE TABLE visits (day int PRIMARY KEY) PARTITION BY RANGE (day)")
         day = connection.execute("SELECT partition_name FROM lockstep.partitions WHERE shard_id = 2").fetchone()[0][-1]
         update = f"UPDATE events SET amount = 2 WHERE day = {day} AND id = {day}"
-        restart_behind_proxy(cluster, "shard-2", is_forwarding)
+        cluster.kill_nodes(["shard-2"])
+        start_behind_proxies(cluster, "shard-2", ["metadata-0"], is_forwarding)
         wait_until(
             lambda: (
                 cluster.get_status()["shards"][2].get("primary") == "shard-2"

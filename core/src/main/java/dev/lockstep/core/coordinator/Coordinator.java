@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Coordinator {
   private static final long VIEW_INTERVAL_MILLIS = 100;
   private static final long STANDBY_VIEW_INTERVAL_MILLIS = 250;
+  private static final long RESIGNATION_MILLIS = 30_000;
 
   private final String nodeName;
   private final long incarnationId;
@@ -30,6 +31,7 @@ public final class Coordinator {
   private @Nullable CoordinatorView view;
   private @Nullable LeaseHolder holder;
   private long lastHeldEpoch;
+  private long campaignAfterMillis = Long.MIN_VALUE;
   private final LeaseMonitor leaseMonitor;
 
   /** Creates a candidate; {@code incarnationId} must differ between starts of the same node. */
@@ -56,7 +58,9 @@ public final class Coordinator {
     }
     if (holder != null) {
       holder.sendDueRequests(view);
-    } else if (isAvailable(view.lease()) && acquireSchedule.tryStartCall(nowMillis)) {
+    } else if (nowMillis >= campaignAfterMillis
+        && isAvailable(view.lease())
+        && acquireSchedule.tryStartCall(nowMillis)) {
       environment.executeCommand(
           new LeaseCommand.AcquireLease(
               nodeName, incarnationId, view.lease(), environment.getWallClockMillis()),
@@ -65,6 +69,12 @@ public final class Coordinator {
             viewSchedule.expediteNextCall();
           });
     }
+  }
+
+  /** Stops renewing the lease, and leaves it to the other candidates for 30 s. */
+  public void resignLease() {
+    holder = null;
+    campaignAfterMillis = environment.getMonotonicMillis() + RESIGNATION_MILLIS;
   }
 
   /** Returns the epoch under which this candidate acts, or 0 if it does not hold the lease. */

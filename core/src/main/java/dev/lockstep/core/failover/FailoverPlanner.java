@@ -96,6 +96,13 @@ public final class FailoverPlanner {
     return !switchoverMillis.isEmpty();
   }
 
+  /** Returns false if at least half of the known nodes have failed their probes. */
+  public boolean reachesMostNodes(long nowMillis) {
+    return nodes.isEmpty()
+        || 2 * nodes.keySet().stream().filter(name -> detector.hasFailed(name, nowMillis)).count()
+            < nodes.size();
+  }
+
   /** Returns the probes that are due, at most one outstanding per node. */
   public List<ProbeTask> planProbes(long nowMillis) {
     detector.updateTimeout(nowMillis);
@@ -228,6 +235,10 @@ public final class FailoverPlanner {
     ReplicaStatus status = primary == null ? null : statuses.get(primary);
     if (primary == null || status == null) {
       return false;
+    }
+    if (status.state() == ReplicaState.STARTING && isIsolated(primary)) {
+      // Its server is stopped, so no standby streams, and an election interrupts no client.
+      return !statuses.keySet().stream().allMatch(this::isIsolated);
     }
     boolean isImpaired =
         isInState(status, placement, ReplicaState.PROMOTING)

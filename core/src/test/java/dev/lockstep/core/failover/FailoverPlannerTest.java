@@ -26,6 +26,7 @@ class FailoverPlannerTest {
   private final Map<FailoverPlanner.ProbeTask, Long> sentAtMillis = new HashMap<>();
   private List<String> isolatedNodes = List.of();
   private List<String> failingNodes = List.of();
+  private List<String> startingNodes = List.of();
   private long walSilenceMillis = UNREACHABLE;
   private ShardPlacement stalePlacement;
   private long nowMillis;
@@ -119,6 +120,18 @@ class FailoverPlannerTest {
   }
 
   @Test
+  void replacesAPrimaryThatRestartsWithoutTheMetadata() {
+    startingNodes = List.of("a");
+    isolatedNodes = List.of("a", "b", "c");
+    advanceClock(60_000);
+    assertThat(getPlacement().term()).isEqualTo(1);
+
+    isolatedNodes = List.of("a");
+    advanceClock(15_000);
+    assertThat(getPlacement().primary()).isEqualTo("b");
+  }
+
+  @Test
   void startsAnElectionIfThePrimaryCannotStartServing() {
     failingNodes = List.of("a");
     advanceClock(10_000);
@@ -162,6 +175,16 @@ class FailoverPlannerTest {
 
   private ReplicaProbe.Response answerProbe(FailoverPlanner.ProbeTask task) {
     ShardPlacement placement = task.request().placements().getFirst();
+    if (!startingNodes.isEmpty() && "a".equals(placement.primary())) {
+      boolean isStarting = startingNodes.contains(task.nodeName());
+      ReplicaState state = isStarting ? ReplicaState.STARTING : ReplicaState.DISCONNECTED;
+      return new ReplicaProbe.Response(
+          List.of(
+              new ReplicaStatus(
+                  0, isStarting ? 0 : 1, state, true, null, !isStarting, 0, 0, null, null)),
+          false,
+          isolatedNodes.contains(task.nodeName()));
+    }
     if (stalePlacement != null && stalePlacement.isNewerThan(placement)) {
       placement = stalePlacement;
     }

@@ -27,7 +27,8 @@ public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
   private final Thread thread =
       Thread.ofPlatform().name("coordinator").unstarted(this::runEventLoop);
   private final NodeContext context;
-  private @Nullable FailoverDriver failover;
+  private final ReachabilityMonitor reachability;
+  private volatile @Nullable FailoverDriver failover;
   private volatile long heldEpoch;
 
   private CoordinatorNode(NodeContext context, CoordinatorTransport transport) {
@@ -36,6 +37,7 @@ public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
     coordinator =
         new Coordinator(
             context.node().name(), UUID.randomUUID().getLeastSignificantBits(), environment);
+    reachability = new ReachabilityMonitor(context, this::isCutOffHolder, this::resignLease);
   }
 
   /** Starts a candidate and registers {@link CoordinatorMethods}. */
@@ -49,6 +51,7 @@ public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
         () -> (double) node.heldEpoch);
     new ChangeMetrics(context.metrics(), node::listProgress).registerGauges();
     node.thread.start();
+    node.reachability.start();
     return node;
   }
 
@@ -59,7 +62,18 @@ public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
 
   @Override
   public void close() {
+    reachability.close();
     thread.interrupt();
+  }
+
+  private boolean isCutOffHolder() {
+    FailoverDriver driver = failover;
+    return driver != null && !driver.reachesMostNodes();
+  }
+
+  private synchronized void resignLease() {
+    LOG.warn("epoch={} resigning: only another coordinator reaches most shard nodes", heldEpoch);
+    coordinator.resignLease();
   }
 
   private synchronized ChangeProgress getProgress(CoordinatorMethods.ProgressRequest request) {

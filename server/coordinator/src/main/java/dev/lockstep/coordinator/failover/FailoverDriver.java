@@ -38,6 +38,7 @@ public final class FailoverDriver implements AutoCloseable {
   private final BlockingQueue<Runnable> replies = new LinkedBlockingQueue<>();
   private final Thread thread =
       Thread.ofPlatform().daemon().name("failover").unstarted(this::runPlanner);
+  private volatile boolean reachesMostNodes = true;
   private boolean metadataCallPending;
   private long nextRefreshMillis = Long.MIN_VALUE;
 
@@ -56,6 +57,11 @@ public final class FailoverDriver implements AutoCloseable {
     return driver;
   }
 
+  /** Returns whether more than half of the shard nodes answer its probes. Thread-safe. */
+  public boolean reachesMostNodes() {
+    return reachesMostNodes;
+  }
+
   @Override
   public void close() {
     thread.interrupt();
@@ -71,6 +77,7 @@ public final class FailoverDriver implements AutoCloseable {
         planner
             .planProbes(nowMillis)
             .forEach(task -> Thread.startVirtualThread(() -> sendProbe(task)));
+        reachesMostNodes = planner.reachesMostNodes(nowMillis);
         if (!metadataCallPending) {
           startMetadataCall(nowMillis);
         }
