@@ -94,7 +94,8 @@ class DiscreteKeyDifferentialTest {
         "h_text|k = lower('A')",
         "h_uuid|k = 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'::uuid",
         "tenants|k IN ('b', 'four')",
-        "days|day = '2024-03-02' AND k = 4"
+        "days|day = '2024-03-02' AND k = 4",
+        "days|day = date_trunc('day', timestamp '2024-03-02 10:00')::date AND k = 4"
       })
   void sendsAnEqualityToOneShard(String tableName, String condition) throws Exception {
     try (Connection gateway = FIXTURE.getGateway().openConnection()) {
@@ -160,6 +161,11 @@ class DiscreteKeyDifferentialTest {
       FIXTURE.runCommand(0, "wait", "postponed");
       FIXTURE.runCommand(0, "alter", "--relocate", "always", "-c", rewrite.formatted("h_text"));
       Jdbc.execute(reference, rewrite.formatted("days") + ";" + rewrite.formatted("h_text"));
+      String index = "CREATE INDEX ON days (n)";
+      FIXTURE.runCommand(0, "alter", "--relocate", "always", "-c", index);
+      assertThat(session.compareSql("CREATE INDEX ON h_uuid (n)")).isTrue();
+      assertThat(session.compareSql("ALTER TABLE tenants ADD note text")).isTrue();
+
       int targetShardId = (readShardId("h_big_0") + 1) % 3;
       FIXTURE.runCommand(0, "move", "h_big_0", "--to", String.valueOf(targetShardId));
       assertThat(readShardId("h_big_0")).isEqualTo(targetShardId);

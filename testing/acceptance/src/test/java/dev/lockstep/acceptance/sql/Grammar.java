@@ -15,10 +15,11 @@ import java.util.regex.Pattern;
 /**
  * Generates text from lines of the form {@code rule = alternative | alternative}. In an
  * alternative, {@code <rule>} is expanded, {@code <rule:1>} has the same expansion wherever it
- * recurs, {@code ~} is an optional qualifier {@code t.}, and an empty pair of braces is empty text.
+ * recurs, {@code <rule!WORD>} has no such word, {@code ~} is an optional qualifier {@code t.}, and
+ * an empty pair of braces is empty text.
  */
 final class Grammar {
-  private static final Pattern REFERENCE = Pattern.compile("<([a-z_]+)(:\\d)?>|~|\\{}");
+  private static final Pattern REFERENCE = Pattern.compile("<([a-z_]+)(:\\d)?(?:!(\\w+))?>|~|\\{}");
 
   /** Below this depth a rule takes its first alternative, which must lead to no recursion. */
   private static final int MAX_RANDOM_DEPTH = 9;
@@ -43,6 +44,14 @@ final class Grammar {
     return expandRule(rule, random, 0);
   }
 
+  private String expandWithout(String rule, String excludedWord, Random random, int depth) {
+    String text;
+    do {
+      text = expandRule(rule, random, depth);
+    } while (excludedWord != null && text.contains(excludedWord));
+    return text;
+  }
+
   private String expandRule(String rule, Random random, int depth) {
     List<String> alternatives = rules.get(rule);
     String alternative =
@@ -55,7 +64,7 @@ final class Grammar {
               if (match.group(1) == null) {
                 return (match.group().equals("~") && random.nextBoolean()) ? "t." : "";
               }
-              String text = expandRule(match.group(1), random, depth + 1);
+              String text = expandWithout(match.group(1), match.group(3), random, depth + 1);
               return Matcher.quoteReplacement(
                   match.group(2) == null
                       ? text
