@@ -6,6 +6,7 @@ import dev.lockstep.sql.function.Volatility;
 import dev.lockstep.sql.merge.ReadPlan;
 import dev.lockstep.sql.merge.RowLimit.Window;
 import dev.lockstep.sql.route.Route;
+import dev.lockstep.sql.tree.NodeKind;
 import dev.lockstep.wire.Field;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.link.Access;
@@ -54,14 +55,20 @@ record CrossShardRead(
     List<Integer> shardIds = route.getShardIds();
     ShardAssignment assignment = assignShards(shardIds);
     scratch.synchronizeSnapshots(assignment.clientShardIds(), assignment.scratchShardIds());
-    if (route.query().syntax().locksRows() && window.end() < Long.MAX_VALUE) {
-      // A shard locks each row that it produces, so it must produce none beyond the limit.
+    if (route.query().syntax().locksRows() && (window.end() < Long.MAX_VALUE || waitsForLocks())) {
+      // A shard locks each row that it produces, so it must produce none beyond the limit. The
+      // shards lock in turn, so that equal statements do not deadlock.
       List<ShardPortal> boundPortals =
           context.getSessions(shardIds, true).stream()
               .map(session -> ShardPortal.bindPortal(session, statement))
               .toList();
-      RowCursor cursor = new RowCursor(getFields(), boundPortals, List.of(), window, scratch, null);
-      cursor.disablePrefetch();
+      RowCursor cursor =
+          new RowCursor(getFields(), boundPortals, stream.sortKeys(), window, scratch, null);
+      if (stream.sortKeys().isEmpty()) {
+        cursor.disablePrefetch();
+      } else {
+        cursor.bufferLeadingPortals();
+      }
       return cursor;
     }
     int batchSize = ShardPortal.getBatchSize(fetchSize, shardIds.size());
@@ -70,6 +77,12 @@ record CrossShardRead(
             .map(shardId -> openPortal(shardId, statement, batchSize, scratch))
             .toList();
     return new RowCursor(getFields(), portals, stream.sortKeys(), window, scratch, null);
+  }
+
+  private boolean waitsForLocks() {
+    return route.query().syntax().tree().findNodes(NodeKind.LOCKING).stream()
+        .map(clause -> clause.getTokens().asList().getLast())
+        .anyMatch(token -> !token.isWord("nowait") && !token.isWord("locked"));
   }
 
   /** The shards to read in the client's transaction, and those to read in scratch transactions. */

@@ -104,6 +104,20 @@ public final class RowCursor implements AutoCloseable {
     prefetches = false;
   }
 
+  /** Runs each portal except the last to its end, in turn. The portals must not have started. */
+  void bufferLeadingPortals() {
+    try {
+      for (ShardPortal portal : portals.subList(0, portals.size() - 1)) {
+        portal.setBatchSize(0);
+        portal.requestNextBatch();
+        portal.releaseSession();
+      }
+    } catch (RuntimeException failure) {
+      close();
+      throw failure;
+    }
+  }
+
   private @Nullable Message readRow(long requestedRowCount) {
     return prefetches
         ? merger.readRow()
