@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Response {
   private final ShardSession session;
+  private @Nullable String portalName;
   private @Nullable Message rowDescription;
   private @Nullable Message nextMessage;
   private @Nullable RuntimeException failure;
@@ -24,6 +25,16 @@ public final class Response {
 
   Response(ShardSession session) {
     this.session = session;
+  }
+
+  /** Returns null unless the response has the rows of a portal. */
+  @Nullable String getPortalName() {
+    return portalName;
+  }
+
+  Response assignPortal(String name) {
+    portalName = name;
+    return this;
   }
 
   /**

@@ -25,6 +25,11 @@ public interface SessionOwner {
    */
   default void reserveMemory(long byteCount) {}
 
+  /** Returns the binary format of a shard's user-defined type. */
+  default RowTranslator.Layout findTypeLayout(int oid, int shardId) {
+    return RowTranslator.Layout.OPAQUE;
+  }
+
   /** Returns the OID on the target shard of a user-defined type of the source shard. */
   default int translateTypeOid(int oid, int sourceShardId, int targetShardId) {
     return oid;

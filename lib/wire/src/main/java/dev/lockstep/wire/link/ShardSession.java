@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -40,6 +41,9 @@ public final class ShardSession implements AutoCloseable {
   private final MessageWriter writer;
   private final int heldSessionCount;
   private final Deque<Response> pendingResponses = new ArrayDeque<>();
+
+  /** By portal name, because only a portal's first response has a description. */
+  private final Map<String, RowTranslator> rowTranslators = new HashMap<>();
 
   /** Set by the first of close and cancel: a cancelled link must not serve another client. */
   private final AtomicBoolean retired = new AtomicBoolean();
@@ -118,14 +122,14 @@ public final class ShardSession implements AutoCloseable {
   public Response openPortal(BoundStatement statement, String portalName, int rowLimit) {
     beginRequest(LinkProtocol.EXECUTE, statement.template());
     writer.writeString(portalName).writeInt(rowLimit).writeBytes(statement.bindings());
-    return endRequest();
+    return endRequest().assignPortal(portalName);
   }
 
   /** Continues a suspended portal of the open transaction. */
   public Response fetchRows(String portalName, int rowLimit) {
     sendSettings();
     writer.beginMessage(LinkProtocol.FETCH).writeString(portalName).writeInt(rowLimit);
-    return endRequest();
+    return endRequest().assignPortal(portalName);
   }
 
   public Response closePortal(String portalName) {
@@ -313,7 +317,18 @@ public final class ShardSession implements AutoCloseable {
     } else if (message.type() == LinkProtocol.FAILURE) {
       throw failResponse(LinkException.decode(message));
     }
+    translateRows(message);
     return getTypeTranslator().translateMessage(message);
+  }
+
+  private void translateRows(Message message) {
+    String portalName = pendingResponses.element().getPortalName();
+    if (portalName != null && message.type() == BackendType.ROW_DESCRIPTION) {
+      rowTranslators.compute(
+          portalName, (_, _) -> RowTranslator.forDescription(getTypeTranslator(), message));
+    } else if (message.type() == BackendType.DATA_ROW && rowTranslators.containsKey(portalName)) {
+      rowTranslators.get(portalName).translateRow(message);
+    }
   }
 
   private LinkException failResponse(LinkException failure) {

@@ -20,7 +20,7 @@ public record TypeTranslator(SessionOwner owner, int shardId) {
         .toList();
   }
 
-  private int toClientOid(int oid) {
+  int toClientOid(int oid) {
     return isUserDefined(oid) ? owner.translateTypeOid(oid, shardId, 0) : oid;
   }
 
@@ -42,8 +42,21 @@ public record TypeTranslator(SessionOwner owner, int shardId) {
     return template;
   }
 
+  /** Translates the messages of one complete result. */
+  public List<Message> translateResult(List<Message> messages) {
+    RowTranslator rows = null;
+    for (Message message : messages) {
+      if (message.type() == BackendType.ROW_DESCRIPTION) {
+        rows = RowTranslator.forDescription(this, message);
+      } else if (rows != null && message.type() == BackendType.DATA_ROW) {
+        rows.translateRow(message);
+      }
+    }
+    return messages.stream().map(this::translateMessage).toList();
+  }
+
   /** Translates a shard's row or parameter description, and returns any other message unchanged. */
-  public Message translateMessage(Message message) {
+  Message translateMessage(Message message) {
     if (message.type() == BackendType.PARAMETER_DESCRIPTION) {
       List<Integer> oids = message.openPayload().readList(PayloadReader::readInt);
       return Message.encode(

@@ -35,14 +35,12 @@ record BatchedWrite(
     while (true) {
       try {
         return BufferedResult.decodeReply(
-            session
-                .getServices()
-                .shards()
-                .getLink(row.shardId())
-                .executeWrite(translated, row.rowHash(), settings)
-                .stream()
-                .map(types::translateMessage)
-                .toList(),
+            types.translateResult(
+                session
+                    .getServices()
+                    .shards()
+                    .getLink(row.shardId())
+                    .executeWrite(translated, row.rowHash(), settings)),
             session);
       } catch (LinkException failure) {
         if (failure.getKind() != LinkException.Kind.REQUIRES_SESSION) {

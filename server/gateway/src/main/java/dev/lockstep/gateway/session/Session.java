@@ -15,6 +15,7 @@ import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.RowTranslator;
 import dev.lockstep.wire.link.SessionOwner;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.StatementTemplate;
@@ -193,6 +194,11 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
   @Override
   public int translateTypeOid(int oid, int sourceShardId, int targetShardId) {
     return services.typeOids().translateOid(this, oid, sourceShardId, targetShardId);
+  }
+
+  @Override
+  public RowTranslator.Layout findTypeLayout(int oid, int shardId) {
+    return services.typeOids().findLayout(this, oid, shardId);
   }
 
   /** Keeps {@code shardSession}, and so its advisory locks, for all later transactions. */

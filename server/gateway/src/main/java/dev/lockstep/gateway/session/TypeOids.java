@@ -8,6 +8,7 @@ import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.Response;
+import dev.lockstep.wire.link.RowTranslator;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.TypeTranslator;
 import java.time.Duration;
@@ -28,6 +29,11 @@ public final class TypeOids {
   private static final String NAME_QUERY =
       "SELECT pg_catalog.format('%s.%I', typnamespace::pg_catalog.regnamespace, typname)"
           + " FROM pg_catalog.pg_type WHERE oid = ";
+
+  /** A domain has the function of its base type. */
+  private static final String SEND_FUNCTION_QUERY =
+      "SELECT typsend FROM pg_catalog.pg_type WHERE oid = ";
+
   private static final String ROW_TYPE_QUERY =
       "SELECT 1 FROM pg_catalog.pg_type t JOIN pg_catalog.pg_type e ON e.oid IN (t.oid, t.typelem)"
           + " JOIN pg_catalog.pg_class c ON c.oid = e.typrelid AND c.relkind <> 'c' WHERE t.oid = ";
@@ -38,6 +44,8 @@ public final class TypeOids {
   private final Cache<Integer, String> homeNames = createCache();
 
   private final Cache<Integer, Boolean> rowTypeFlags = createCache();
+
+  private final Cache<Key, RowTranslator.Layout> layouts = createCache();
 
   private static <K, V> Cache<K, V> createCache() {
     return Caffeine.newBuilder().maximumSize(100_000).build();
@@ -93,6 +101,26 @@ public final class TypeOids {
     translations.put(
         new Key(targetOid, targetShardId, sourceShardId), new Translation(oid, System.nanoTime()));
     return targetOid;
+  }
+
+  /** Returns OPAQUE unless the shard has answered and has committed the type. */
+  RowTranslator.Layout findLayout(Session session, int oid, int shardId) {
+    Key key = new Key(oid, shardId, shardId);
+    RowTranslator.Layout layout = layouts.getIfPresent(key);
+    if (layout == null) {
+      String function =
+          queryValue(session, shardId, SEND_FUNCTION_QUERY + Integer.toUnsignedString(oid));
+      layout =
+          switch (function) {
+            case "array_send" -> RowTranslator.Layout.ARRAY;
+            case "record_send" -> RowTranslator.Layout.RECORD;
+            case null, default -> RowTranslator.Layout.OPAQUE;
+          };
+      if (function != null) {
+        layouts.put(key, layout);
+      }
+    }
+    return layout;
   }
 
   private @Nullable String findName(Session session, int oid, int shardId) {

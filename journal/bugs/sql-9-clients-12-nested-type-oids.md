@@ -1,0 +1,13 @@
+# Binary arrays and composites had each shard's type OIDs
+
+**Found by** a model tester of SQL and of clients. psycopg returned raw bytes for an enum inside an array, except from shard 0.
+
+**Cause.** Only the descriptions were translated, not the OIDs inside binary values.
+
+**Fix.** `RowTranslator` rewrites them in the rows of portals and of batched writes. Parameters need no translation: PostgreSQL
+ignores a user-defined OID inside a binary input.
+
+**Cost.** One catalog query for each type and shard, and one pass over such values. Ranges of composites and binary `COPY TO` keep
+the shard's OIDs.
+
+**Test.** `sql/binary_nested_type_oids.py`.
