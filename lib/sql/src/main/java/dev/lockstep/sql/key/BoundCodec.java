@@ -59,7 +59,7 @@ public final class BoundCodec {
           new CatalogCommand.NewPartition(
               name,
               lower == null ? Long.MIN_VALUE : evaluateRangeKey(lower),
-              upper == null ? Long.MAX_VALUE : evaluateRangeKey(upper),
+              upper == null ? Long.MAX_VALUE : evaluateUpperBound(upper),
               shardId);
       case BoundClause.Hash(DiscreteBound.Hash bound) when key.method() == PartitionMethod.HASH ->
           new CatalogCommand.NewPartition(name, bound, parent, shardId);
@@ -72,6 +72,17 @@ public final class BoundCodec {
                   .formatted(key.method().name().toLowerCase(Locale.ROOT)),
               null);
     };
+  }
+
+  /** The catalog stores MAXVALUE as the largest key, which such a partition includes. */
+  private long evaluateUpperBound(String expression) {
+    long key = evaluateRangeKey(expression);
+    if (key == Long.MAX_VALUE) {
+      throw SqlException.createUnsupported(
+          "the upper bound %s is the largest value of its type".formatted(expression),
+          "Use MAXVALUE, which also admits that value.");
+    }
+    return key;
   }
 
   private long evaluateRangeKey(String expression) {

@@ -288,7 +288,7 @@ public final class KeyEvaluator {
 
   private @Nullable KeyRange evaluateComparandRemotely(KeyExpression expression, KeyType type) {
     List<@Nullable String> values = queryComparand(expression, type);
-    if (values == null) {
+    if (values == null || values.get(1) == null) {
       return KeyRange.ALL;
     }
     OptionalLong key = decodeHex(type, values.getFirst());
@@ -301,19 +301,25 @@ public final class KeyEvaluator {
 
   /**
    * Returns the constant cast to {@code type}, and whether it has that type; null after an error.
+   * The second value is null if the cast need not preserve the comparison: an oid is unsigned, and
+   * a user-defined operator can have any meaning.
    */
   private @Nullable List<@Nullable String> queryComparand(KeyExpression expression, KeyType type) {
     ParameterMapper mapper = new ParameterMapper(parameters);
     String sql =
         """
-        SELECT pg_catalog.unnest(ARRAY[%s, (pg_catalog.pg_typeof(v) = '%s'::regtype)::text])
-        FROM (SELECT COALESCE(%s, NULL::%s)) AS comparand (v)\
+        SELECT pg_catalog.unnest(ARRAY[%1$s, CASE WHEN t = '%2$s'::regtype THEN 'true'
+          WHEN t::oid <> 'oid'::regtype AND t::text NOT LIKE 'reg%%' AND NOT EXISTS (
+            SELECT FROM pg_catalog.pg_operator
+            WHERE oid >= 16384 AND oprname IN ('=', '<', '<=', '>', '>=')
+              AND ARRAY[oprleft, oprright] @> ARRAY[t::oid, '%2$s'::regtype::oid])
+          THEN 'false' END])
+        FROM (SELECT COALESCE(%3$s, NULL::%2$s)) AS comparand (v), pg_catalog.pg_typeof(v) AS t\
         """
             .formatted(
                 formatEncoding("v", type),
                 KeyTypes.getTypeName(type),
-                mapper.renderText(expression.getTokens()),
-                KeyTypes.getTypeName(type));
+                mapper.renderText(expression.getTokens()));
     try {
       return context.evaluateQuery(sql, mapper.getParameters(), false);
     } catch (SqlException castFailure) {

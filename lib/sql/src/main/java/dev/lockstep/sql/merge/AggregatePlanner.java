@@ -193,6 +193,12 @@ final class AggregatePlanner {
   private Fragment describePartialQuery() {
     List<String> columns = new ArrayList<>();
     List<String> keys = new ArrayList<>();
+    boolean regroupsColumns =
+        shardKeys.isEmpty()
+            || select
+                .getBlock()
+                .containsNode(
+                    node -> Calls.isAggregate(node) && new AggregateCall(node).isDistinct());
     for (int keyIndex = 0; keyIndex < shardKeys.size(); keyIndex++) {
       if (!isTableColumn(shardKeys.get(keyIndex))) {
         columns.add("(" + shardKeys.get(keyIndex) + ") AS " + getKeyName(keyIndex));
@@ -203,8 +209,10 @@ final class AggregatePlanner {
       if (tableColumns.contains(column.name())) {
         columns.add(Sql.quoteIdentifier(column.name()));
         keys.add(Integer.toString(columns.size()));
-        if (!CANONICAL_TYPE.matcher(column.type()).matches()) {
-          keys.add(columns.getLast() + "::text");
+        // A nondeterministic collation equates strings that an expression can distinguish.
+        if (!CANONICAL_TYPE.matcher(column.type()).matches()
+            || (regroupsColumns && column.type().matches("text|character.*"))) {
+          keys.add(columns.getLast() + "::text COLLATE \"C\"");
         }
       }
     }

@@ -28,8 +28,7 @@ final class ColumnReferences {
   }
 
   /** The row of a table keeps its column names; that of a subquery takes the aliases. */
-  static boolean readsRowWithColumnAliases(Source source) {
-    Node block = source.reference().block().node();
+  static boolean readsRowWithColumnAliases(Source source, Node block) {
     List<String> aliases =
         block.findNodes(NodeKind.ALIAS).stream()
             .filter(alias -> alias.getNames().getFirst().equals(source.reference().alias()))
@@ -46,21 +45,31 @@ final class ColumnReferences {
                         : aliases.contains(node.getName())));
   }
 
-  /** Returns, in table order, a superset of the columns that the source's query block reads. */
-  static List<String> findColumns(Source source) {
+  /** Returns the source's query block with the clauses that follow its parentheses. */
+  static Node findScope(Source source, Node tree) {
+    Node scope = source.reference().block().node();
+    for (Node ancestor : tree.findPathFrom(scope).stream().skip(1).toList()) {
+      if (!ancestor.hasKind(NodeKind.NESTED_QUERY)) {
+        break;
+      }
+      scope = ancestor;
+    }
+    return scope;
+  }
+
+  /** Returns, in table order, a superset of the source's columns that {@code scope} reads. */
+  static List<String> findColumns(Source source, Node scope) {
     QueryBlock block = source.reference().block();
     List<String> columns = source.relation().getColumnNames();
     if (source.reference().columnsRenamed()
         || block.node().hasKind(NodeKind.TABLE)
         || block.node().getClauseItems(NodeKind.OUTPUTS).stream()
             .anyMatch(output -> output.getTokens().get(0).isSymbol("*"))
-        || block.node().containsNode(node -> mayReadWholeRow(node, source))) {
+        || scope.containsNode(node -> mayReadWholeRow(node, source))) {
       return columns;
     }
     Set<String> names =
-        block.node().findNodes(NodeKind.COLUMN).stream()
-            .map(Node::getName)
-            .collect(Collectors.toSet());
+        scope.findNodes(NodeKind.COLUMN).stream().map(Node::getName).collect(Collectors.toSet());
     return columns.stream()
         .filter(name -> names.contains(name) || block.isJoinColumn(name))
         .toList();

@@ -66,8 +66,9 @@ record GatherPlanner(ResolvedQuery query, PlanningSession session) {
 
   private Fragment describeFragment(Source source) {
     RelationReference reference = source.reference();
-    checkCopyIsEquivalent(source);
-    List<String> columns = ColumnReferences.findColumns(source);
+    Node scope = ColumnReferences.findScope(source, query.syntax().tree());
+    checkCopyIsEquivalent(source, scope);
+    List<String> columns = ColumnReferences.findColumns(source, scope);
     String selectList =
         columns.stream().map(Sql::quoteIdentifier).collect(Collectors.joining(", ", "SELECT ", ""));
     String alias = " AS " + Sql.quoteIdentifier(reference.getExposedName());
@@ -81,19 +82,14 @@ record GatherPlanner(ResolvedQuery query, PlanningSession session) {
     return Fragments.describeFragment(new ShardQuery(sql, RowLimit.NONE), emptyQuery, session);
   }
 
-  private static void checkCopyIsEquivalent(Source source) {
-    if (ColumnReferences.readsRowWithColumnAliases(source)) {
+  private static void checkCopyIsEquivalent(Source source, Node scope) {
+    if (ColumnReferences.readsRowWithColumnAliases(source, scope)) {
       throw SqlException.createUnsupported(
           "a cross-shard query cannot read the whole row of \"%s\", which has column aliases"
               .formatted(source.reference().getExposedName()),
           "Omit the column aliases, or list the columns.");
     }
-    for (Node node :
-        source
-            .reference()
-            .block()
-            .node()
-            .findNodes(NodeKind.CALL, NodeKind.COLUMN, NodeKind.FIELD)) {
+    for (Node node : scope.findNodes(NodeKind.CALL, NodeKind.COLUMN, NodeKind.FIELD)) {
       if (Expressions.isSystemColumn(node)
           || Calls.getDependency(node) == Calls.Dependency.STORAGE
           || (node.getName().equals("pg_typeof")

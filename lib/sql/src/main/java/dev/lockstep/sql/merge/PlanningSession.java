@@ -1,6 +1,7 @@
 package dev.lockstep.sql.merge;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A PostgreSQL session that resolves names, types and collations for the planner. Placeholders have
@@ -14,6 +15,11 @@ public interface PlanningSession {
   /** Returns the result columns of {@code sql} without executing it. */
   List<Column> describeQuery(String sql);
 
+  /** Executes a query and returns its first row in text format; no value if it has no row. */
+  List<@Nullable String> evaluateRow(String sql);
+
   /** Executes a query that returns one boolean. */
-  boolean evaluateCondition(String sql);
+  default boolean evaluateCondition(String sql) {
+    return evaluateRow(sql).equals(List.of("t"));
+  }
 }

@@ -67,7 +67,7 @@ public final class ReadPlanner {
           "Restrict the query to one partition key value.");
     }
     checkSystemColumns(tree);
-    ReadPlan plan =
+    ReadPlan.Merge plan =
         select == null
             ? validator.tryCandidate(
                 () ->
@@ -75,7 +75,7 @@ public final class ReadPlanner {
                         .planMerge(new SubqueryPlanner(tree, session)::planSubquery),
                 outputs)
             : validator.planPushdown(select, outputs);
-    return plan == null ? planGather() : plan;
+    return new DomainColumns(query, session).restoreDomains(plan == null ? planGather() : plan);
   }
 
   private ReadPlan planExplain() {
@@ -112,7 +112,7 @@ public final class ReadPlanner {
     return node.hasKind(NodeKind.CAST) && node.getChild(1).getName().equals(typeName);
   }
 
-  private ReadPlan planGather() {
+  private ReadPlan.Merge planGather() {
     try {
       return validator.validatePlan(
           new GatherPlanner(query, session).planMerge(_ -> null), outputs);

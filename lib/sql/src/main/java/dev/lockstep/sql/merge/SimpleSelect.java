@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,7 @@ record SimpleSelect(Source source, List<Node> items, List<String> names, RowLimi
     return select.items.size() == outputNames.size()
             && select.hasPlainKeys()
             && select.callsOnlyScalarRoutines(session)
+            && select.callsOnlyBuiltInAggregates(session)
         ? select
         : null;
   }
@@ -148,12 +150,17 @@ record SimpleSelect(Source source, List<Node> items, List<String> names, RowLimi
         || (node.hasKind(NodeKind.PREFIX) && isSignedNumber(node.getChild(0)));
   }
 
-  /** A WHERE clause rejects a function that is an aggregate or returns a set. */
+  /**
+   * A WHERE clause rejects a function that is an aggregate or returns a set. A user-defined
+   * overload of a built-in name can be one too.
+   */
   private boolean callsOnlyScalarRoutines(PlanningSession session) {
     String calls =
-        getBlock().findNodes(NodeKind.CALL, NodeKind.FIELD).stream()
-            .filter(Calls::isUnknown)
-            .filter(call -> !call.containsNode(Calls::isAggregate))
+        Stream.concat(
+                getBlock().findNodes(NodeKind.CALL, NodeKind.FIELD).stream()
+                    .filter(Calls::isUnknown),
+                streamOverloadableCalls().filter(call -> !call.containsNode(Calls::returnsSet)))
+            .filter(call -> !call.containsNode(SimpleSelect::requiresGroup))
             .map(Node::toString)
             .collect(Collectors.joining(", "));
     try {
@@ -164,6 +171,39 @@ record SimpleSelect(Source source, List<Node> items, List<String> names, RowLimi
     } catch (SqlException notScalar) {
       return false;
     }
+  }
+
+  private static boolean requiresGroup(Node node) {
+    return Calls.isAggregate(node) || (Calls.isCall(node) && node.getName().equals("grouping"));
+  }
+
+  /** Returns false if a call resolves to an overload, such as {@code min(citext)}. */
+  private boolean callsOnlyBuiltInAggregates(PlanningSession session) {
+    List<String> pairs =
+        streamOverloadableCalls()
+            .filter(call -> Calls.isAggregate(call) && !call.getChildren().isEmpty())
+            .map(call -> call + ", pg_catalog." + call)
+            .toList();
+    try {
+      List<Integer> typeOids =
+          pairs.isEmpty()
+              ? List.of()
+              : Fragments.describeTypes(
+                  "SELECT " + String.join(", ", pairs) + renderEmptySource(), session);
+      return IntStream.range(0, pairs.size())
+          .allMatch(index -> typeOids.get(2 * index).equals(typeOids.get(2 * index + 1)));
+    } catch (SqlException notBuiltIn) {
+      return false;
+    }
+  }
+
+  /** Returns the unqualified calls of built-in names, except those of WHERE and of subqueries. */
+  private Stream<Node> streamOverloadableCalls() {
+    return getBlock().getChildren().stream()
+        .filter(clause -> !clause.hasKind(NodeKind.FROM) && !clause.hasKind(NodeKind.WHERE))
+        .flatMap(Calls::streamOwnCalls)
+        .filter(call -> call.hasKind(NodeKind.CALL) && call.getNames().size() == 1)
+        .filter(call -> !Calls.isUnknown(call));
   }
 
   Node getBlock() {

@@ -8,6 +8,7 @@ import dev.lockstep.sql.tree.NodeKind;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Classifies the function calls of a parse tree. A function that is not built in is volatile. */
 public final class Calls {
@@ -47,6 +48,17 @@ public final class Calls {
 
   public static List<Node> findCalls(Node tree) {
     return tree.findNodes(NodeKind.CALL, NodeKind.KEYWORD_CALL);
+  }
+
+  /** Returns the calls and fields of {@code expression} that are outside its subqueries. */
+  public static Stream<Node> streamOwnCalls(Node expression) {
+    if (expression.hasKind(NodeKind.SUBQUERY) || QueryBlock.isStatement(expression)) {
+      return Stream.empty();
+    }
+    Stream<Node> nested = expression.getChildren().stream().flatMap(Calls::streamOwnCalls);
+    return isCall(expression) || expression.hasKind(NodeKind.FIELD)
+        ? Stream.concat(Stream.of(expression), nested)
+        : nested;
   }
 
   /** Returns the name of the built-in function that {@code node} calls, or an empty string. */

@@ -88,6 +88,32 @@ public record InsertStatement(Node node, Node query, List<List<Node>> rows) {
     return clause == null ? "" : clause.getName();
   }
 
+  /**
+   * Returns the outputs of the query that can give the column at {@code index} of {@code count}. A
+   * set operation has none, because it resolves the types of its constants itself.
+   */
+  public List<Node> findOutputs(int index, int count) {
+    Node block = query;
+    while (block.hasKind(NodeKind.NESTED_QUERY)) {
+      block =
+          block.getChildren().stream().filter(QueryBlock::isStatement).findFirst().orElseThrow();
+    }
+    List<Node> outputs =
+        block.getClauseItems(NodeKind.OUTPUTS).stream().map(output -> output.getChild(0)).toList();
+    List<NodeKind> kinds = outputs.stream().map(Node::getKind).toList();
+    int firstWildcard = kinds.indexOf(NodeKind.WILDCARD);
+    int lastWildcard = kinds.lastIndexOf(NodeKind.WILDCARD);
+    int shiftedIndex = index - count + outputs.size();
+    if (outputs.isEmpty()) {
+      return outputs;
+    } else if (firstWildcard < 0 || index < firstWildcard) {
+      return List.of(outputs.get(index));
+    }
+    return shiftedIndex > lastWildcard
+        ? List.of(outputs.get(shiftedIndex))
+        : outputs.subList(firstWildcard, lastWildcard + 1);
+  }
+
   public boolean hasReturning() {
     return node.hasChild(NodeKind.OUTPUTS);
   }

@@ -92,6 +92,7 @@ public final class ArrayInsert {
     List<String> columns = target.getColumnNames(typeOids.size());
     List<Integer> keyIndexes =
         target.getTable().listKeyColumns().stream().map(columns::indexOf).toList();
+    // For any other column than a string, a text value can be an untyped constant.
     boolean supported =
         !keyIndexes.contains(-1)
             && ARRAY_TYPE_OIDS.keySet().containsAll(typeOids)
@@ -99,17 +100,10 @@ public final class ArrayInsert {
                 .allMatch(
                     index ->
                         typeOids.get(index) != TEXT_OID
-                            || isStringColumn(target, columns.get(index)));
+                            || target.isStringColumn(columns.get(index)));
     return supported
         ? new ArrayInsert(target, typeOids, keyIndexes, clientParameters, context)
         : null;
-  }
-
-  /** For any other column, a text value was a string constant, which has no assignment cast. */
-  private static boolean isStringColumn(InsertTarget target, String name) {
-    return target.getTable().schema().columns().stream()
-        .anyMatch(
-            column -> column.name().equals(name) && column.type().matches("text|character[^\\[]*"));
   }
 
   /** Routes rows of values in binary format. */

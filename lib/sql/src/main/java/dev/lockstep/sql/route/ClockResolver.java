@@ -7,11 +7,13 @@ import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.key.KeyCodec;
 import dev.lockstep.sql.key.KeyTypes;
+import dev.lockstep.sql.query.Calls;
 import dev.lockstep.sql.query.ClockFunctions;
 import dev.lockstep.sql.query.InsertStatement;
 import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
+import dev.lockstep.sql.tree.Parser;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Routes a statement after replacing the clock functions in it, and in the column defaults that it
@@ -81,6 +84,50 @@ final class ClockResolver implements RouteResolver {
     return editor;
   }
 
+  /** An {@code INSERT ... SELECT} into a partition is not divided into batches of values. */
+  private static void appendDefaults(
+      InsertTarget target, Map<String, String> defaults, SqlEditor editor) {
+    InsertStatement insert = target.insert();
+    Node outputs = insert.query().findChild(NodeKind.OUTPUTS);
+    boolean hasColumnList = !insert.getColumnList().isEmpty();
+    if (!hasColumnList
+        && (outputs == null
+            || outputs.getChildren().stream()
+                .anyMatch(output -> output.hasChild(NodeKind.WILDCARD)))) {
+      return;
+    }
+    List<String> columns =
+        target.getColumnNames(outputs == null ? 0 : outputs.getChildren().size());
+    // DISTINCT and ORDER BY could evaluate a volatile default for rows that are not inserted.
+    List<String> addedColumns =
+        defaults.entrySet().stream()
+            .filter(entry -> !columns.contains(entry.getKey()))
+            .filter(entry -> !Calls.containsVolatileCall(Parser.parseExpression(entry.getValue())))
+            .map(Map.Entry::getKey)
+            .toList();
+
+    if (addedColumns.isEmpty()) {
+      return;
+    }
+    String names = ", " + Sql.joinIdentifiers(addedColumns);
+    if (hasColumnList) {
+      editor.insertAfter(insert.getColumnList(), names);
+    } else {
+      editor.insertAfter(insert.getTarget(), " (" + Sql.joinIdentifiers(columns) + names + ")");
+    }
+    String values =
+        addedColumns.stream()
+            .map(column -> ", " + defaults.get(column) + " AS lockstep_default")
+            .collect(Collectors.joining());
+    if (outputs == null) {
+      int start = insert.query().getTokens().getStartOffset();
+      editor.replaceText(start, start, " SELECT *" + values + " FROM (");
+      editor.insertAfter(insert.query().getTokens(), ") AS source ");
+    } else {
+      editor.insertAfter(outputs.getTokens(), values + " ");
+    }
+  }
+
   private static void replaceDefaults(
       ResolvedQuery.Source target, Map<String, String> defaults, SqlEditor editor) {
     Node write = target.reference().block().node();
@@ -89,6 +136,8 @@ final class ClockResolver implements RouteResolver {
       if (!insert.rows().isEmpty()) {
         new InsertDefaults(new InsertTarget(insert, target.relation()))
             .expandDefaults(defaults, editor);
+      } else if (target.relation().partition() != null) {
+        appendDefaults(new InsertTarget(insert, target.relation()), defaults, editor);
       }
     }
     target

@@ -1,5 +1,6 @@
 package dev.lockstep.sql.route;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.ParameterMapper;
 import dev.lockstep.sql.SqlException;
@@ -8,7 +9,6 @@ import dev.lockstep.sql.key.KeyEvaluator;
 import dev.lockstep.sql.key.KeyExpression;
 import dev.lockstep.sql.query.Calls;
 import dev.lockstep.sql.query.InsertStatement;
-import dev.lockstep.sql.query.QueryBlock;
 import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
@@ -41,6 +41,10 @@ final class InsertResolver implements RouteResolver {
   private final List<List<KeyExpression>> keys;
 
   private final boolean keysConstant;
+
+  /** The quoted names of the user-defined routines that must not return sets. */
+  private final String routineNames;
+
   private volatile @Nullable RowTemplate rowTemplate;
 
   InsertResolver(ResolvedQuery query, InsertTarget target) {
@@ -57,18 +61,39 @@ final class InsertResolver implements RouteResolver {
             .map(index -> insert.rows().stream().map(row -> parseKey(row.get(index))).toList())
             .toList();
     this.keysConstant = keys.stream().flatMap(List::stream).allMatch(KeyExpression::isConstant);
-    if (!keysConstant && insert.rows().getFirst().stream().anyMatch(InsertResolver::returnsSet)) {
-      throw SqlException.createUnsupported(
-          "a set-returning function in VALUES is not supported with a computed partition key",
-          "Use INSERT ... SELECT.");
+    // PostgreSQL accepts a set-returning function only in a single row.
+    List<Node> calls =
+        keysConstant || insert.rows().size() > 1
+            ? List.of()
+            : insert.rows().getFirst().stream().flatMap(Calls::streamOwnCalls).toList();
+    if (calls.stream().anyMatch(Calls::returnsSet)) {
+      throw createSetFunctionError();
     }
+    this.routineNames =
+        calls.stream()
+            .filter(Calls::isUnknown)
+            .map(call -> Sql.quoteLiteral(call.getName()))
+            .collect(Collectors.joining(", "));
   }
 
-  private static boolean returnsSet(Node value) {
-    return !value.hasKind(NodeKind.SUBQUERY)
-        && !QueryBlock.isStatement(value)
-        && (Calls.returnsSet(value)
-            || value.getChildren().stream().anyMatch(InsertResolver::returnsSet));
+  private static SqlException createSetFunctionError() {
+    return SqlException.createUnsupported(
+        "a set-returning function in VALUES is not supported with a computed partition key",
+        "Use INSERT ... SELECT.");
+  }
+
+  /** The result is not cached, because no version changes when a routine is created. */
+  private void checkScalarRoutines(RoutingContext context) {
+    if (!routineNames.isEmpty()
+        && !context
+            .evaluateVolatileQuery(
+                "SELECT proname FROM pg_catalog.pg_proc WHERE proretset AND proname IN ("
+                    + routineNames
+                    + ")",
+                List.of())
+            .isEmpty()) {
+      throw createSetFunctionError();
+    }
   }
 
   private static KeyExpression parseKey(Node value) {
@@ -87,6 +112,7 @@ final class InsertResolver implements RouteResolver {
 
   @Override
   public Route resolveRoute(List<Parameter> parameters, RoutingContext context) {
+    checkScalarRoutines(context);
     KeyEvaluator evaluator = new KeyEvaluator(parameters, context);
     BitSet shardIds = filters.combineShards(filters.findShards(evaluator, context));
     List<RoutedRow> rows = RoutedRow.routeKeys(target, evaluator, keys, context);

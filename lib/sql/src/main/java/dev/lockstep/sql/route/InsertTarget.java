@@ -4,6 +4,7 @@ import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.key.KeyTypes;
 import dev.lockstep.sql.key.RowKey;
@@ -33,6 +34,16 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
 
   public Table getTable() {
     return relation.table();
+  }
+
+  /** Returns an empty string if the table has no such column. */
+  public String getColumnType(String columnName) {
+    TableSchema.Column column = relation.findColumn(columnName);
+    return column == null ? "" : column.type();
+  }
+
+  public boolean isStringColumn(String columnName) {
+    return getColumnType(columnName).matches("text|character[^\\[]*");
   }
 
   /** Returns the columns that a source row with {@code valueCount} values is assigned to. */
@@ -124,7 +135,8 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
   }
 
   /** Returns the statement with rows of consecutive placeholders as its source. */
-  String renderBatch(int rowCount, int columnCount, int firstNumber) {
+  String renderBatch(int rowCount, List<String> castSuffixes, int firstNumber) {
+    int columnCount = castSuffixes.size();
     StringJoiner text =
         new StringJoiner(
             ",", renderHeader(columnCount, List.of()) + " VALUES ", " " + insert.getSuffix());
@@ -132,7 +144,7 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
       int start = firstNumber + row * columnCount;
       text.add(
           IntStream.range(start, start + columnCount)
-              .mapToObj(number -> "$" + number)
+              .mapToObj(number -> "$" + number + castSuffixes.get(number - start))
               .collect(Collectors.joining(",", "(", ")")));
     }
     return text.toString();

@@ -97,8 +97,8 @@ public sealed interface Route {
       Router router, ResolvedQuery statement, InsertTarget target, CrossShard source)
       implements Route {
     /** Plans the INSERT with a VALUES list of placeholders, numbered after the client's. */
-    public QueryPlan planBatch(int rowCount, int columnCount) {
-      String sql = target.renderBatch(rowCount, columnCount, source.parameters().size() + 1);
+    public QueryPlan planBatch(int rowCount, List<String> castSuffixes) {
+      String sql = target.renderBatch(rowCount, castSuffixes, source.parameters().size() + 1);
       return router.planBatch(ParsedQuery.parseQuery(sql));
     }
   }

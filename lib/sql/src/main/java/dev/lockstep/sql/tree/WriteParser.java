@@ -96,7 +96,19 @@ record WriteParser(ParseCursor cursor, List<Node> clauses) {
     children.add(
         cursor.acceptWords("default", "values")
             ? cursor.createNode(NodeKind.VALUES, start, cursor.createNode(NodeKind.ROW, start))
-            : new QueryParser(cursor).parseQuery());
+            : parseInsertQuery(start));
+  }
+
+  /** PostgreSQL ignores the parentheses around a VALUES list. */
+  private Node parseInsertQuery(int start) {
+    Node query = new QueryParser(cursor).parseQuery();
+    Node content = query;
+    while (content.hasKind(NodeKind.NESTED_QUERY) && content.getChildren().size() == 1) {
+      content = content.getChild(0);
+    }
+    return content.hasKind(NodeKind.VALUES)
+        ? cursor.createNode(NodeKind.VALUES, start, content.getChildren())
+        : query;
   }
 
   private Node parseConflictClause(int start) {

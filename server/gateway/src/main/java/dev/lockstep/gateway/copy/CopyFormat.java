@@ -51,6 +51,11 @@ public sealed interface CopyFormat permits BinaryFormat, LineFormat {
     return false;
   }
 
+  /** Returns the line break that ends a row that is not empty, or an empty string. */
+  default String findLineEnding(byte[] data, int start, int end) {
+    return "";
+  }
+
   /** Returns one field of the row from {@code start} to {@code end}; NULL if it is missing. */
   Parameter decodeField(byte[] data, int start, int end, int columnIndex);
 

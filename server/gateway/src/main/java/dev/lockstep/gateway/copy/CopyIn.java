@@ -101,11 +101,7 @@ public final class CopyIn {
           partitions.isEmpty() ? Session.HOME_SHARD_ID : partitions.getLast().shardId();
       startCopy(firstShardId);
       RowRouter router = new RowRouter(session, relation.table(), copy, firstShardId);
-      splitter =
-          new RowSplitter(
-              router.getFormat(),
-              (data, start, end) ->
-                  getCopy(router.findShardId(data, start, end)).writeData(data, start, end));
+      splitter = router.createSplitter(shardId -> getCopy(shardId)::writeData);
     }
     return this;
   }

@@ -8,12 +8,15 @@ import dev.lockstep.wire.PayloadWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** COPY's CSV format. */
 final class CsvFormat extends LineFormat {
   private final byte quote;
   private final byte escape;
   private final List<Boolean> forcedQuotes;
+  private final List<Boolean> forcedValues;
+  private final List<Boolean> forcedNulls;
 
   private final boolean hasEndMarker;
 
@@ -23,17 +26,32 @@ final class CsvFormat extends LineFormat {
     String quoteText = options.getOrDefault("quote", "\"");
     quote = quoteText.getBytes(UTF_8)[0];
     escape = options.getOrDefault("escape", quoteText).getBytes(UTF_8)[0];
-    List<Token> forced = Lexer.tokenize(options.getOrDefault("force_quote", ""));
-    forcedQuotes =
-        columnNames.stream()
-            .map(
-                name ->
-                    forced.stream()
-                        .anyMatch(
-                            token ->
-                                token.isSymbol("*")
-                                    || (token.isIdentifier() && token.value().equals(name))))
-            .toList();
+    forcedQuotes = parseColumnFlags(options.get("force_quote"), columnNames);
+    forcedValues = parseColumnFlags(options.get("force_not_null"), columnNames);
+    forcedNulls = parseColumnFlags(options.get("force_null"), columnNames);
+  }
+
+  private static List<Boolean> parseColumnFlags(@Nullable String option, List<String> columnNames) {
+    List<Token> tokens = Lexer.tokenize(option == null ? "" : option);
+    return columnNames.stream()
+        .map(
+            name ->
+                tokens.stream()
+                    .anyMatch(
+                        token ->
+                            token.isSymbol("*")
+                                || ((token.isIdentifier() || token.kind() == Token.Kind.STRING)
+                                    && token.value().equals(name))))
+        .toList();
+  }
+
+  @Override
+  byte @Nullable [] decodeValue(byte[] field, int columnIndex) {
+    byte[] value = super.decodeValue(field, columnIndex);
+    if (value == null) {
+      return forcedValues.get(columnIndex) ? nullMarker : null;
+    }
+    return forcedNulls.get(columnIndex) && Arrays.equals(value, nullMarker) ? null : value;
   }
 
   @Override

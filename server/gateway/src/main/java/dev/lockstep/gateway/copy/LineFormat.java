@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.copy;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.sql.Parameter;
@@ -9,6 +10,7 @@ import dev.lockstep.wire.PayloadReader;
 import dev.lockstep.wire.PayloadWriter;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The syntax that COPY's text and CSV formats share: delimited fields in LF, CRLF or CR lines. */
@@ -22,7 +24,7 @@ abstract sealed class LineFormat implements CopyFormat permits CsvFormat, TextFo
     delimiter = options.getOrDefault("delimiter", defaultDelimiter).getBytes(UTF_8)[0];
     nullMarker = options.getOrDefault("null", defaultNullMarker).getBytes(UTF_8);
     defaultMarker = options.containsKey("default") ? options.get("default").getBytes(UTF_8) : null;
-    hasHeader = !options.getOrDefault("header", "false").matches("(?i)false|off|0");
+    hasHeader = !options.getOrDefault("header", "false").matches("(?i)false|off|0+");
   }
 
   /** Returns the offset of the first unescaped line break or {@code separator}, or {@code end}. */
@@ -62,22 +64,73 @@ abstract sealed class LineFormat implements CopyFormat permits CsvFormat, TextFo
 
   @Override
   public Parameter decodeField(byte[] data, int start, int end, int columnIndex) {
-    int fieldStart = start;
-    int fieldEnd = findSeparator(data, start, end, delimiter);
-    for (int index = 0; index < columnIndex; index++) {
-      if (fieldEnd == end || data[fieldEnd] != delimiter) {
-        return new Parameter(0, false, null);
-      }
-      fieldStart = fieldEnd + 1;
-      fieldEnd = findSeparator(data, fieldStart, end, delimiter);
+    int contentEnd = findContentEnd(data, start, end);
+    int fieldStart = findFieldStart(data, start, contentEnd, columnIndex);
+    if (fieldStart < 0) {
+      return new Parameter(0, false, null);
     }
-    byte[] field = Arrays.copyOfRange(data, fieldStart, fieldEnd);
+    byte[] field =
+        Arrays.copyOfRange(
+            data, fieldStart, findSeparator(data, fieldStart, contentEnd, delimiter));
+
     if (Arrays.equals(field, defaultMarker)) {
       throw SqlException.createUnsupported(
           "COPY cannot use the DEFAULT marker for a partition key",
           "Supply the key, or copy into one partition.");
     }
-    return new Parameter(0, false, Arrays.equals(field, nullMarker) ? null : unescapeField(field));
+    return new Parameter(0, false, decodeValue(field, columnIndex));
+  }
+
+  /** Returns null for SQL NULL. */
+  byte @Nullable [] decodeValue(byte[] field, int columnIndex) {
+    return Arrays.equals(field, nullMarker) ? null : unescapeField(field);
+  }
+
+  /** Returns the offset of the end marker that follows the fields of a row, or {@code end}. */
+  int findContentEnd(byte[] data, int start, int end) {
+    return end;
+  }
+
+  /** Returns -1 if the row has no such field. */
+  private int findFieldStart(byte[] data, int start, int end, int columnIndex) {
+    int fieldStart = start;
+    for (int index = 0; index < columnIndex; index++) {
+      int fieldEnd = findSeparator(data, fieldStart, end, delimiter);
+      if (fieldEnd == end || data[fieldEnd] != delimiter) {
+        return -1;
+      }
+      fieldStart = fieldEnd + 1;
+    }
+    return fieldStart;
+  }
+
+  /** Applies {@code replacer} to the bytes of one value, as ISO 8859-1, unless it is absent. */
+  byte[] replaceField(byte[] row, int columnIndex, UnaryOperator<String> replacer) {
+    int contentEnd = findContentEnd(row, 0, row.length);
+    int fieldStart = findFieldStart(row, 0, contentEnd, columnIndex);
+    if (fieldStart < 0) {
+      return row;
+    }
+    int fieldEnd = findSeparator(row, fieldStart, contentEnd, delimiter);
+    byte[] field = Arrays.copyOfRange(row, fieldStart, fieldEnd);
+    byte[] value = Arrays.equals(field, defaultMarker) ? null : decodeValue(field, columnIndex);
+    byte[] newValue =
+        value == null ? null : replacer.apply(new String(value, ISO_8859_1)).getBytes(ISO_8859_1);
+    if (newValue == null || Arrays.equals(value, newValue)) {
+      return row;
+    }
+    PayloadWriter output = new PayloadWriter(row.length).writeBytes(row, 0, fieldStart);
+    escapeField(newValue, columnIndex, output);
+    return output.writeBytes(row, fieldEnd, row.length - fieldEnd).toByteArray();
+  }
+
+  @Override
+  public String findLineEnding(byte[] data, int start, int end) {
+    if (data[end - 1] == '\n' && (end - start == 1 || data[end - 2] != '\r')) {
+      return "\n";
+    }
+    int offset = findSeparator(data, start, end, (byte) '\n');
+    return new String(data, offset, end - offset, ISO_8859_1);
   }
 
   @Override

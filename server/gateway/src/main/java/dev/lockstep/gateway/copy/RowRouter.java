@@ -15,11 +15,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 
 /** Finds the shard of each row of a COPY into a partitioned table. Not thread-safe. */
 final class RowRouter {
   private final Session session;
   private final CopyFormat format;
+  private final List<String> columnNames;
   private final List<Integer> keyIndexes;
   private final int defaultShardId;
   private final boolean ignoresInvalidRows;
@@ -30,7 +32,7 @@ final class RowRouter {
 
   /** {@code defaultShardId} receives the rows without a partition, so PostgreSQL reports them. */
   RowRouter(Session session, Table table, Statement.CopyFrom copy, int defaultShardId) {
-    List<String> columnNames =
+    this.columnNames =
         copy.columns().isEmpty() ? CopyFormat.getDefaultColumnNames(table) : copy.columns();
     this.session = session;
     this.table = table;
@@ -56,11 +58,19 @@ final class RowRouter {
             session.getServices().settingValidator().getServerMajorVersion(session));
   }
 
-  CopyFormat getFormat() {
-    return format;
+  /** Returns a splitter that passes each row to the handler of its shard. */
+  RowSplitter createSplitter(IntFunction<RowSplitter.RowHandler> shardHandlers) {
+    RowSplitter.RowHandler handler =
+        (data, start, end) ->
+            shardHandlers.apply(findShardId(data, start, end)).handleRow(data, start, end);
+    return new RowSplitter(
+        format,
+        format instanceof LineFormat lines
+            ? new RelativeTimeFields(session, lines, table, columnNames, handler)::handleRow
+            : handler);
   }
 
-  int findShardId(byte[] data, int start, int end) {
+  private int findShardId(byte[] data, int start, int end) {
     List<Parameter> fields = new ArrayList<>(keyIndexes.size());
     boolean repeatsKey = !lastFields.isEmpty();
     for (int keyIndex : keyIndexes) {

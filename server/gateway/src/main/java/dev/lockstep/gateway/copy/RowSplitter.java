@@ -27,6 +27,7 @@ public final class RowSplitter {
   private int rescanSize;
 
   private boolean endMarkerSeen;
+  private String lineEnding = "";
 
   public RowSplitter(CopyFormat format, RowHandler handler) {
     this.format = format;
@@ -58,6 +59,7 @@ public final class RowSplitter {
       if (header == null) {
         header = lastRow;
       } else {
+        checkLineEnding(lastRow, 0, lastRow.length);
         handler.handleRow(lastRow, 0, lastRow.length);
       }
     }
@@ -77,8 +79,10 @@ public final class RowSplitter {
       } else if (format.isEndMarker(data, start, end)) {
         endMarkerSeen = true;
       } else if (header == null) {
+        checkLineEnding(data, start, end);
         header = Arrays.copyOfRange(data, start, end);
       } else {
+        checkLineEnding(data, start, end);
         handler.handleRow(data, start, end);
         endMarkerSeen = format.hasTrailingEndMarker(data, start, end);
       }
@@ -87,6 +91,17 @@ public final class RowSplitter {
     if (start < data.length && format instanceof BinaryFormat) {
       throw new PostgresException(
           SqlState.BAD_COPY_FILE_FORMAT, "received copy data after EOF marker");
+    }
+  }
+
+  /** A shard compares only the lines that it receives. */
+  private void checkLineEnding(byte[] data, int start, int end) {
+    String ending = start == end ? "" : format.findLineEnding(data, start, end);
+    if (lineEnding.isEmpty()) {
+      lineEnding = ending;
+    } else if (!ending.isEmpty() && !ending.equals(lineEnding)) {
+      throw new PostgresException(
+          SqlState.BAD_COPY_FILE_FORMAT, "the lines of the COPY data have different line endings");
     }
   }
 

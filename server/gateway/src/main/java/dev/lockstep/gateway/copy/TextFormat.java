@@ -1,8 +1,7 @@
 package dev.lockstep.gateway.copy;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.lockstep.sql.Parameter;
 import dev.lockstep.wire.PayloadWriter;
 import java.util.Map;
 import java.util.regex.MatchResult;
@@ -33,16 +32,12 @@ final class TextFormat extends LineFormat {
   /** PostgreSQL 18 rejects such a row; earlier versions accept it and ignore all later input. */
   @Override
   public boolean hasTrailingEndMarker(byte[] data, int start, int end) {
-    return findTrailingEndMarker(data, start, end) < end;
+    return findContentEnd(data, start, end) < end;
   }
 
   @Override
-  public Parameter decodeField(byte[] data, int start, int end, int columnIndex) {
-    return super.decodeField(data, start, findTrailingEndMarker(data, start, end), columnIndex);
-  }
+  int findContentEnd(byte[] data, int start, int end) {
 
-  /** Returns the offset of the marker that ends a row, or {@code end}. */
-  private static int findTrailingEndMarker(byte[] data, int start, int end) {
     int last = end - 1;
     while (last > start && isLineBreak(data[last])) {
       last--;
@@ -54,15 +49,15 @@ final class TextFormat extends LineFormat {
     return data[last] == '.' && (last - first) % 2 == 1 ? last - 1 : end;
   }
 
-  /** Exact for ASCII, which every valid partition key is. */
+  /** An escape denotes one byte, which can be a part of a character. */
   @Override
   byte[] unescapeField(byte[] field) {
     for (byte value : field) {
       if (value == '\\') {
         return ESCAPE
-            .matcher(new String(field, UTF_8))
+            .matcher(new String(field, ISO_8859_1))
             .replaceAll(match -> Matcher.quoteReplacement(decodeEscape(match)))
-            .getBytes(UTF_8);
+            .getBytes(ISO_8859_1);
       }
     }
     return field;

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class InsertBatcher {
   private static final int BIGINT_OID = 20;
-  private static final int TEXT_OID = 25;
+
   private static final int FIRST_BATCH_ROW_COUNT = 32;
   private static final int MAX_BATCH_VALUE_COUNT = 16_384;
   private static final int MAX_ARRAY_VALUE_COUNT = 131_072;
@@ -37,6 +37,7 @@ final class InsertBatcher {
   private final QueryContext context;
   private final List<Parameter> clientParameters;
   private final PreparedRead source;
+  private final List<ColumnTransfer> transfers;
   private final Formats formats;
   private final OrderedSequences sequences;
 
@@ -66,7 +67,8 @@ final class InsertBatcher {
     this.clientParameters = clientParameters;
     this.source = source;
     this.arrayInsert = planArrayInsert();
-    this.formats = new Formats(source.fields().stream().map(InsertBatcher::keepsType).toList());
+    this.transfers = ColumnTransfer.planColumns(route, source.fields(), context);
+    this.formats = new Formats(transfers.stream().map(ColumnTransfer::binary).toList());
   }
 
   private @Nullable ArrayInsert planArrayInsert() {
@@ -78,11 +80,6 @@ final class InsertBatcher {
             .toList(),
         clientParameters,
         context);
-  }
-
-  /** A text column can be a string constant, which an INSERT converts to the target's type. */
-  private static boolean keepsType(Field field) {
-    return field.typeOid() != TEXT_OID && StatementBinder.isBuiltInType(field.typeOid());
   }
 
   void writeBatches(Consumer<Route> batchWriter) {
@@ -199,14 +196,18 @@ final class InsertBatcher {
     List<Field> fields = source.fields();
     if (batchPlan == null || plannedRowCount != rows.size()) {
       plannedRowCount = rows.size();
-      batchPlan = route.planBatch(rows.size(), fields.size() + drawnColumns.size());
+      batchPlan =
+          route.planBatch(
+              rows.size(),
+              Stream.concat(
+                      transfers.stream().map(ColumnTransfer::castSuffix),
+                      drawnColumns.stream().map(_ -> ""))
+                  .toList());
     }
     List<Parameter> parameters = new ArrayList<>(clientParameters);
     for (List<byte @Nullable []> values : rows) {
       for (int index = 0; index < fields.size(); index++) {
-        boolean typed = formats.isBinary(index);
-        parameters.add(
-            new Parameter(typed ? fields.get(index).typeOid() : 0, typed, values.get(index)));
+        parameters.add(transfers.get(index).createParameter(values.get(index)));
       }
       values
           .subList(fields.size(), values.size())

@@ -1,17 +1,21 @@
 package dev.lockstep.gateway.query;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.ParameterMapper;
 import dev.lockstep.sql.RelativeTime;
 import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.route.ShardStatement;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
+import dev.lockstep.sql.tree.Parser;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
@@ -19,13 +23,13 @@ import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -37,27 +41,42 @@ import java.util.function.UnaryOperator;
 public final class RelativeTimeBinder {
   private static final int MAX_PROBE_COUNT = 100;
   private static final String INVALID_DATETIME_FORMAT = "22007";
-  private static final List<String> KEYWORDS = List.of("now", "yesterday", "today", "tomorrow");
-
-  /** The values of {@link #KEYWORDS} in the session's time zone, valid under every DateStyle. */
-  private static final String VALUE_QUERY =
-      """
-      SELECT pg_catalog.translate(pg_catalog.json_array_elements_text(pg_catalog.json_build_array(
-        t, t::pg_catalog.date - 1, t::pg_catalog.date, t::pg_catalog.date + 1)), 'T', ' ')
-      FROM (SELECT $1::pg_catalog.timestamptz) AS start (t)
-      """;
 
   private final ShardStatement statement;
   private final TokenRange tokens;
+  private final Set<Token> castOperands;
   private final QueryContext context;
   private final Map<String, String> keywordsByMarker = new HashMap<>();
   private final Map<String, String> valuesByMarker = new HashMap<>();
+  private final Map<String, String> valuesByKeyword = new HashMap<>();
 
   /** {@code statement} has the client's text and parameters, and a shard that it is routed to. */
   public RelativeTimeBinder(ShardStatement statement, QueryContext context) {
     this.statement = statement;
     this.tokens = TokenRange.tokenize(statement.sql());
+    this.castOperands = findCastOperands(Parser.parseStatement(tokens));
     this.context = context;
+  }
+
+  /** A text that is cast to a time is read during execution, so no probe reports its marker. */
+  private static Set<Token> findCastOperands(Node tree) {
+    Set<Token> operands = new HashSet<>();
+    for (Node cast : tree.findNodes(NodeKind.CAST)) {
+      Node operand = cast.getChild(0);
+      while (isCastTo(operand, "text|varchar|bpchar")) {
+        operand = operand.getChild(0);
+      }
+      if (isCastTo(cast, "date|time(stamp)?(tz)?")
+          && (operand.hasKind(NodeKind.STRING) || operand.hasKind(NodeKind.PARAMETER))) {
+        operands.add(operand.getTokens().get(0));
+      }
+    }
+    return operands;
+  }
+
+  private static boolean isCastTo(Node node, String typePattern) {
+    return node.hasKind(NodeKind.CAST)
+        && Expressions.getCatalogName(node.getChild(1)).matches(typePattern);
   }
 
   public static boolean containsKeyword(String sql, List<Parameter> parameters) {
@@ -141,12 +160,8 @@ public final class RelativeTimeBinder {
   }
 
   private String evaluateKeyword(String keyword) {
-    Parameter startTime =
-        Parameter.ofText(context.getTransactionTime().truncatedTo(ChronoUnit.MICROS).toString());
-    return requireNonNull(
-        context
-            .evaluateQuery(VALUE_QUERY, List.of(startTime), false)
-            .get(KEYWORDS.indexOf(keyword.toLowerCase(Locale.ROOT))));
+    return valuesByKeyword.computeIfAbsent(
+        keyword, _ -> RelativeTime.evaluateKeyword(keyword, context.getTransactionTime(), context));
   }
 
   /** Runs the input functions of all constants and parameters, but not the statement. */
@@ -172,28 +187,53 @@ public final class RelativeTimeBinder {
   /** Gives each unresolved keyword its marker if {@code usesMarkers}, and otherwise keeps it. */
   private ShardStatement renderStatement(boolean usesMarkers) {
     keywordsByMarker.clear();
-    UnaryOperator<String> replacer =
-        keyword -> {
-          String marker = formatMarker(keywordsByMarker.size());
-          keywordsByMarker.put(marker, keyword);
-          return valuesByMarker.getOrDefault(marker, usesMarkers ? marker : keyword);
-        };
+
     SqlEditor editor = new SqlEditor(tokens);
     for (Token token : tokens.asList()) {
       if (RelativeTime.isConstant(token)) {
-        editor.replaceToken(
-            token, " " + Sql.quoteLiteral(RelativeTime.replaceKeywords(token.value(), replacer)));
+        String text = replaceKeywords(token.value(), usesMarkers, castOperands.contains(token));
+        editor.replaceToken(token, " " + Sql.quoteLiteral(text));
       }
     }
+    Set<Integer> timeParameters = findTimeParameters();
     List<Parameter> parameters = new ArrayList<>();
     for (Parameter parameter : statement.parameters()) {
-      String text = RelativeTime.replaceKeywords(decodeText(parameter), replacer);
+      String text =
+          replaceKeywords(
+              decodeText(parameter), usesMarkers, timeParameters.contains(parameters.size() + 1));
       parameters.add(
           text.isEmpty()
               ? parameter
               : new Parameter(parameter.typeOid(), false, text.getBytes(ISO_8859_1)));
     }
     return new ShardStatement(statement.shardId(), editor.renderText(), parameters);
+  }
+
+  private String replaceKeywords(String text, boolean usesMarkers, boolean isTime) {
+    return RelativeTime.replaceKeywords(
+        text,
+        keyword -> {
+          String marker = formatMarker(keywordsByMarker.size());
+          keywordsByMarker.put(marker, keyword);
+          if (isTime && !valuesByMarker.containsKey(marker)) {
+            valuesByMarker.put(marker, evaluateKeyword(keyword));
+          }
+          return valuesByMarker.getOrDefault(marker, usesMarkers ? marker : keyword);
+        });
+  }
+
+  /** Returns the numbers of the parameters that occur only in casts to a time. */
+  private Set<Integer> findTimeParameters() {
+    Set<Integer> numbers = new HashSet<>();
+    Set<Integer> otherNumbers = new HashSet<>();
+    for (Token token : tokens.asList()) {
+      if (token.kind() == Token.Kind.PARAMETER) {
+        (castOperands.contains(token) ? numbers : otherNumbers)
+            .add(ParameterMapper.parseNumber(token));
+      }
+    }
+    numbers.removeAll(otherNumbers);
+    return numbers;
   }
 
   /** A marker has only letters, because a word with digits can be a POSIX time zone. */

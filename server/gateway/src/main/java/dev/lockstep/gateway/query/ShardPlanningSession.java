@@ -1,5 +1,7 @@
 package dev.lockstep.gateway.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.lockstep.sql.merge.PlanningSession;
 import dev.lockstep.wire.DataRows;
@@ -11,8 +13,10 @@ import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.StatementTemplate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the planner's requests on one shard.
@@ -54,13 +58,18 @@ record ShardPlanningSession(
   }
 
   @Override
-  public boolean evaluateCondition(String sql) {
+  public List<@Nullable String> evaluateRow(String sql) {
     return runRequest(
         () -> {
           Response response = session.executeStatement(binder.bindStatement(sql, Formats.TEXT));
           Message row = response.readRow();
           response.awaitCompletion();
-          return row != null && "t".equals(DataRows.decodeText(row, 0));
+          List<@Nullable String> values = new ArrayList<>();
+          if (row != null) {
+            DataRows.decodeValues(row)
+                .forEach(value -> values.add(value == null ? null : new String(value, UTF_8)));
+          }
+          return values;
         });
   }
 

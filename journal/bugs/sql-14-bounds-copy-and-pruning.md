@@ -1,0 +1,21 @@
+# Small differences in bounds, COPY, defaults and pruning
+
+**Found by** a model tester of SQL.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `TO ('infinity')` accepted `'infinity'` | The catalog stores MAXVALUE as the largest key | That bound is refused; a separate value would change the catalog's format |
+| COPY sent a row to the wrong shard | Escapes were decoded as characters; `FORCE_NOT_NULL` was ignored | Escapes are bytes; both `FORCE` options apply |
+| COPY accepted mixed line endings | A shard sees only its own lines | `RowSplitter` compares them |
+| `INSERT … SELECT` into a partition stored the shard's `now()` | Only `VALUES` received the defaults | They are appended to the query |
+| `day < 4294967295::oid` pruned matching partitions | The cast to `integer` wraps | An `oid` does not prune |
+| `'now'` had several values in COPY data and in `'now'::text::timestamptz` (from the journal) | Each shard read its clock | `RelativeTimeFields` and `RelativeTimeBinder` replace it |
+
+**Failed attempt.** The first pruning query had a type error, which only disabled pruning. `DiscreteKeyDifferentialTest` found it.
+
+**Remainder.** The shard's clock still applies to a cast of a text column or binary parameter, to a composite in COPY data, to COPY
+into one partition, and to the defaults of COPY and MERGE.
+
+**Cost.** One refusal, and a scan of each COPY row of a table with a time column.
+
+**Test.** `sql/small_key_differences.py`.
