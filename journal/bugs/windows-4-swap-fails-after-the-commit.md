@@ -18,7 +18,4 @@
   vote. A table without sequences, triggers, NOT VALID constraints and dependent objects has none.
 - **Also:** core2-4, which a model tester of the core found, is the renamed sequence through `lockstep alter`.
 - **Regressions, found by a model tester of this fix:** On PostgreSQL 18 the swap of an adopted table ran `SET STATISTICS` on a virtual
-  column and never succeeded (swap2-1; fixed). The clones' names and row types make the rehearsal refuse some valid policies and
-  views (swap2-2; open, `swap2/rehearsal_refuses_valid_dependents.py`). That abort has no effect, so the fix stays.
-- **Gap, found by the same tester (swap2-6; open):** A view that names the table's serial sequence passes the rehearsal, and blocks the
-  swap. Probably the swap deparses it while the sequence is in the shadow's schema. `swap2/view_with_nextval_blocks_swap.py`.
+  column and never succeeded (swap2-1; fixed). See also swap2-2 and swap2-6.

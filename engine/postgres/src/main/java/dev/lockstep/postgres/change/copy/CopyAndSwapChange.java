@@ -16,6 +16,7 @@ import dev.lockstep.postgres.change.ChangeConnections.Durability;
 import dev.lockstep.postgres.change.ChangeExecution;
 import dev.lockstep.postgres.change.LockPolicy;
 import dev.lockstep.postgres.change.ShardEnvironment;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.SwapBlockerMonitor;
 import dev.lockstep.postgres.change.SwapGate;
 import dev.lockstep.postgres.change.TableLayout;
@@ -319,7 +320,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
         connection -> {
           definitionCheck.getPlain().run(connection);
           new CaptureLifecycle(layout, checkpoints).retireCapture(connection);
-          VerbatimSql.executeAll(connection, swapStatements);
+          runSwapStatements(connection, swapStatements);
           swapMethod.exchangeTables(connection, layout);
         };
     locks.runTransaction(
@@ -332,6 +333,20 @@ public final class CopyAndSwapChange implements ChangeExecution {
             underLock),
         LockPolicy.terminateAfter(swapMethod.getBlockerGrace()),
         gate);
+  }
+
+  /** They name the sequences as Begin found them; a new copy derives them again. */
+  private static void runSwapStatements(Connection connection, List<String> statements)
+      throws SQLException {
+    try {
+      VerbatimSql.executeAll(connection, statements);
+    } catch (SQLException failure) {
+      throw SqlState.UNDEFINED_TABLE.equals(failure.getSQLState())
+          ? new ShadowIntegrity.DamagedShadowException(
+              "a session outside Lockstep renamed or dropped a sequence",
+              List.of(SqlFailures.describeFailure(failure)))
+          : failure;
+    }
   }
 
   @Override

@@ -2,10 +2,12 @@ package dev.lockstep.postgres.change.copy;
 
 import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.ClientSearchPath;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.plan.DependentObject;
 import dev.lockstep.postgres.change.plan.HierarchyDefinition;
+import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -13,13 +15,17 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Redirects the scripts of {@link DependentObject}s to a clone, so that they modify no original.
  */
 final class DependentClones {
-  /** A name with its namespace, quoted, and its offsets in a script. */
-  private record NameReference(String qualifiedName, String name, int start, int end) {}
+  /** The keywords after which a qualified name is never a column reference. */
+  private static final Set<String> RELATION_KEYWORDS = Set.of("on", "only", "table");
+
+  /** The keywords that precede the name of the dependent object itself. */
+  private static final Set<String> OBJECT_KEYWORDS = Set.of("view", "statistics");
 
   /**
    * One row for each dependent object of a table, with the functions and operators that it calls.
@@ -63,6 +69,11 @@ final class DependentClones {
                 cloneNames.put(
                     Sql.qualifyName(relation.namespace(), relation.name()),
                     layout.qualifyShadow(relation.name())));
+    live.sequences()
+        .forEach(
+            sequence ->
+                cloneNames.put(
+                    layout.qualifyLive(sequence.name()), layout.qualifyShadow(sequence.name())));
     List<String> statements = new ArrayList<>();
     // The owner of a statistics object needs this privilege.
     statements.add(
@@ -73,58 +84,99 @@ final class DependentClones {
       if (script.isEmpty() || definition.startsWith("ALTER PUBLICATION")) {
         continue;
       }
-      List<NameReference> references = findReferences(script);
-      NameReference target = references.getFirst();
-      Map<String, String> names = new HashMap<>(cloneNames);
-      if (!names.containsKey(target.qualifiedName())) {
-        if (definition.startsWith("DROP POLICY")) {
-          // The policy of another table reads this one, and can name its own table as an alias.
-          names.put(target.qualifiedName(), layout.qualifyShadow(target.name()));
-          statements.add(
-              "CREATE TABLE IF NOT EXISTS %s (LIKE %s)"
-                  .formatted(layout.qualifyShadow(target.name()), target.qualifiedName()));
-        } else {
-          names.put(
-              target.qualifiedName(),
-              layout.qualifyShadow("lockstep_dependent_" + statements.size()));
-        }
+      String pathStatement = script.substring(0, script.length() - definition.length());
+      String objectName = layout.qualifyShadow("lockstep_dependent_" + statements.size());
+      if (definition.startsWith("DROP POLICY")) {
+        definition = replaceOtherTablePolicy(definition, cloneNames.keySet(), objectName);
       }
-      StringBuilder redirected = new StringBuilder(script);
-      for (NameReference reference : references.reversed()) {
-        String cloneName = names.get(reference.qualifiedName());
-        if (cloneName != null) {
-          redirected.replace(reference.start(), reference.end(), cloneName);
-        }
-      }
-      if (definition.startsWith("DROP STATISTICS")) {
-        redirected.insert(
-            script.length() - definition.length() + "DROP STATISTICS".length(), " IF EXISTS");
-      }
-      statements.add(redirected.toString());
+      statements.add(
+          pathStatement
+              + redirectNames(definition, cloneNames, objectName)
+                  .replaceFirst("^DROP STATISTICS", "$0 IF EXISTS"));
     }
     return statements;
   }
 
-  /** Omits the names of functions, which can equal those of tables. */
-  private static List<NameReference> findReferences(String script) {
-    TokenRange tokens = TokenRange.tokenize(script);
-    List<NameReference> references = new ArrayList<>();
-    for (int index = 0; index + 2 < tokens.size(); index++) {
-      if (tokens.get(index).isIdentifier()
-          && tokens.get(index + 1).isSymbol(".")
-          && tokens.get(index + 2).isIdentifier()) {
+  /**
+   * Replaces a policy on a table that has no clone by a view with the same expressions. A clone of
+   * that table would have another row type.
+   */
+  private static String replaceOtherTablePolicy(
+      String definition, Set<String> clonedNames, String viewName) {
+    TokenRange tokens = TokenRange.tokenize(definition);
+    int tableIndex = tokens.findKeywords("on") + 1;
+    String table = getQualifiedName(tokens, tableIndex);
+    if (clonedNames.contains(table)) {
+      return definition;
+    }
+    List<String> expressions = new ArrayList<>();
+    for (int index = tableIndex; index < tokens.size(); index = tokens.skipGroup(index)) {
+      if (tokens.get(index).isSymbol("(")) {
+        expressions.add(tokens.slice(index, tokens.skipGroup(index)).getText());
+      }
+    }
+    return "CREATE VIEW %s AS SELECT FROM ONLY %s WHERE %s; SET LOCAL search_path = %s"
+        .formatted(
+            viewName, table, String.join(" AND ", expressions), ClientSearchPath.CATALOG_PATH);
+  }
+
+  private static String redirectNames(
+      String definition, Map<String, String> cloneNames, String objectName) {
+    TokenRange tokens = TokenRange.tokenize(definition);
+    StringBuilder redirected = new StringBuilder(definition);
+    for (int index = tokens.size() - 1; index > 0; index--) {
+      Token token = tokens.get(index);
+      if (token.kind() == Token.Kind.STRING
+          && tokens.get(index + 1).isSymbol("::")
+          && tokens.get(index + 2).isWord("regclass")) {
+        String cloneName = cloneNames.get(getQualifiedName(TokenRange.tokenize(token.value()), 0));
+        if (cloneName != null) {
+          redirected.replace(token.start(), token.end(), Sql.quoteLiteral(cloneName));
+        }
+      } else if (token.isIdentifier() && tokens.get(index + 1).isSymbol(".")) {
+        String cloneName =
+            tokens.get(index - 1).isAnyWord(OBJECT_KEYWORDS)
+                ? objectName
+                : cloneNames.get(getQualifiedName(tokens, index));
         int end = tokens.get(index + 2).end();
-        if (!script.startsWith("(", end)) {
-          String name = tokens.get(index + 2).value();
-          references.add(
-              new NameReference(
-                  Sql.qualifyName(tokens.get(index).value(), name),
-                  name,
-                  tokens.get(index).start(),
-                  end));
+        // The name of a function can equal that of a table.
+        if (cloneName != null
+            && !definition.startsWith("(", end)
+            && !isPossibleColumnReference(tokens, index)) {
+          redirected.replace(token.start(), end, cloneName);
         }
       }
     }
-    return references;
+    return redirected.toString();
+  }
+
+  /** Returns whether the qualifier at {@code index} can be an alias with the name of a schema. */
+  private static boolean isPossibleColumnReference(TokenRange tokens, int index) {
+    Token previous = tokens.get(index - 1);
+    if (previous.isSymbol("::")
+        || previous.isAnyWord(OBJECT_KEYWORDS)
+        || previous.isAnyWord(RELATION_KEYWORDS)) {
+      return false;
+    }
+    int keywordIndex = index - 1;
+    while (tokens.get(keywordIndex).isSymbol("(")) {
+      keywordIndex--;
+    }
+    if (tokens.isKeyword(keywordIndex, "join")
+        || (tokens.isKeyword(keywordIndex, "from")
+            && !tokens.matchesWords(keywordIndex - 2, "is", "distinct")
+            && !tokens.get(keywordIndex - 3).isWord("extract"))) {
+      return false;
+    }
+    String qualifier = tokens.get(index).value();
+    return tokens.containsIndex(
+        other ->
+            tokens.get(other).isIdentifier()
+                && tokens.get(other).value().equals(qualifier)
+                && !tokens.get(other + 1).isSymbol("."));
+  }
+
+  private static String getQualifiedName(TokenRange tokens, int index) {
+    return Sql.qualifyName(tokens.get(index).value(), tokens.get(index + 2).value());
   }
 }

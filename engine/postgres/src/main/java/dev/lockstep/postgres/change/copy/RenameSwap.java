@@ -35,10 +35,12 @@ public final class RenameSwap implements SwapMethod {
 
   @Override
   public void exchangeTables(Connection connection, TableLayout layout) throws SQLException {
-    List<PartitionSequence> sequences = PartitionSequence.readSequences(connection, layout);
+    List<PartitionSequence> sequences =
+        new ArrayList<>(PartitionSequence.readSequences(connection, layout));
     List<DependentObject> dependents = DependentObject.readObjects(connection, layout);
     List<ForeignKey> keys = ForeignKey.readKeys(connection, layout);
     if (!dependents.isEmpty() || !keys.isEmpty()) {
+      sequences.addAll(PartitionSequence.restoreNamedSequences(connection, layout));
       VerbatimSql.executeAll(connection, ColumnMapping.buildRenames(connection, layout));
       dependents = DependentObject.readForShadow(connection, layout);
       keys = ForeignKey.readKeys(connection, layout);
