@@ -7,9 +7,14 @@ the new one with its 1,000 rows.
 
 **Cause.** The record has the catalog's id and the name, and the agent dropped whatever had that name.
 
-**Fix.** `DropIdentities` keeps the OID of the first attempt, and compares it under the lock of the drop. The OID cannot come from
-the gateway, because a swap between its read and its command would replace it.
+**Fix.** The agent stores each partition's OID in `lockstep.partition_identity_v1`, and compares it under the lock of the drop. It
+follows a replacement only if a later read of the catalog still has the partition, so no drop can precede it. A gateway has the agent
+do that before it records a drop. The OID cannot come from the gateway, because a swap between its read and its command would replace it.
+
+**Failed attempt.** The first fix kept the OID of the drop's first attempt in memory, so a replacement while the agent was down was
+still dropped.
 
 **Test.** `commit2/pending_drop_deletes_successor.py`.
 
-**Cost.** The OID is in memory, so a replacement while the agent is down is still dropped.
+**Cost.** A new state table on adopted servers, three catalog queries after each partition DDL or catalog version, and one call to the
+agent for each dropped partition.

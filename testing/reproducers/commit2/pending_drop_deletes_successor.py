@@ -1,7 +1,8 @@
 """The record of a waiting DROP deletes another relation that a direct client has given the same name.
 
 A direct client's transaction has read events, so a DROP TABLE events_0 through the gateway waits. The transaction
-then replaces events_0 by a new partition with 1,000 rows (the usual reload), and commits after the DROP's 40003.
+then replaces events_0 by a new partition with 1,000 rows (the usual reload), and commits after the DROP's 40003,
+while the agent is down. A DROP that follows a replacement must still drop the new relation.
 
 Expected: the record drops only the relation that it was written for, so the 1,000 rows remain.
 Actual: the agent drops the new partition.
@@ -27,15 +28,20 @@ def run_trial():
         result = cluster.log_statement("DROP TABLE events_0")
         if not result.startswith("ERROR 40003"):
             raise RuntimeError(f"the DROP got {result}")
+        agents = [node["name"] for node in cluster.read_json("cluster.json")["nodes"] if node["shardIds"]]
+        cluster.kill_nodes(agents)
         direct.execute(
             f"DROP TABLE events_0; CREATE TABLE {'events_new' if IS_CONTROL else 'events_0'} PARTITION OF events"
             " FOR VALUES FROM (0) TO (1); INSERT INTO events SELECT 0, generate_series(1, 1000); COMMIT"
         )
+        cluster.start_nodes(agents)
         time.sleep(10)
         counts = [cluster.log_statement("SELECT count(*) FROM events", url) for url in (server_url, None)]
-        cluster.open_connection().execute("DROP TABLE events_1")
+        connection = cluster.open_connection()
+        direct.execute("DROP TABLE events_1; CREATE TABLE events_1 PARTITION OF events FOR VALUES FROM (1) TO (2)")
+        connection.execute("DROP TABLE events_1")
         if direct.execute("SELECT to_regclass('events_1')").fetchone()[0]:
-            raise RuntimeError("a DROP without a replacement has left events_1")
+            raise RuntimeError("a DROP after a replacement has left events_1")
         return report_verdict(counts != [[(1000,)]] * 2, f"expected 1000 rows; server and gateway have {counts}")
 
 

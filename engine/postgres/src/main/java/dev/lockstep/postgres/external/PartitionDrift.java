@@ -29,7 +29,7 @@ public record PartitionDrift(
     List<String> unsupportedNames,
     List<CatalogCommand.NewPartition> unrecordedRanges) {
   /** Uses only the query's snapshot and locks no table, unlike a cast to regclass. */
-  private static final String ADOPTED_TABLES =
+  static final String ADOPTED_TABLES =
       """
       lockstep.managed_table JOIN pg_namespace n ON nspname = adopted_namespace::name
         JOIN pg_class parent ON parent.relname = table_name::name AND parent.relnamespace = n.oid

@@ -19,6 +19,7 @@ import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.session.Backoff;
 import dev.lockstep.gateway.session.ClientErrors;
 import dev.lockstep.gateway.session.CommandTags;
+import dev.lockstep.gateway.session.DirectPartitions;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.sql.QualifiedName;
@@ -348,6 +349,9 @@ public record CatalogEditor(Session session, String lastRequestId, long startVer
         }
         checkPartitionNamespace(relation);
         Partition partition = relation.partition();
+        if (partition != null && relation.table().isAdopted()) {
+          DirectPartitions.identifyPartition(session.getServices(), partition);
+        }
         long tableId = relation.table().tableId();
         targets.add(
             partition == null

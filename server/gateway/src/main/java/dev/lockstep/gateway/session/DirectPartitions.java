@@ -1,6 +1,11 @@
 package dev.lockstep.gateway.session;
 
+import dev.lockstep.client.ShardMethods;
+import dev.lockstep.core.SqlState;
+import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.rpc.RpcException;
+import dev.lockstep.sql.SqlException;
 import java.io.IOException;
 import java.time.Duration;
 
@@ -9,6 +14,30 @@ public final class DirectPartitions {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private DirectPartitions() {}
+
+  /**
+   * Makes the agent of {@code partition} record which relation has its name now, so that a later
+   * drop deletes that relation and no successor.
+   *
+   * @throws SqlException 40001 if the agent does not answer
+   */
+  public static void identifyPartition(GatewayServices services, Partition partition) {
+    try {
+      services
+          .shardClient()
+          .call(
+              partition.shardId(),
+              ShardMethods.FOLLOW_PARTITIONS,
+              new ShardMethods.FollowRequest(partition.shardId()),
+              Backoff.RETRY_TIMEOUT);
+    } catch (RpcException failure) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "shard %d cannot identify partition \"%s\": %s"
+              .formatted(partition.shardId(), partition.name(), failure.getMessage()),
+          null);
+    }
+  }
 
   /**
    * Returns whether the metadata now has every partition of {@code table} that predates the call.

@@ -14,6 +14,7 @@ import dev.lockstep.postgres.change.ChangeExecution;
 import dev.lockstep.postgres.change.SessionSettings;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.plan.ReservedNames;
+import dev.lockstep.postgres.external.PartitionIdentities;
 import dev.lockstep.postgres.state.CatalogRecords;
 import dev.lockstep.postgres.state.StateStore;
 import dev.lockstep.postgres.state.StoredState.StoredTable;
@@ -45,7 +46,6 @@ record CatalogReconciler(
     DataService dataService,
     OperationScheduler scheduler,
     UnrecordedRelations unrecordedRelations,
-    DropIdentities dropIdentities,
     Set<String> unrefreshedTables,
     Map<Long, Long> indexedVersions) {
   @FunctionalInterface
@@ -67,7 +67,6 @@ record CatalogReconciler(
         dataService,
         scheduler,
         unrecordedRelations,
-        new DropIdentities(),
         new HashSet<>(),
         new HashMap<>());
   }
@@ -257,11 +256,7 @@ record CatalogReconciler(
         long partitionId = partition.getKey();
         String name = partition.getValue();
         if (hasDropRecord(catalog, partitionId, name)
-            && (!table.isAdopted()
-                || store.callWithConnection(
-                    connection ->
-                        dropIdentities.isSameRelation(
-                            connection, table, getLocalVersion(table), partitionId, name)))) {
+            && (!table.isAdopted() || isSameRelation(table, partitionId, name))) {
           recordedIds.add(partitionId);
         }
       }
@@ -273,12 +268,20 @@ record CatalogReconciler(
             partition.getValue(),
             recordedIds.contains(partitionId),
             catalog.version());
-        dropIdentities.removePartition(partitionId);
       }
       return null;
     } catch (SQLException failure) {
       return failure;
     }
+  }
+
+  private boolean isSameRelation(Table table, long partitionId, String name) throws SQLException {
+    return store.callWithConnection(
+        connection -> {
+          PartitionIdentities.recordNewPartitions(connection);
+          return PartitionIdentities.isSameRelation(
+              connection, partitionId, Sql.qualifyName(table.getNamespace(), name));
+        });
   }
 
   private void createTable(Table table, long catalogVersion) throws SQLException {
@@ -376,8 +379,11 @@ record CatalogReconciler(
               unrecordedRelations.lockEmpty(
                   connection, table.tableId(), Sql.qualifyName(table.getNamespace(), name));
             } else if (table.isAdopted()) {
-              dropIdentities.lockSameRelation(
-                  connection, table, getLocalVersion(table), partitionId, name);
+              PartitionIdentities.lockSameRelation(
+                  connection,
+                  getDdl(table).getTable(),
+                  partitionId,
+                  Sql.qualifyName(table.getNamespace(), name));
             }
             getDdl(table).dropPartition(connection, name);
           }

@@ -12,6 +12,7 @@ import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.external.PartitionDrift;
+import dev.lockstep.postgres.external.PartitionIdentities;
 import dev.lockstep.postgres.state.CatalogRecords;
 import dev.lockstep.postgres.state.StateStore;
 import dev.lockstep.rpc.RequestDeclinedException;
@@ -57,6 +58,9 @@ public final class PartitionFollower implements AutoCloseable {
   private volatile Observation lastObservation = new Observation("", List.of());
   private volatile Attempt lastAttempt = new Attempt(List.of(), -1, List.of());
 
+  /** The signature of the last observation whose relations are recorded. */
+  private volatile String identifiedSignature = "";
+
   /** Whether the catalog is known to list no rejected partition of this shard. */
   private volatile boolean rejectionsCleared;
 
@@ -66,6 +70,7 @@ public final class PartitionFollower implements AutoCloseable {
     this.metadata = metadata;
     this.catalogs = new CatalogCache(metadata);
     this.store = new StateStore(primary.agentLogin());
+    store.runTransaction(PartitionIdentities::installTable);
     this.polling =
         new PeriodicTask(
             "shard=" + shardId + " partition follower", POLL_INTERVAL, publication::read);
@@ -119,6 +124,7 @@ public final class PartitionFollower implements AutoCloseable {
 
   private List<Long> publishDrifts() {
     List<PartitionDrift> drifts = driftRead.read();
+    recordIdentities();
     if (drifts.isEmpty() && rejectionsCleared && !minimumVersions.containsValue(UNKNOWN_VERSION)) {
       return List.of();
     }
@@ -152,6 +158,35 @@ public final class PartitionFollower implements AutoCloseable {
       lastAttempt = new Attempt(drifts, catalog.version(), incompleteTableIds);
     }
     return lastAttempt.incompleteTableIds();
+  }
+
+  /** A partition that is still in the catalog after its replacement has no earlier drop. */
+  private void recordIdentities() {
+    String signature = lastObservation.signature();
+    if (signature.equals(identifiedSignature)) {
+      return;
+    }
+    List<PartitionIdentities.Replacement> replacements =
+        callWithConnection(
+            connection -> {
+              PartitionIdentities.deleteObsoleteRecords(connection);
+              PartitionIdentities.recordNewPartitions(connection);
+              return PartitionIdentities.readReplacements(connection);
+            });
+    if (!replacements.isEmpty()) {
+      catalogs.refreshCatalog();
+    }
+    for (PartitionIdentities.Replacement replacement : replacements) {
+      if (getCatalogPartitions(replacement.tableId()).stream()
+          .anyMatch(partition -> partition.partitionId() == replacement.partitionId())) {
+        callWithConnection(
+            connection -> {
+              PartitionIdentities.recordReplacement(connection, replacement);
+              return true;
+            });
+      }
+    }
+    identifiedSignature = signature;
   }
 
   private void resolveMinimumVersions(Catalog catalog) {
