@@ -117,6 +117,9 @@ public final class ClientRoles {
       if (isTrue(connection, NestedDdlGuard.IS_MISSING)) {
         Jdbc.execute(connection, NestedDdlGuard.INSTALL_SCRIPT);
       }
+      if (isTrue(connection, MoveTriggerGuard.IS_MISSING)) {
+        Jdbc.execute(connection, MoveTriggerGuard.INSTALL_SCRIPT);
+      }
       // A backup must read every row of a table with FORCE ROW LEVEL SECURITY.
       if (!isTrue(connection, "rolbypassrls FROM pg_roles WHERE rolname = 'lockstep_agent'")) {
         Jdbc.execute(connection, "ALTER ROLE lockstep_agent BYPASSRLS");
