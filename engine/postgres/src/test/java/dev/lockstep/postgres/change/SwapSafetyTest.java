@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lockstep.postgres.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -180,7 +181,8 @@ class SwapSafetyTest extends CutoverTestBase {
       strings = {
         "REVOKE SELECT (v) ON t FROM PUBLIC",
         "REVOKE SELECT (v) ON p1 FROM PUBLIC",
-        "GRANT SELECT (n) ON t TO PUBLIC"
+        "GRANT SELECT (n) ON t TO PUBLIC",
+        "GRANT SELECT (n) ON p2 TO PUBLIC"
       })
   void openChangeOfAColumnPrivilegeIsNotLostByTheSwap(String statement) throws Exception {
     TableFixture adopted = table.registerResource(TableFixture.createAdoptedTable(POSTGRES, 300));
@@ -197,6 +199,31 @@ class SwapSafetyTest extends CutoverTestBase {
         .hasFieldOrPropertyWithValue("SQLState", "55P03");
     Jdbc.execute(migration, "COMMIT");
     adopted.retrySwapAndCompare(change);
+  }
+
+  @Test
+  void copyAndLogHaveTheRowSecurityOfTheirPartition() throws Exception {
+    TableFixture adopted = table.registerResource(TableFixture.createAdoptedTable(POSTGRES, 300));
+    adopted.executeOnBoth(
+        "ALTER TABLE t ENABLE ROW LEVEL SECURITY; ALTER TABLE p0 ENABLE ROW LEVEL SECURITY");
+    ChangeExecution change = adopted.buildChange(DDL);
+    change.close();
+    adopted.executeOnBoth("UPDATE t SET n = 1 WHERE id = 3");
+    Connection reader = adopted.openSession(POSTGRES.getAdminLogin());
+    Jdbc.execute(reader, "SET ROLE pg_read_all_data");
+    TableLayout layout = adopted.getLayout();
+    String log = layout.qualifyWork("log_" + adopted.queryNumber("SELECT 'p0'::regclass::oid"));
+
+    for (String name : List.of(layout.getShadowTable(), layout.qualifyShadow("p0"), log)) {
+      assertThat(adopted.queryNumber("SELECT count(*) FROM " + name)).as(name).isPositive();
+      assertThat(Jdbc.queryList(reader, "TABLE " + name, _ -> true)).as(name).isEmpty();
+    }
+
+    ChangeExecution resumed = adopted.reopenChange();
+    adopted.prepareChange(resumed);
+    adopted.executeOnBoth(
+        "ALTER TABLE p0 DISABLE ROW LEVEL SECURITY; ALTER TABLE p1 ENABLE ROW LEVEL SECURITY");
+    adopted.swapAndCompare(resumed);
   }
 
   @Test

@@ -144,6 +144,7 @@ record CaptureTriggers(List<String> loggedColumns) {
   /** Makes the triggers of {@code partition} write to {@code logSegment}. */
   void startLogging(Connection connection, PartitionTables partition, String logSegment)
       throws SQLException {
+    partition.copyRowSecurity(connection, logSegment);
     Jdbc.execute(
         connection,
         buildFunction(

@@ -18,9 +18,8 @@ import java.util.TreeMap;
 final class CloneCheck {
   private static final int MAX_REPORTED_DIFFERENCES = 10;
 
-  /** The swap sets these together with the policies. */
-  private static final Set<String> SWAP_PROPERTIES =
-      Set.of("relrowsecurity", "relforcerowsecurity");
+  /** The swap sets it together with the policies. */
+  private static final Set<String> SWAP_PROPERTIES = Set.of("relforcerowsecurity");
 
   private CloneCheck() {}
 

@@ -14,11 +14,10 @@ import java.util.List;
  * only an update of the same catalog row conflicts with them.
  */
 record ColumnPrivileges(TableLayout layout) {
-  /** Omits the partitions' columns that have no privileges, because there can be very many. */
   private static final String COLUMNS =
       """
       FROM pg_partition_tree(?::regclass) JOIN pg_attribute ON attrelid = relid
-      WHERE attnum > 0 AND NOT attisdropped AND (level = 0 OR attacl IS NOT NULL)
+      WHERE attnum > 0 AND NOT attisdropped
       """;
 
   /**
@@ -51,7 +50,9 @@ record ColumnPrivileges(TableLayout layout) {
   private List<String> readPrivileges(Connection connection) throws SQLException {
     return Jdbc.queryList(
         connection,
-        "SELECT ROW(attrelid, attnum, attacl)::text " + COLUMNS + "ORDER BY attrelid, attnum",
+        "SELECT ROW(attrelid, attnum, attacl)::text "
+            + COLUMNS
+            + "AND attacl IS NOT NULL ORDER BY attrelid, attnum",
         row -> row.getString(1),
         layout.getLiveTable());
   }

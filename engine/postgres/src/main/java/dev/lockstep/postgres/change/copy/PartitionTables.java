@@ -36,6 +36,22 @@ record PartitionTables(TableLayout layout, long oid, String liveNamespace, Strin
         getLiveTable());
   }
 
+  /**
+   * Hides the keys in {@code logSegment} from other roles if the live partition has row security.
+   */
+  void copyRowSecurity(Connection connection, String logSegment) throws SQLException {
+    if (layout.sharesNamespace()
+        && Jdbc.queryOne(
+            connection,
+            "SELECT count(*) > 0 FROM pg_class live, pg_class log WHERE live.oid = ?::oid AND"
+                + " log.oid = ?::regclass AND live.relrowsecurity AND NOT log.relrowsecurity",
+            row -> row.getBoolean(1),
+            oid,
+            logSegment)) {
+      Jdbc.execute(connection, "ALTER TABLE " + logSegment + " ENABLE ROW LEVEL SECURITY");
+    }
+  }
+
   String getLiveTable() {
     return Sql.qualifyName(liveNamespace, name);
   }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param bound the FOR VALUES clause of a partition, or null for the parent
  * @param storageClauses the PARTITION BY, USING, WITH and TABLESPACE clauses
  * @param columnSignature changes whenever a column's name, type, nullability or default changes
- * @param tableStatements copy the owner, privileges, comment and replica identity
+ * @param tableStatements copy the owner, privileges, comment, replica identity and row security.
+ *     Until the swap adds the policies, that hides every row from other roles than the owner
  * @param columnStatements copy the privileges, statistics targets and options of columns
  */
 public record RelationDefinition(
@@ -50,6 +51,7 @@ public record RelationDefinition(
                THEN format('ALTER TABLE %s OWNER TO %s', copy, c.relowner::regrole) END,
           (SELECT format('COMMENT ON TABLE %s IS %L', copy, description) FROM pg_description
            WHERE objoid = c.oid AND classoid = c.tableoid AND objsubid = 0),
+          CASE WHEN c.relrowsecurity THEN 'ALTER TABLE ' || copy || ' ENABLE ROW LEVEL SECURITY' END,
           'ALTER TABLE ' || copy || ' REPLICA IDENTITY '
             || CASE c.relreplident WHEN 'f' THEN 'FULL' WHEN 'n' THEN 'NOTHING' END], NULL)
           || {table grants} AS table_statements,

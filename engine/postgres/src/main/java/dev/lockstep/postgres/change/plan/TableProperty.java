@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 public record TableProperty(String tableName, String setStatement, String resetStatement) {
   /**
    * Options with the prefix pg_, such as pg_attver, are internal and differ in every table. A
-   * delegated grant sorts after the grant option on which it depends.
+   * delegated grant sorts after the grant option on which it depends. A backup keeps the properties
+   * whose statements have ONLY, which excludes row security.
    */
   private static final String QUERY =
       """
@@ -37,6 +38,8 @@ public record TableProperty(String tableName, String setStatement, String resetS
           SELECT alter_table, 'OWNER TO ' || m.relowner::regrole, NULL
           UNION ALL SELECT alter_table || ' REPLICA IDENTITY', CASE m.relreplident WHEN 'f' THEN 'FULL'
             WHEN 'n' THEN 'NOTHING' ELSE (SELECT 'USING INDEX ' || name FROM index WHERE indisreplident) END, 'DEFAULT'
+          UNION ALL SELECT 'ALTER TABLE ' || m.oid::regclass, 'ENABLE ROW LEVEL SECURITY', 'DISABLE ROW LEVEL SECURITY'
+            WHERE m.relrowsecurity
           UNION ALL SELECT alter_table, 'CLUSTER ON ' || name, 'SET WITHOUT CLUSTER' FROM index WHERE indisclustered
           UNION ALL SELECT alter_column, setting.* FROM attribute, LATERAL (VALUES
             ('SET STATISTICS ' || nullif(attstattarget, -1), 'SET STATISTICS -1'),
