@@ -77,7 +77,7 @@ conflict with the change be refused. `DirectDependentTest` compares each result 
 - **Bug in the first version.** For a key to a partitioned table, PostgreSQL generates one more constraint
   per partition. One of those took the name of the next key. Placeholder constraints now reserve the names.
 - Validation fails under `FORCE ROW LEVEL SECURITY`, because the agent runs with `row_security = off`.
-  Turning that on would mark a key valid after checking only the visible rows, so it stays `NOT VALID`.
+  Turning that on would mark a key valid after checking only the visible rows, so the cleanup waits for `BYPASSRLS`.
 
 **The tests' retry.** It accepted 40001 from every swap, which could hide a false conflict. It again accepts
 only class 55, and the two tests that cause a conflict allow one. Reading that path showed that a GRANT

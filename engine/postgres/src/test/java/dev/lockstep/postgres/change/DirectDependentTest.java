@@ -130,24 +130,56 @@ class DirectDependentTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"n + 2, NO FORCE", "n, FORCE"})
-  void foreignKeyThatCannotBeValidatedStaysNotValid(String conversion, String forceClause)
-      throws Exception {
+  @CsvSource({
+    "n + 2, NO FORCE, INSERT INTO codes VALUES (2)",
+    "n, FORCE, ALTER TABLE p0 NO FORCE ROW LEVEL SECURITY"
+  })
+  void cleanupWaitsUntilAForeignKeyCanBeValidated(
+      String conversion, String forceClause, String correction) throws Exception {
     String rowSecurity =
         "ALTER TABLE p0 ENABLE ROW LEVEL SECURITY, " + forceClause + " ROW LEVEL SECURITY";
     ChangeExecution change =
         executeAfterVote(DDL + " USING " + conversion, OUTGOING_KEY + rowSecurity);
     change.swap(NO_HOOK, SwapGate.NONE);
-    table.cleanUpChange(change);
 
-    assertThat(
-            table.queryValues(
-                """
-                SELECT conrelid::regclass FROM pg_constraint
-                WHERE connamespace = current_schema::regnamespace AND NOT convalidated
-                """))
-        .containsExactlyInAnyOrder("p0", "p1", "p2");
+    assertThatThrownBy(change::cleanUp)
+        .hasFieldOrPropertyWithValue("SQLState", "55000")
+        .hasMessageContaining("cannot validate a foreign key");
     assertViolatesForeignKey("INSERT INTO t VALUES (0, 0, '', 2)");
+
+    table.executeOnBoth(correction);
+    table.compareSwappedChange(change);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE codes RENAME code TO id; ALTER TABLE codes RENAME TO renamed; ALTER TABLE t"
+            + " RENAME n TO m",
+        "DROP TABLE p0; CREATE TABLE p0 PARTITION OF t FOR VALUES FROM (0) TO (1); ALTER TABLE p1"
+            + " RENAME TO renamed",
+        "DROP TABLE p0, p1, p2",
+        "DROP TABLE codes CASCADE"
+      })
+  void cleanupCompletesAForeignKeyAfterDirectDdl(String directDdl) throws Exception {
+    table.executeOnBoth(OUTGOING_KEY);
+    ChangeExecution change = table.buildChange("ALTER TABLE t ALTER v TYPE int USING v::int");
+    change.prepare(NO_HOOK);
+    change.swap(NO_HOOK, SwapGate.NONE);
+
+    table.executeOnBoth(directDdl);
+
+    table.compareSwappedChange(change);
+  }
+
+  @Test
+  void foreignKeyToATableWhoseRowsAreHiddenFromTheAgentFailsTheChange() throws Exception {
+    table.executeOnBoth(
+        OUTGOING_KEY + "ALTER TABLE codes ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY");
+
+    assertThatThrownBy(() -> table.beginChange("ALTER TABLE t ALTER id TYPE bigint"))
+        .hasFieldOrPropertyWithValue("SQLState", "0A000")
+        .hasMessageContaining("BYPASSRLS");
   }
 
   @ParameterizedTest

@@ -24,6 +24,8 @@ import java.util.List;
  * @param addStatements enforce the key for new writes, after the tables are exchanged
  * @param validateStatements check the existing rows; idempotent, and block no client
  * @param attachStatements define the key on partitioned tables, from the validated constraints
+ * @param constraintRows for each constraint of the key, deepest first, the SQL literals of its
+ *     table, name, validity, definition, comment and referenced table
  */
 public record ForeignKey(
     String description,
@@ -33,7 +35,8 @@ public record ForeignKey(
     List<String> reserveStatements,
     List<String> addStatements,
     List<String> validateStatements,
-    List<String> attachStatements) {
+    List<String> attachStatements,
+    List<String> constraintRows) {
   /** Why a client's DDL cannot add a foreign key. */
   public static final String REFUSAL_MESSAGE =
       "foreign keys are not supported: they cannot be enforced across shards. Use an enum, a domain"
@@ -74,7 +77,9 @@ public record ForeignKey(
             FROM own WHERE relkind = 'r' ORDER BY oid) AS additions,
           ARRAY(SELECT format('ALTER TABLE IF EXISTS %s VALIDATE CONSTRAINT %I', conrelid, conname)
             FROM own WHERE relkind = 'r' AND convalidated ORDER BY oid) AS validations,
-          ARRAY(SELECT addition FROM own WHERE relkind = 'p' ORDER BY depth DESC) AS attachments) script
+          ARRAY(SELECT addition FROM own WHERE relkind = 'p' ORDER BY depth DESC) AS attachments,
+          ARRAY(SELECT format('%L, %L, %L, %L, %L, %L', conrelid, conname, convalidated, pg_get_constraintdef(oid),
+            obj_description(oid, 'pg_constraint'), confrelid::regclass) FROM own ORDER BY depth DESC, oid) AS constraints) script
       WHERE depth = 0 AND has_any_column_privilege(confrelid, 'REFERENCES')
         AND NOT EXISTS (SELECT FROM part WHERE root_oid = root.oid AND NOT pg_has_role(relowner, 'USAGE'))
         AND NOT EXISTS (SELECT FROM pg_class WHERE NOT has_schema_privilege(relnamespace, 'USAGE')
@@ -100,7 +105,8 @@ public record ForeignKey(
                     VerbatimSql.getStrings(row, "reservations"),
                     VerbatimSql.getStrings(row, "additions"),
                     VerbatimSql.getStrings(row, "validations"),
-                    VerbatimSql.getStrings(row, "attachments")),
+                    VerbatimSql.getStrings(row, "attachments"),
+                    VerbatimSql.getStrings(row, "constraints")),
             layout.getLiveTable(),
             layout.getShadowTable(),
             layout.getLiveTable())

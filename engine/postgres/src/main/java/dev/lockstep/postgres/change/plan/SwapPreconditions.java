@@ -57,9 +57,15 @@ public final class SwapPreconditions {
       ORDER BY 1
       """;
 
+  /** The validation of a foreign key reads a referenced table as the agent only if it owns that. */
   private static final String QUERY_FILTERED_ROLE =
-      "SELECT quote_ident(current_user) FROM pg_partition_tree(?::regclass) WHERE"
-          + " row_security_active(relid) LIMIT 1";
+      """
+      SELECT quote_ident(current_user) FROM pg_partition_tree(?::regclass)
+      WHERE row_security_active(relid) OR EXISTS (
+        SELECT FROM pg_constraint JOIN pg_class c ON c.oid = confrelid
+        WHERE conrelid = relid AND convalidated AND pg_has_role(relowner, 'USAGE') AND row_security_active(confrelid))
+      LIMIT 1
+      """;
 
   private static final String QUERY_NAME_CONFLICTS =
       """
@@ -163,7 +169,7 @@ public final class SwapPreconditions {
             connection, QUERY_FILTERED_ROLE, row -> row.getString(1), layout.getLiveTable());
     if (role.isPresent()) {
       throw SqlFailures.createRefusal(
-          "FORCE ROW LEVEL SECURITY would hide rows from a copy of table \"%s\"; it requires: ALTER ROLE %s BYPASSRLS"
+          "FORCE ROW LEVEL SECURITY would hide rows from a copy of table \"%s\", or from the validation of its foreign keys; it requires: ALTER ROLE %s BYPASSRLS"
               .formatted(layout.tableName(), role.get()));
     }
   }
