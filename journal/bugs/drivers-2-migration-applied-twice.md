@@ -17,3 +17,19 @@ the row at the decision would show it while a shard still serves the old schema 
 and the metadata timeout of 10 s if the quorum is lost in between.
 
 **Test.** `drivers/django_migration_applied_twice.py`.
+
+## Interrupted migrations
+
+**Found by** a model tester of that fix. A migration that ends with partition DDL loses its version row if the gateway dies during
+the change, and a new connection knew every earlier change. So the next run repeated the `USING`.
+
+**Fix.** A gateway records the end of a transaction with writes and an `ALTER TABLE` that has `USING`, `DROP` or `RENAME`
+(`MigrationReceipts`). While the table's last change lacks that record, such a transaction with the same statements gets 55006.
+Statements on unpartitioned tables also wait for a prepared catalog request that has lost its gateway.
+
+**Rejected on paper.** Refusing every repetition breaks idempotent start-up scripts. Skipping the change on the next run would also
+skip a deliberate repetition.
+
+**Cost.** One metadata record for each such change, whose id ends with `-tx`.
+
+**Remaining.** A silent gateway counts as lost only after 10 s; until then a read misses the version row of its partition DDL.

@@ -21,18 +21,20 @@ import org.jspecify.annotations.Nullable;
  * connection does not.
  */
 record ChangeRunner(Session session) {
+  static List<String> listTexts(List<Statement> statements) {
+    return statements.stream()
+        .flatMap(statement -> StatementSplitter.splitStatements(statement.sql()).stream())
+        .toList();
+  }
+
   void runChange(String changeId, List<Statement> statements) {
-    List<String> texts =
-        statements.stream()
-            .flatMap(statement -> StatementSplitter.splitStatements(statement.sql()).stream())
-            .toList();
     ChangeStatus status;
     try {
       status =
           submitAndWait(
               new ChangeRequest(
                   changeId,
-                  texts,
+                  listTexts(statements),
                   session.getSessionSettings().getDdlValues(),
                   ChangeOptions.DEFAULT));
     } catch (MetadataUnavailableException failure) {

@@ -47,6 +47,10 @@ public record SchemaExecutor(Session session) {
     boolean isChange() {
       return SchemaExecutor.isChange(statements.getFirst().statement());
     }
+
+    List<Statement> listStatements() {
+      return statements.stream().map(QueuedStatement::statement).toList();
+    }
   }
 
   /** Returns the command tag, or empty if the statement concerns no managed relation. */
@@ -236,7 +240,7 @@ public record SchemaExecutor(Session session) {
       return;
     } else if (!transaction.isExplicit() && !isUnshardedWrite(statement)) {
       List<Group> groups = removeQueuedGroups(transaction::hasPinnedTable);
-      applyGroups(groups, generateId(groups.getLast()));
+      applyGroups(groups, groups.stream().map(SchemaExecutor::generateId).toList());
       return;
     }
     Set<String> names = getQueuedRelationNames();
@@ -309,18 +313,29 @@ public record SchemaExecutor(Session session) {
       return;
     }
     List<Group> groups = removeQueuedGroups(transaction::hasUsedTable);
-    if (groups.stream().anyMatch(Group::isChange)
-        && transaction.hasUsedAnyTable()
-        && !transaction.getParticipants().getWrittenSessions().isEmpty()) {
+    boolean hasWrites = !transaction.getParticipants().getWrittenSessions().isEmpty();
+    if (groups.stream().anyMatch(Group::isChange) && transaction.hasUsedAnyTable() && hasWrites) {
       // No swap of that table could remove the locks of a prepared transaction.
       throw SqlException.createUnsupported(
           "a transaction that alters a sharded table and writes rows cannot use another sharded"
               + " table",
           "It would lock that table until the change ends. Use separate transactions.");
     }
-    String lastId = generateId(groups.getLast());
-    new DdlCommit(session, new DdlTransactionId(groups.getLast().isChange(), lastId))
-        .commitWithWrites(commandId -> applyGroups(groups, commandId));
+    MigrationReceipts receipts = new MigrationReceipts(session);
+    List<String> commandIds = new ArrayList<>();
+    for (Group group : groups) {
+      commandIds.add(
+          hasWrites && group.isChange()
+              ? receipts.generateChangeId(ChangeRunner.listTexts(group.listStatements()))
+              : generateId(group));
+    }
+    new DdlCommit(session, new DdlTransactionId(groups.getLast().isChange(), commandIds.getLast()))
+        .commitWithWrites(
+            lastId -> {
+              commandIds.set(commandIds.size() - 1, lastId);
+              applyGroups(groups, commandIds);
+            });
+    receipts.recordCompletion();
   }
 
   private static String generateId(Group group) {
@@ -339,14 +354,14 @@ public record SchemaExecutor(Session session) {
   }
 
   /** Each group is atomic; the sequence of groups is not. */
-  private void applyGroups(List<Group> groups, String lastId) {
+  private void applyGroups(List<Group> groups, List<String> commandIds) {
     SessionSettings currentSettings = session.getSessionSettings();
     int appliedCount = 0;
     for (int index = 0; index < groups.size(); index++) {
       Group group = groups.get(index);
       try {
         session.setSessionSettings(group.settings());
-        applyGroup(group, index == groups.size() - 1 ? lastId : generateId(group));
+        applyGroup(group, commandIds.get(index));
       } catch (SqlException
           | PostgresException
           | MetadataUnavailableException
@@ -406,7 +421,7 @@ public record SchemaExecutor(Session session) {
   }
 
   private void applyGroup(Group queued, String commandId) {
-    List<Statement> group = queued.statements().stream().map(QueuedStatement::statement).toList();
+    List<Statement> group = queued.listStatements();
     CatalogEditor editor = new CatalogEditor(session, commandId);
     switch (group.getFirst()) {
       case Statement.CreatePartitionedTable create -> editor.createTable(create);

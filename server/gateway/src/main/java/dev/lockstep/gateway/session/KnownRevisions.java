@@ -45,7 +45,8 @@ public final class KnownRevisions {
     }
   }
 
-  private static Optional<SchemaRevision> findLastRevision(Table table) {
+  /** Ignores the revisions that only move partitions. */
+  public static Optional<SchemaRevision> findLastRevision(Table table) {
     return table.history().reversed().stream()
         .filter(revision -> !revision.plan().statements().isEmpty())
         .findFirst();

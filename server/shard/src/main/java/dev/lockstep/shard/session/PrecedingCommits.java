@@ -7,6 +7,7 @@ import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -75,7 +76,11 @@ final class PrecedingCommits {
   }
 
   private void awaitWriters(List<Long> tableIds) throws InterruptedException {
-    List<String> globalIds = resources.getCommits().findPrecedingIds(tableIds);
+    List<String> globalIds = new ArrayList<>(resources.getCommits().findPrecedingIds(tableIds));
+    if (tableIds.isEmpty()) {
+      // A restarted migration tool must see the version row of the partition DDL that it has sent.
+      globalIds.addAll(resources.getResolver().listAbandonedRequestIds());
+    }
     // The gateway of a committed change would notice its outcome only at its next poll.
     globalIds.stream()
         .filter(globalId -> DdlTransactionId.parse(globalId).isPresent())

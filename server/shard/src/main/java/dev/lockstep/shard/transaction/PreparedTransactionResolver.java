@@ -14,6 +14,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -86,6 +87,19 @@ public final class PreparedTransactionResolver implements AutoCloseable {
     gatewayChecks.remove(globalId);
   }
 
+  /** Returns the transactions with a catalog request, possibly committed, that have no gateway. */
+  public List<String> listAbandonedRequestIds() {
+    return commits.getPreparedIds().stream()
+        .filter(
+            globalId -> DdlTransactionId.parse(globalId).filter(id -> !id.isChange()).isPresent())
+        .filter(globalId -> !hasGateway(globalId))
+        .toList();
+  }
+
+  private boolean hasGateway(String globalId) {
+    return gatewayChecks.getOrDefault(globalId, () -> false).getAsBoolean();
+  }
+
   /** Resolves a transaction without waiting for its gateway. */
   public void expireTransaction(String globalId) {
     removeGatewayCheck(globalId);
@@ -138,7 +152,7 @@ public final class PreparedTransactionResolver implements AutoCloseable {
                           globalId,
                           peers.callPrimary(id.decisionShardId(), RESOLVE_TRANSACTION, id)));
         }
-        if (!gatewayChecks.getOrDefault(globalId, () -> false).getAsBoolean()) {
+        if (!hasGateway(globalId)) {
           DdlTransactionId.parse(globalId)
               .flatMap(ddlOutcomes::pollOutcome)
               .map(Resolution::new)
@@ -156,12 +170,14 @@ public final class PreparedTransactionResolver implements AutoCloseable {
   /** PostgreSQL lets only the role that prepared a transaction finish it. */
   private void executeAsOwner(Connection agent, String globalId, String command)
       throws SQLException {
-    for (String owner :
+    for (Map.Entry<String, String> ownerAndName :
         Jdbc.queryList(
             agent,
-            "SELECT owner FROM pg_catalog.pg_prepared_xacts WHERE gid = ?",
-            row -> row.getString(1),
+            "SELECT owner, gid FROM pg_catalog.pg_prepared_xacts WHERE database ="
+                + " current_database() AND pg_catalog.split_part(gid, '@', 1) = ?",
+            row -> Map.entry(row.getString(1), row.getString(2)),
             globalId)) {
+      String owner = ownerAndName.getKey();
       PostgresLogin login =
           primary.clientLogins().values().stream()
               .filter(candidate -> candidate.user().equals(owner))
@@ -169,7 +185,8 @@ public final class PreparedTransactionResolver implements AutoCloseable {
               .orElse(primary.getClientLogin(ClientLogin.OPERATOR));
       try (Connection connection = login.openConnection()) {
         Jdbc.execute(connection, "SET ROLE " + Sql.quoteIdentifier(owner));
-        Jdbc.execute(connection, command + " PREPARED " + Sql.quoteLiteral(globalId));
+        Jdbc.execute(
+            connection, command + " PREPARED " + Sql.quoteLiteral(ownerAndName.getValue()));
       }
     }
   }
