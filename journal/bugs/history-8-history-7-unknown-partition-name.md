@@ -16,5 +16,5 @@ in a transaction.
 
 **Test.** `history/stale_gateway_writes_pass_the_handoff.py`, `history/new_partition_unknown_on_other_gateway.py`.
 
-**Cost.** One more call in CREATE, and a list of all partition names in the view of shard 0. After a restart, shard 0 knows the
-names of other shards only from the next catalog version on, so an outdated gateway can get 42P01 for them until then.
+**Cost.** One more call in CREATE, and a list of all partition names in the view of shard 0. Its stored catalog lacks the
+names of other shards, which at first gave 42P01 again after a restart, so a new primary reads them before it serves unpartitioned tables.

@@ -37,6 +37,8 @@ record VersionAuthority(
     Verdict catalogVerdict = state.getCatalogVersions().checkVersions(versions);
     if (catalogVerdict != Verdict.CURRENT) {
       return catalogVerdict;
+    } else if (versions.tables().isEmpty() && views.lacksPartitionNames()) {
+      return Verdict.BEHIND;
     }
     for (Versions.TableVersion table : versions.tables()) {
       Verdict verdict = checkTable(table);

@@ -27,6 +27,7 @@ final class ViewReader {
   private final SharedRead<LeasedView> sharedRead = new SharedRead<>(this::queryView);
   private final Queue<String> subscribedChangeIds = new ConcurrentLinkedQueue<>();
   private volatile @Nullable LeasedView latest;
+  private volatile boolean partitionNamesRead;
 
   ViewReader(MetadataClient metadata, PrimaryContext primary, LocalState state) {
     this.metadata = metadata;
@@ -66,7 +67,24 @@ final class ViewReader {
         .map(SchemaRevision::changeId);
   }
 
+  /** The stored catalog of shard 0 lacks the names of the other shards' partitions. */
+  boolean lacksPartitionNames() {
+    return !partitionNamesRead && primary.shardId() == 0;
+  }
+
+  private void readPartitionNames() {
+    ShardView view = metadata.query(new Query.GetShardView(0, List.of(), 0), TIMEOUT);
+    state
+        .getCatalogObserver()
+        .getPartitionNames()
+        .observePartitions(view.partitionIds(), view.catalogVersion());
+    partitionNamesRead = true;
+  }
+
   private LeasedView queryView() {
+    if (lacksPartitionNames()) {
+      readPartitionNames();
+    }
     List<String> changeIds =
         Stream.of(
                 subscribedChangeIds.stream(),
