@@ -7,8 +7,9 @@ later time zone, and `set_config('transaction_read_only', …)` applied to one s
 
 **Fix.** Changed settings also precede FETCH and COMMIT. `set_config` of a transaction mode is refused like SET.
 
-**Remaining.** `SET CONSTRAINTS name` is replayed on every shard, and gets 42704 where the constraint does not exist.
+`SET CONSTRAINTS name` was replayed on every shard, and got 42704 where the constraint does not exist. Each shard but the first now
+gets only the names that it has (`NamedConstraints`). A DO block that ignores the error would have taken the transaction's snapshot.
 
-**Cost.** None.
+**Cost.** One query for each name and shard. Shard 0 must have each name, so that of one partition's constraint can get 42704.
 
-**Test.** `clients2/transaction_state_misses_shards.py`; `--named-constraint` shows the rest.
+**Test.** `clients2/transaction_state_misses_shards.py`.

@@ -15,7 +15,11 @@ but PostgreSQL allows one pending detach for each table and none beside a DEFAUL
 The first version took the pending drops from the gateway's cached catalog, which a confirmation does not replace, so an UPDATE
 of no rows still got 23514 (commit2-4). That refusal now reads the metadata first.
 
+Scans of the parent still returned the rows, and an UPDATE with a computed key could reach the partition. A statement whose
+condition or new key can match the dropped bounds now waits in the gateway until that shard has applied the drop (`PendingDrops`),
+as it would in PostgreSQL. A transaction that already uses the table there precedes the drop, and continues.
+
 **Test.** `history/blocked_drop_keeps_serving_rows.py`, `history/recreated_partition_blocks_its_shard.py`, `CatalogHandlerTest`.
 
 **Cost.** Snapshot format 5, and one more log entry for each drop. The successor gets 55006 while the old shard is down or the
-reader runs. Until the drop completes, a scan can still return the rows.
+reader runs. Meanwhile scans that include the dropped bounds get 40001 after 30 s.

@@ -2,10 +2,7 @@
 """clients2-9: settings and modes of a transaction that do not reach the work that depends on them.
 
 --control moves each setting before that work, or uses its other form.
---named-constraint runs the case of SET CONSTRAINTS instead of the others.
 """
-
-import sys
 
 import psycopg
 from trial_support import IS_CONTROL, Cluster, create_table, exit_with_verdict, log_message
@@ -52,6 +49,18 @@ CASES = [
         "UPDATE 2",
     ),
     (
+        "named constraints of both kinds of table",
+        [
+            "BEGIN",
+            UPDATE_EVENTS,
+            "SET CONSTRAINTS public.items_order, events_key DEFERRED;",
+            "INSERT INTO items VALUES (1)",
+            "INSERT INTO events (day, id, code) VALUES (1, 3, 7), (1, 4, 7), (2, 3, 7), (2, 4, 7)",
+        ],
+        "INSERT 0 4",
+    ),
+    ("unknown constraint", ["BEGIN", "SET CONSTRAINTS missing DEFERRED"], "42704"),
+    (
         "open cursor",
         [
             "BEGIN",
@@ -82,11 +91,13 @@ def run_trial():
     with Cluster() as cluster:
         connection = cluster.open_connection()
         connection.execute(SCHEMA)
-        create_table(connection, "events", "id int, created timestamptz DEFAULT '2027-01-01Z'")
+        create_table(
+            connection,
+            "events",
+            "id int, created timestamptz DEFAULT '2027-01-01Z', code int, CONSTRAINT events_key UNIQUE (day, code) DEFERRABLE",
+        )
         connection.execute("INSERT INTO events VALUES (1, 1), (1, 2)")
         for name, statements, expected in CASES:
-            if (name == "named constraint") != ("--named-constraint" in sys.argv):
-                continue
             actual = execute_all(cluster, statements)
             log_message(f"{name}: expected {expected}, got {actual}")
             if actual not in (expected, "0A000"):

@@ -1,5 +1,6 @@
 package dev.lockstep.sql.route;
 
+import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.catalog.CatalogContext;
@@ -38,6 +39,14 @@ public interface RoutingContext extends CatalogContext {
   default boolean mayHavePendingDrop(Table table) {
     return false;
   }
+
+  /** Returns the dropped partitions of {@code table} that their shards may still have. */
+  default List<Partition> listDroppedPartitions(Table table) {
+    return List.of();
+  }
+
+  /** Waits until the statement cannot reach {@code partition}, one of the dropped partitions. */
+  default void awaitDrop(Table table, Partition partition) {}
 
   /** Like {@link #mayHavePendingDrop}, but reads the metadata instead of the cached catalog. */
   default boolean confirmPendingDrop(Table table) {

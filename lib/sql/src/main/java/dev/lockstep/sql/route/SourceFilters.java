@@ -77,8 +77,13 @@ final class SourceFilters {
 
   static PartitionFilter analyzeCondition(
       ResolvedQuery query, Source source, Set<Integer> repeatedParameters) {
+    return analyzeCondition(query, source, source.relation().table(), repeatedParameters);
+  }
+
+  private static PartitionFilter analyzeCondition(
+      ResolvedQuery query, Source source, Table table, Set<Integer> repeatedParameters) {
     return new PartitionFilter(
-        source.relation().table(),
+        table,
         source.reference().getExposedName(),
         source.reference().getConjuncts(),
         repeatedParameters,
@@ -100,7 +105,40 @@ final class SourceFilters {
       }
       shardIdsBySource.add(selection.shardIds());
     }
+    for (Source source : sources) {
+      awaitDrops(source, shardIdsBySource, evaluator, context);
+    }
     return shardIdsBySource;
+  }
+
+  /** A dropped partition stays attached to its parent for as long as a reader delays the drop. */
+  private void awaitDrops(
+      Source source,
+      List<BitSet> shardIdsBySource,
+      KeyEvaluator evaluator,
+      RoutingContext context) {
+    if (source.relation().partition() != null) {
+      return;
+    }
+    Table table = source.relation().table();
+    for (Partition dropped : context.listDroppedPartitions(table)) {
+      BitSet shardIds = combineShards(shardIdsBySource);
+      if (shardIds.isEmpty() ? dropped.shardId() != 0 : !shardIds.get(dropped.shardId())) {
+        continue;
+      }
+      PartitionFilter filter =
+          analyzeCondition(
+              query,
+              source,
+              table.withPartitions(List.of(dropped)).withRejectedPartitions(List.of()),
+              findRepeatedParameters(query));
+      KeyAssignment assignment = KeyAssignment.findAssignment(source);
+      if (!filter.selectShards(evaluator).shardIds().isEmpty()
+          || (assignment != null
+              && !filter.selectDestinations(assignment.values(), evaluator).isEmpty())) {
+        context.awaitDrop(table, dropped);
+      }
+    }
   }
 
   /** Throws 0A000 if another server can have rows with the keys of {@code partition}. */

@@ -91,8 +91,8 @@ final class QueryExecutor {
 
   private Response describeOnShard(int shardId, StatementTemplate template, boolean usesRows) {
     Participants participants = session.getTransaction().getParticipants();
-    if (participants.hasWritten(shardId)) {
-      // The transaction may have created or altered an unpartitioned table.
+    if (participants.hasBegun(shardId)) {
+      // Another session would miss the transaction's DDL, and queue behind DDL that waits for it.
       Response response = describeTemplate(participants.getSession(shardId, true), template);
       session.getTransaction().pinVersions(template.versions(), usesRows);
       return response;
@@ -228,7 +228,7 @@ final class QueryExecutor {
       return new RelativeTimeBinder(
               new ShardStatement(shardId, sql, execution.parameters()), context)
           .bindKeywords(
-              session.getTransaction().getParticipants().hasWritten(shardId),
+              session.getTransaction().getParticipants().hasBegun(shardId),
               probe ->
                   analyzeQuery(probe).planQuery(router).plan().getDescribeStatement(context).sql())
           .map(bound -> execution.withStatement(analyzeQuery(bound.sql()), bound.parameters()))
@@ -275,7 +275,7 @@ final class QueryExecutor {
       PlannedQuery query,
       Route.MultiShardWrite write,
       StatementContext context) {
-    Map<String, String> batchSettings = findBatchSettings(execution, query);
+    Map<String, String> batchSettings = findBatchSettings(execution, query, Session.HOME_SHARD_ID);
     Result result =
         batchSettings == null
             ? null
@@ -291,7 +291,7 @@ final class QueryExecutor {
     int shardId = target.shardId();
     Participants participants = session.getTransaction().getParticipants();
     StatementTraits traits = execution.getTraits();
-    Map<String, String> batchSettings = findBatchSettings(execution, query);
+    Map<String, String> batchSettings = findBatchSettings(execution, query, shardId);
     if (batchSettings != null
         && query.batchKey() != null
         && statement.getByteCount() <= MAX_BATCHED_WRITE_BYTES) {
@@ -343,8 +343,9 @@ final class QueryExecutor {
         });
   }
 
-  /** Returns null if the statement needs a transaction of its own. */
-  private @Nullable Map<String, String> findBatchSettings(Execution execution, PlannedQuery query) {
+  /** Returns null if the statement, which may write {@code shardId}, needs its own transaction. */
+  private @Nullable Map<String, String> findBatchSettings(
+      Execution execution, PlannedQuery query, int shardId) {
     // A batched write commits before its result columns can be compared with the client's.
     boolean hasKnownColumns =
         execution.describedCatalogVersion() == Execution.NOT_DESCRIBED
@@ -352,6 +353,8 @@ final class QueryExecutor {
     boolean batchable =
         session.getTransaction().isSingleStatement()
             && session.getTransaction().getParticipants().isEmpty()
+            // A batch would commit after the loss of the session's advisory locks.
+            && !session.getTransaction().getParticipants().isPinned(shardId)
             && query.batchKey() != null
             && query.batchKey().acceptsParameters(execution.parameters())
             && hasKnownColumns

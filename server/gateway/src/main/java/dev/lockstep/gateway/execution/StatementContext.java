@@ -1,9 +1,11 @@
 package dev.lockstep.gateway.execution;
 
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.query.QueryContext;
 import dev.lockstep.gateway.query.Rejections;
+import dev.lockstep.gateway.routing.StatementCache;
 import dev.lockstep.gateway.schema.ChangesView;
 import dev.lockstep.gateway.schema.PartitionsView;
 import dev.lockstep.gateway.session.DirectPartitions;
@@ -117,6 +119,33 @@ record StatementContext(Session session, Versions versions) implements QueryCont
   @Override
   public boolean mayHavePendingDrop(Table table) {
     return session.getServices().statements().getRouter().getCatalog().hasPendingDrop(table);
+  }
+
+  @Override
+  public List<Partition> listDroppedPartitions(Table table) {
+    StatementCache statements = session.getServices().statements();
+    return statements.getPendingDrops().listPartitions(statements.getRouter().getCatalog(), table);
+  }
+
+  @Override
+  public void awaitDrop(Table table, Partition partition) {
+    // As in PostgreSQL, a transaction for which the drop may be waiting precedes it.
+    if (!session.getTransaction().hasUsedTable(table.tableId()) || !hasBegun(partition.shardId())) {
+      StatementCache statements = session.getServices().statements();
+      statements
+          .getPendingDrops()
+          .confirmDrop(statements.getRouter().getCatalog(), table, partition);
+    }
+  }
+
+  @Override
+  public boolean hasBegun(int shardId) {
+    return session.getTransaction().getParticipants().hasBegun(shardId);
+  }
+
+  @Override
+  public boolean hasTruncated() {
+    return session.getTransaction().hasTruncated();
   }
 
   @Override

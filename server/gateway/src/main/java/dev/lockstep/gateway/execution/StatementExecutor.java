@@ -90,7 +90,10 @@ public final class StatementExecutor {
           new SequenceExecutor(session, queries)
               .executeIfSharded(utility)
               .orElseGet(() -> new UtilityExecutor(session).executeUtility(execution));
-      case Statement.Truncate _ -> new UtilityExecutor(session).executeUtility(execution);
+      case Statement.Truncate _ -> {
+        session.getTransaction().markTruncated();
+        yield new UtilityExecutor(session).executeUtility(execution);
+      }
       default -> BufferedResult.ofTag(executeCommand(statement));
     };
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.execution.Description;
 import dev.lockstep.gateway.execution.Execution;
+import dev.lockstep.gateway.execution.PrefetchedResult;
 import dev.lockstep.gateway.execution.Result;
 import dev.lockstep.gateway.execution.StatementExecutor;
 import dev.lockstep.gateway.routing.AnalyzedStatement;
@@ -16,6 +17,7 @@ import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.wire.BackendType;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.FrontendType;
@@ -202,6 +204,7 @@ final class ExtendedProtocol {
     }
     Portal portal = getPortal(name);
     executor.checkTransactionState(portal.prepared.statement.getStatement());
+    startOtherQueries(portal);
     boolean pipelined = isPipelined(portal);
     if (pipelined) {
       session.getTransaction().markMultiStatement();
@@ -217,6 +220,39 @@ final class ExtendedProtocol {
     if (portal.result != null) {
       sendRows(portal, portal.result, rowLimit);
     }
+  }
+
+  /**
+   * PostgreSQL takes the snapshot of a query at its Bind, so a query without side effects starts
+   * before any other statement, and before Sync.
+   */
+  void startBoundQueries() {
+    if (!portals.isEmpty() && session.getTransaction().isExplicit()) {
+      startOtherQueries(null);
+    }
+  }
+
+  private void startOtherQueries(@Nullable Portal executed) {
+    if (portals.size() == (executed == null ? 0 : 1) || session.getTransaction().isFailed()) {
+      return;
+    }
+    for (Portal portal : List.copyOf(portals.values())) {
+      if (!portal.started && !portal.equals(executed) && hasNoSideEffect(portal)) {
+        session.getTransaction().markMultiStatement();
+        startPortal(portal, PrefetchedResult.ROW_LIMIT, false, false);
+        portal.result = new PrefetchedResult(requireNonNull(portal.result));
+      }
+    }
+  }
+
+  private static boolean hasNoSideEffect(Portal portal) {
+    AnalyzedStatement statement = portal.prepared.statement;
+    if (!(statement.getStatement() instanceof Statement.Query)
+        || statement.getTraits().callsUnknownFunction()) {
+      return false;
+    }
+    ParsedQuery query = ParsedQuery.parseQuery(statement.getStatement().sql());
+    return !query.isWrite() && !query.isExplain() && !query.locksRows();
   }
 
   /** A write without RETURNING is described without asking a shard. */

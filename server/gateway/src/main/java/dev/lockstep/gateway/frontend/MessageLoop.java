@@ -111,9 +111,14 @@ final class MessageLoop {
       case FrontendType.DESCRIBE -> extended.handleDescribe(payload);
       case FrontendType.EXECUTE -> extended.handleExecute(payload);
       case FrontendType.CLOSE -> extended.handleClose(payload);
-      case FrontendType.QUERY -> handleQuery(payload.readString());
+      case FrontendType.QUERY -> {
+        String script = payload.readString();
+        payload.expectEnd();
+        handleQuery(script);
+      }
       case FrontendType.SYNC -> {
         session.completeDeferredWrites();
+        extended.startBoundQueries();
         executor.commitImplicitTransaction();
       }
       case FrontendType.FLUSH -> {
@@ -135,6 +140,7 @@ final class MessageLoop {
 
   private void handleQuery(String script) {
     extended.closeUnnamed();
+    extended.startBoundQueries();
     int semicolonIndex = script.indexOf(';');
     List<String> texts =
         semicolonIndex < 0 || semicolonIndex == script.length() - 1

@@ -6,7 +6,7 @@ import dev.lockstep.wire.Formats;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A bound statement. It starts at its first Execute and ends with its transaction. */
+/** A bound statement. It starts by its first Execute and ends with its transaction. */
 final class Portal {
   final PreparedStatement prepared;
   final List<Parameter> parameters;

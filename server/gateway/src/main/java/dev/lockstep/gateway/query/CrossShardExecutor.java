@@ -119,7 +119,8 @@ public final class CrossShardExecutor {
         binder.createTemplate(query.syntax().tokens().getSource(), Access.READ, false);
     PreparedRead prepared = plans.getIfPresent(key);
     if (prepared == null) {
-      if (context.hasPrivateSnapshot(route.getMergeShardId())) {
+      if (context.hasPrivateSnapshot(route.getMergeShardId())
+          || context.hasBegun(route.getMergeShardId())) {
         // Another session would miss the transaction's DDL and wait for its table locks.
         ShardSession session = context.getSession(route.getMergeShardId(), true);
         prepared = planRead(query, session, binder, true);

@@ -46,11 +46,11 @@ final class MergeRead {
 
   MergeRead(CrossShardRead read, ReadPlan.Merge merge, ScratchTransactions scratch) {
     this.read = read;
-    this.merge = merge;
     this.scratch = scratch;
     route = read.route();
     context = read.context();
     mergeShardId = route.getMergeShardId();
+    this.merge = context.hasTruncated() ? TableFreeFragments.convertPlan(merge, read) : merge;
     shardQueries =
         merge.fragments().stream()
             .map(ReadPlan.Fragment::shardQuery)

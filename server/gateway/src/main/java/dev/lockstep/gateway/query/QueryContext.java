@@ -49,6 +49,12 @@ public interface QueryContext extends RoutingContext {
    */
   boolean hasPrivateSnapshot(int shardId);
 
+  /** Returns whether the client's transaction is open on a shard. */
+  boolean hasBegun(int shardId);
+
+  /** Returns whether the client's transaction may hold an exclusive lock on a sharded table. */
+  boolean hasTruncated();
+
   /** Throws 53200 if the gateway lacks the memory. A negative {@code byteCount} releases it. */
   void reserveMemory(long byteCount);
 

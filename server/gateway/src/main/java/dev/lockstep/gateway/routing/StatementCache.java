@@ -19,6 +19,7 @@ public final class StatementCache {
 
   private final CatalogCache catalogs;
   private final PendingPartitions pendingPartitions;
+  private final PendingDrops pendingDrops;
   private final Cache<String, AnalyzedStatement> statements =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -31,7 +32,12 @@ public final class StatementCache {
 
   public StatementCache(CatalogCache catalogs, ShardClient shards) {
     this.pendingPartitions = new PendingPartitions(shards);
+    this.pendingDrops = new PendingDrops(shards);
     this.catalogs = catalogs;
+  }
+
+  public PendingDrops getPendingDrops() {
+    return pendingDrops;
   }
 
   public AnalyzedStatement analyzeStatement(String sql) {
@@ -99,6 +105,7 @@ public final class StatementCache {
     Catalog catalog = catalogs.getCatalog();
     if (router.getCatalog().version() != catalog.version()) {
       pendingPartitions.observeCatalog(router, catalog);
+      pendingDrops.observeCatalog(catalog);
       router = new Router(catalog);
       // A cached plan would keep its whole catalog reachable.
       statements.invalidateAll();

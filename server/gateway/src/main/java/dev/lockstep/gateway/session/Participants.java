@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,12 +116,20 @@ public final class Participants {
     participant.mayHaveUsedSequence |=
         attemptSequenceShards != null && attemptSequenceShards.test(shardId);
     if ((needsTransaction || participant.mayHaveUsedSequence) && !participant.inTransaction) {
+      List<String> replayed =
+          controlStatements.stream().flatMap(sql -> restrictToShard(sql, shardId)).toList();
       participant.inTransaction = true;
       participant.session.executeSql("BEGIN");
       session.getTransaction().findInitialModes().ifPresent(participant.session::executeSql);
-      controlStatements.forEach(participant.session::executeSql);
+      replayed.forEach(participant.session::executeSql);
     }
     return participant.session;
+  }
+
+  private Stream<String> restrictToShard(String sql, int shardId) {
+    return NamedConstraints.parseStatement(sql)
+        .map(constraints -> constraints.restrictToShard(session, shardId).stream())
+        .orElseGet(() -> Stream.of(sql));
   }
 
   /** Returns the session for a statement that can modify or lock rows. */
@@ -157,11 +166,10 @@ public final class Participants {
           "a SERIALIZABLE transaction cannot use more than one shard",
           "Restrict it to one partition, or use READ COMMITTED.");
     }
-    ShardSession pinned = session.getPinnedSession();
     Participant participant =
         new Participant(
-            pinned != null && pinned.getShardId() == shardId
-                ? pinned
+            isPinned(shardId)
+                ? requireNonNull(session.getPinnedSession())
                 : session.openShardSession(shardId),
             attempt);
     participants.put(shardId, participant);
@@ -183,6 +191,17 @@ public final class Participants {
 
   public boolean hasJoined(int shardId) {
     return participants.containsKey(shardId);
+  }
+
+  /** Returns whether the transaction is open on a shard, and so can hold table locks there. */
+  public boolean hasBegun(int shardId) {
+    return hasJoined(shardId) && isInTransaction(shardId);
+  }
+
+  /** Returns whether the client holds a session on the shard for its advisory locks. */
+  public boolean isPinned(int shardId) {
+    ShardSession pinned = session.getPinnedSession();
+    return pinned != null && pinned.getShardId() == shardId;
   }
 
   public boolean hasWritten(int shardId) {
@@ -226,6 +245,9 @@ public final class Participants {
 
   /** Runs a control statement on every shard that has joined or joins later. */
   public void addControlStatement(String sql) {
+    if (!hasBegun(Session.HOME_SHARD_ID)) {
+      NamedConstraints.parseStatement(sql).ifPresent(names -> names.validateNames(session));
+    }
     broadcastSql(sql);
     controlStatements.add(sql);
   }
@@ -272,7 +294,8 @@ public final class Participants {
     for (Participant participant : participants.values()) {
       participant.session.discardResponses();
       if (participant.inTransaction) {
-        responses.add(participant.session.executeSql(sql));
+        restrictToShard(sql, participant.session.getShardId())
+            .forEach(shardSql -> responses.add(participant.session.executeSql(shardSql)));
         participant.session.flush();
       }
     }

@@ -28,7 +28,11 @@ public final class Transaction {
   private static final int MAX_SCHEMA_STATEMENTS = 20_000;
 
   private record Savepoint(
-      String name, int controlIndex, int schemaStatementCount, SessionSettings settings) {}
+      String name,
+      int controlIndex,
+      int schemaStatementCount,
+      SessionSettings settings,
+      boolean readOnly) {}
 
   private record FailedSavepoint(String name, RuntimeException failure) {}
 
@@ -62,6 +66,7 @@ public final class Transaction {
 
   private boolean retainsSharedDdl;
   private boolean replacesRoutine;
+  private boolean truncated;
   private boolean explicit;
   private boolean multiStatement;
   private boolean failed;
@@ -144,16 +149,31 @@ public final class Transaction {
   /** Applies SET TRANSACTION or SET CONSTRAINTS. */
   public void applyModes(String sql) {
     TokenRange tokens = TokenRange.tokenize(sql);
-    if (tokens.containsKeywords("read", "only")) {
-      participants.saveAccessMode();
+    if (tokens.matchesWords(0, "set", "constraints")) {
+      addControlStatement(
+          NamedConstraints.PREFIX
+              + tokens
+                  .slice(2, tokens.findTopLevel(index -> tokens.get(index).isSymbol(";")))
+                  .getText());
+      return;
     }
-    addControlStatement(sql);
+    String level = getIsolationLevel();
     if (tokens.containsKeywords("isolation", "level")) {
-      isolationLevel =
+      level =
           tokens.containsKeywords("serializable")
               ? "serializable"
               : tokens.containsKeywords("repeatable") ? "repeatable read" : "read committed";
     }
+    if (!savepoints.isEmpty() && participants.isEmpty() && !level.equals(getIsolationLevel())) {
+      throw new PostgresException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction");
+    }
+    if (tokens.containsKeywords("read", "only")) {
+      participants.saveAccessMode();
+    }
+    addControlStatement(sql);
+    isolationLevel = level;
     if (tokens.containsKeywords("read", "only") || tokens.containsKeywords("read", "write")) {
       readOnly = tokens.containsKeywords("read", "only");
     }
@@ -265,6 +285,15 @@ public final class Transaction {
     return replacesRoutine;
   }
 
+  /** Records a TRUNCATE, for whose locks any other session of this client would wait. */
+  public void markTruncated() {
+    truncated = true;
+  }
+
+  public boolean hasTruncated() {
+    return truncated;
+  }
+
   public @Nullable DeferrableDdl removeDeferrableDdl() {
     DeferrableDdl ddl = deferrableDdl;
     deferrableDdl = null;
@@ -298,14 +327,21 @@ public final class Transaction {
       throw failure;
     }
     savepoints.add(
-        new Savepoint(name, controlIndex, schemaStatements.size(), session.getSessionSettings()));
+        new Savepoint(
+            name,
+            controlIndex,
+            schemaStatements.size(),
+            session.getSessionSettings(),
+            isReadOnly()));
   }
 
   public void releaseSavepoint(String name) {
     int index = findSavepoint(name);
     participants.broadcastSql("RELEASE " + Sql.quoteIdentifier(name));
+    // The end of a subtransaction restores the access mode.
     getTail(participants.getControlStatements(), savepoints.get(index).controlIndex())
-        .removeIf(sql -> sql.startsWith("SAVEPOINT "));
+        .removeIf(sql -> !sql.startsWith(NamedConstraints.PREFIX));
+    readOnly = savepoints.get(index).readOnly();
     getTail(savepoints, index).clear();
   }
 
@@ -328,6 +364,7 @@ public final class Transaction {
     getTail(schemaStatements, savepoint.schemaStatementCount()).clear();
     getTail(savepoints, index + 1).clear();
     session.setSessionSettings(savepoint.settings());
+    readOnly = savepoint.readOnly();
     failed = false;
   }
 
