@@ -1,7 +1,6 @@
 package dev.lockstep.acceptance.failover;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.postgres.Jdbc;
@@ -9,8 +8,6 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
 import java.sql.Connection;
-import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -63,32 +60,17 @@ class PrimaryFailureTest extends LoadedClusterTestBase {
   @Test
   void replacesAPrimaryWhoseClientBackendsHang() throws Exception {
     try (Connection connection = cluster.connectToShard(shardId)) {
-      // A pool with free capacity would continue on new backends, so those are stopped too.
-      await()
-          .atMost(LoadedCluster.TIMEOUT)
-          .pollInterval(Duration.ofSeconds(1))
-          .ignoreExceptionsInstanceOf(SQLException.class)
-          .until(
-              () -> {
-                boolean replaced = loaded.readPlacement(shardId).term() > term;
-                if (!replaced) {
-                  stopClientBackends(connection);
-                }
-                return replaced;
-              });
+      String pids =
+          Jdbc.queryOne(
+              connection,
+              "SELECT string_agg(pid::text, ' ') FROM pg_stat_activity WHERE usename ="
+                  + " 'application'",
+              row -> row.getString(1));
+      LoadedCluster.runCommand("sh", "-c", "kill -s STOP " + pids);
     }
 
     loaded.awaitFailover(shardId, term);
     loaded.assertRecoveredWithoutLoss();
-  }
-
-  private static void stopClientBackends(Connection connection) throws Exception {
-    String pids =
-        Jdbc.queryOne(
-            connection,
-            "SELECT string_agg(pid::text, ' ') FROM pg_stat_activity WHERE usename = 'application'",
-            row -> row.getString(1));
-    LoadedCluster.runCommand("sh", "-c", "kill -s STOP " + pids + " || true");
   }
 
   @ParameterizedTest

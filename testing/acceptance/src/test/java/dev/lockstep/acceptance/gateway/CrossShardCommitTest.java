@@ -20,7 +20,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -185,13 +184,10 @@ class CrossShardCommitTest {
 
   @Test
   void survivesHandoffs() throws Exception {
-    AtomicBoolean moved = new AtomicBoolean();
     runWithWriters(
         "handoff",
         () -> {
-          if (!moved.getAndSet(true)) {
-            GATEWAY.movePartition("handoff_0");
-          }
+          GATEWAY.movePartition("handoff_0");
           return null;
         });
   }
