@@ -9,6 +9,7 @@
 | known-12 | The backend of one batch | A stall required that no batch ended. | One batch that starts no statement and does not end for 15 s causes a failover. |
 
 - **Rejected:** plain timeouts for the first two, which restart a server that is only slow. CPU time and context switches distinguish that.
-- **Remaining:** a hung backend of a read or a transaction block causes no failover.
-- **Tests:** `testing/reproducers/known/paused_startup_process.py`, `paused_postmaster.py`, `hung_backend_subset.py`.
+- **Reads, transaction blocks and swaps** have no valid time limit. A backend for which one may be waiting causes a failover if it
+  is stopped or in an uninterruptible sleep, without running, for 15 s (`SuspendedBackends`). One that loops or sleeps is not detected.
+- **Tests:** `testing/reproducers/known/paused_startup_process.py`, `paused_postmaster.py`, `hung_backend_subset.py`; `StallDetectorTest`.
 - **Cost:** a single disk flush of over 15 s during a promotion repeats the election.

@@ -6,5 +6,5 @@
 - **Fix:** A handoff that lasts 15 s makes the primary resign. Closing the connection would not suffice, because the
   backend keeps its lock.
 - **Test:** The case known-9. Its script now holds the handoff at its lock, instead of racing it.
-- **Cost:** A failover. A backend that hangs in a swap is still not detected: a swap of many partitions has no bound,
-  and the next primary would repeat it.
+- **Cost:** A failover. A swap of many partitions has no bound, so there only a backend that does not run at all
+  causes one; see known-12.

@@ -10,9 +10,10 @@ to 40003 only up to the first row, and the agent acted on the warning about an u
 link failure after the start is 40003, the warning stops admission at once, the reply waits for a replicated write, and a drain
 waits up to 2 s.
 
-**Remaining.** A procedure that turns `synchronous_commit` off and runs COMMIT shows those rows to other clients before they have
-replicated. Its own reply waits.
+A procedure could still turn `synchronous_commit` off, which no privilege restricts, and show committed rows that no standby had.
+While committing code runs whose text, or any routine of the database, names that setting, each statement of the shard now waits
+for a replicated write before and after it runs (`AsynchronousRoutine`). A name that the code reads from a table or a parameter is missed.
 
 **Cost.** One more round trip per CALL or DO. One that can commit adds a replicated write, for which the shard's statements wait.
 
-**Tests.** `protocol/autocommit_call_outcomes.py`, also with `--committing`; `protocol/procedure_commit_is_visible_before_replication.py`.
+**Tests.** `protocol/autocommit_call_outcomes.py`, also with `--committing`; `protocol/procedure_commit_is_visible_before_replication.py`, likewise.

@@ -7,6 +7,7 @@ import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.Versions;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The conditions, other than the gate, under which a primary serves statements. Thread-safe. */
@@ -17,8 +18,10 @@ public final class Admission {
   private final PrimaryContext primary;
   private final ServingAuthority authority;
   private final CommitBarrier commitBarrier = new CommitBarrier();
+  private final LaggingVersions laggingVersions = new LaggingVersions();
   private final AtomicLong unreplicatedCommitCount = new AtomicLong();
   private final AtomicLong confirmedCommitCount = new AtomicLong();
+  private final AtomicInteger asynchronousRoutineCount = new AtomicInteger();
 
   public Admission(PrimaryContext primary, ServingAuthority authority) {
     this.primary = primary;
@@ -76,11 +79,27 @@ public final class Admission {
           "the schema on shard %d is newer than catalog version %d"
               .formatted(primary.shardId(), versions.catalogVersion()));
     } else if (verdict == ServingAuthority.Verdict.BEHIND) {
-      throw new LinkException(
-          LinkException.Kind.ABORTED,
-          "shard %d cannot confirm catalog version %d with the metadata"
-              .formatted(primary.shardId(), versions.catalogVersion()));
+      throw refuseLagging(LinkException.Kind.ABORTED, versions);
     }
+  }
+
+  /**
+   * Throws SNAPSHOT_LOST if the shard is still behind {@code versions} after another statement's
+   * timeout. The gateway then holds the statement, which occupies no session meanwhile.
+   */
+  public void checkNotLagging(Versions versions) {
+    if (laggingVersions.containsVersions(versions)
+        && checkVersions(versions) == ServingAuthority.Verdict.BEHIND) {
+      throw refuseLagging(LinkException.Kind.SNAPSHOT_LOST, versions);
+    }
+  }
+
+  private LinkException refuseLagging(LinkException.Kind kind, Versions versions) {
+    laggingVersions.recordRefusal(versions);
+    return new LinkException(
+        kind,
+        "shard %d cannot confirm catalog version %d with the metadata"
+            .formatted(primary.shardId(), versions.catalogVersion()));
   }
 
   /** Throws ABORTED unless {@link ServingAuthority#confirmPartitions} holds. */
@@ -117,19 +136,42 @@ public final class Admission {
     unreplicatedCommitCount.incrementAndGet();
   }
 
+  /**
+   * Precedes code that can commit without waiting for a standby. Until {@link
+   * #endAsynchronousRoutine}, each statement waits for a replicated write.
+   */
+  public void beginAsynchronousRoutine() {
+    asynchronousRoutineCount.incrementAndGet();
+  }
+
+  public void endAsynchronousRoutine() {
+    recordUnreplicatedCommit();
+    asynchronousRoutineCount.decrementAndGet();
+  }
+
+  /**
+   * Must follow a statement, whose snapshot can contain a commit that has followed its admission.
+   * Throws a failure of {@code kind} unless those commits have replicated.
+   */
+  public void checkSnapshotReplicated(LinkException.Kind kind) {
+    if (!confirmReplication()) {
+      throw new LinkException(
+          kind, "a commit on shard " + primary.shardId() + " has not replicated");
+    }
+  }
+
   /** Throws OUTCOME_UNKNOWN if the last commit of {@code connection} has not replicated. */
   public void checkReplicated(BackendConnection connection) {
     if (connection.pollUnreplicatedCommit()) {
       recordUnreplicatedCommit();
-      if (!confirmReplication()) {
-        throw new LinkException(
-            LinkException.Kind.OUTCOME_UNKNOWN,
-            "a commit on shard " + primary.shardId() + " has not replicated");
-      }
+      checkSnapshotReplicated(LinkException.Kind.OUTCOME_UNKNOWN);
     }
   }
 
   private boolean confirmReplication() {
+    if (asynchronousRoutineCount.get() > 0) {
+      recordUnreplicatedCommit();
+    }
     long commitCount = unreplicatedCommitCount.get();
     if (commitCount > confirmedCommitCount.get()) {
       if (!primary.replication().confirmReplication(REPLICATION_TIMEOUT)) {

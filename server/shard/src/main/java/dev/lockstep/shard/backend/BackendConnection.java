@@ -315,6 +315,10 @@ public final class BackendConnection implements AutoCloseable {
     writer.flushIfFull();
   }
 
+  public void flush() throws IOException {
+    writer.flush();
+  }
+
   public boolean hasAvailableInput() throws IOException {
     return reader.hasAvailableInput();
   }
@@ -357,6 +361,17 @@ public final class BackendConnection implements AutoCloseable {
       confirmBegin();
     }
     writer.flush();
+    return receiveMessage();
+  }
+
+  /** Waits for the next message, and returns whether it is a notice or a setting's new value. */
+  public boolean isAsynchronousMessageNext() throws IOException {
+    return reader.peekType() == BackendType.NOTICE_RESPONSE
+        || reader.peekType() == BackendType.PARAMETER_STATUS;
+  }
+
+  /** Reads one message. If {@link #isAsynchronousMessageNext}, another thread may be writing. */
+  public Message receiveMessage() throws IOException {
     Message message =
         reader.peekBodyLength() > MAX_MESSAGE_BYTES ? readTruncatedMessage() : reader.readMessage();
     switch (message.type()) {

@@ -90,9 +90,7 @@ final class WriteBatch {
 
   /** Answers every write or passes it to the version mismatch handler. */
   void commitWrites() {
-    Set<Long> tableIds = new HashSet<>();
-    unanswered.forEach(
-        request -> request.getVersions().tables().forEach(table -> tableIds.add(table.tableId())));
+    Set<Long> tableIds = collectTableIds();
     ClientLogin login = ClientLogin.fromSettings(settings, ClientLogin.APPLICATION);
     try (ConnectionLease lease =
         new ConnectionLease(
@@ -106,6 +104,9 @@ final class WriteBatch {
       awaitPrecedingCommits(tableIds);
       if (tableIds.stream().anyMatch(this::isSwapping)) {
         refuseOutdatedWrites();
+        // A write that waited at the gate would delay the batches of all other tables.
+        unanswered.removeIf(this::deferUnlessCurrent);
+        tableIds = collectTableIds();
       }
       if (unanswered.isEmpty()) {
         return;
@@ -133,6 +134,13 @@ final class WriteBatch {
                       .formatted(resources.getShardId(), failure.getMessage()))
               .toMessage());
     }
+  }
+
+  private Set<Long> collectTableIds() {
+    Set<Long> tableIds = new HashSet<>();
+    unanswered.forEach(
+        request -> request.getVersions().tables().forEach(table -> tableIds.add(table.tableId())));
+    return tableIds;
   }
 
   boolean hasRowLockTimedOut() {

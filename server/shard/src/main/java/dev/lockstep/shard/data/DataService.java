@@ -92,7 +92,7 @@ public final class DataService implements AutoCloseable {
         new PeriodicTask(
             "shard=" + primary.shardId() + " stall detection",
             StallDetector.INTERVAL,
-            new StallDetector(primary, resources, batcher)::checkProgress);
+            new StallDetector(primary, resources, batcher, sessions)::checkProgress);
     stallDetection.start();
   }
 

@@ -8,12 +8,14 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RpcMethod;
 import dev.lockstep.shard.session.GatedSession;
+import dev.lockstep.shard.session.GatedSession.LockWait;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,7 +26,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Breaks the deadlocks that span shards, which no PostgreSQL can see. While one of its clients
  * waits for a lock, a node collects the waits of all nodes. Every node selects the same victim of a
- * cycle, and the node on which the victim waits cancels its statement. Thread-safe.
+ * cycle, and the node on which the victim waits cancels its statement. It also ends the waits for a
+ * transaction in doubt. Thread-safe.
  */
 final class DeadlockDetector implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DeadlockDetector.class);
@@ -38,6 +41,12 @@ final class DeadlockDetector implements AutoCloseable {
 
   /** Above deadlock_timeout, so that PostgreSQL breaks a local deadlock first. */
   private static final Duration MIN_REQUEST_AGE = Duration.ofMillis(1500);
+
+  /** The time for which a gateway holds a statement during a failover. */
+  private static final Duration IN_DOUBT_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Above the time in which the resolver finishes a transaction whose deciding shard answers. */
+  private static final Duration IN_DOUBT_AGE = Duration.ofSeconds(3);
 
   /** The pid by which pg_blocking_pids reports a prepared transaction. */
   private static final int PREPARED_PID = 0;
@@ -83,8 +92,11 @@ final class DeadlockDetector implements AutoCloseable {
         (edge, session) -> {
           if (confirmed.isVictim(edge)) {
             LOG.info("cancelling a statement to break a deadlock across shards");
-            session.cancelDeadlockedRequest(
-                edge.requestStartNanos(), edge.blockerId() == WaitGraph.MIGRATION_ID);
+            session.cancelLockWait(
+                edge.requestStartNanos(),
+                edge.blockerId() == WaitGraph.MIGRATION_ID
+                    ? LockWait.MIGRATION_DEADLOCK
+                    : LockWait.DEADLOCK);
           }
         });
   }
@@ -166,12 +178,16 @@ final class DeadlockDetector implements AutoCloseable {
       return;
     }
     try (Connection connection = service.getResources().getAgentLogin().openConnection()) {
-      for (Map.Entry<Integer, Integer> pids :
+      List<Map.Entry<Integer, Integer>> blockings =
           Jdbc.queryList(
               connection,
               "SELECT pid, unnest(pg_blocking_pids(pid)) FROM unnest(?) pid",
               row -> Map.entry(row.getInt(1), row.getInt(2)),
-              connection.createArrayOf("int4", waiterPids))) {
+              connection.createArrayOf("int4", waiterPids));
+      if (service.getResources().getCommits().hasCommitInDoubt(IN_DOUBT_AGE)) {
+        cancelWaitsInDoubt(blockings, activities);
+      }
+      for (Map.Entry<Integer, Integer> pids : blockings) {
         GatedSession.Activity waiter = requireNonNull(activities.get(pids.getKey()));
         GatedSession.Activity blocker = activities.get(pids.getValue());
         if (blocker != null) {
@@ -187,6 +203,32 @@ final class DeadlockDetector implements AutoCloseable {
         }
       }
     }
+  }
+
+  /**
+   * Cancels the expired requests that wait for a prepared transaction, also through other waiters.
+   *
+   * @param blockings the pids of a waiter and of a blocker
+   */
+  private static void cancelWaitsInDoubt(
+      List<Map.Entry<Integer, Integer>> blockings, Map<Integer, GatedSession.Activity> activities) {
+    Set<Integer> blockerPids = new HashSet<>(Set.of(PREPARED_PID));
+    for (int count = 0; count < blockerPids.size(); ) {
+      count = blockerPids.size();
+      for (Map.Entry<Integer, Integer> pids : blockings) {
+        if (blockerPids.contains(pids.getValue())) {
+          blockerPids.add(pids.getKey());
+        }
+      }
+    }
+    activities.values().stream()
+        .filter(waiter -> blockerPids.contains(waiter.backendPid()))
+        .filter(waiter -> waiter.hasRunFor(IN_DOUBT_TIMEOUT))
+        // 40001 would deny the earlier commits of a procedure.
+        .filter(waiter -> !waiter.session().isSelfCommitting())
+        .forEach(
+            waiter ->
+                waiter.session().cancelLockWait(waiter.requestStartNanos(), LockWait.IN_DOUBT));
   }
 
   @Override

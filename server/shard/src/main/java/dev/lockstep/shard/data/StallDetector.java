@@ -8,6 +8,8 @@ import dev.lockstep.shard.backend.ConnectionPool.ConnectionUse;
 import dev.lockstep.shard.batch.WriteBatcher;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.resources.ShardResources;
+import dev.lockstep.shard.session.GatedSession;
+import dev.lockstep.shard.session.SessionRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -18,13 +20,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Requests a failover if one or all batches of writes make no progress although replication works.
- * The coordinator's probes do not use the data path, so they cannot detect that. It takes no lock
- * of the data path. Not thread-safe.
+ * Requests a failover if one or all batches of writes make no progress, or any backend hangs for
+ * which a client may be waiting, although replication works. The coordinator's probes do not use
+ * the data path, so they cannot detect that. It takes no lock of the data path. Not thread-safe.
  */
 final class StallDetector {
   static final Duration INTERVAL = Duration.ofSeconds(1);
@@ -44,9 +47,18 @@ final class StallDetector {
         SELECT FROM pg_stat_activity WHERE pid = ANY (?) AND query_start > now() - interval '10 s')
       """;
 
+  private static final String QUERY_BACKEND_PIDS =
+      "SELECT pid FROM pg_stat_activity WHERE backend_type IN ('client backend', 'parallel"
+          + " worker')";
+
+  /** A request of this age may be waiting for any other backend. */
+  private static final Duration SLOW_REQUEST_AGE = Duration.ofSeconds(2);
+
   private final PrimaryContext primary;
   private final ShardResources resources;
   private final WriteBatcher batcher;
+  private final SessionRegistry sessions;
+  private final SuspendedBackends suspendedBackends = new SuspendedBackends();
 
   /** The consecutive checks at which each batch has held its connection. */
   private final Map<ConnectionUse, Integer> heldCheckCounts = new HashMap<>();
@@ -54,7 +66,12 @@ final class StallDetector {
   private long lastEndedCount;
   private int stalledCheckCount;
 
-  StallDetector(PrimaryContext primary, ShardResources resources, WriteBatcher batcher) {
+  StallDetector(
+      PrimaryContext primary,
+      ShardResources resources,
+      WriteBatcher batcher,
+      SessionRegistry sessions) {
+    this.sessions = sessions;
     this.primary = primary;
     this.resources = resources;
     this.batcher = batcher;
@@ -66,6 +83,34 @@ final class StallDetector {
     if (dataDirectory == null) {
       return;
     }
+    Path dumpFile = dataDirectory.resolveSibling("stalled-threads.txt").toAbsolutePath();
+    Optional<Integer> hungPid =
+        suspendedBackends.pollHungPid(listAwaitedPids(), MAX_STALLED_CHECK_COUNT);
+    if (hungPid.isPresent() && primary.replication().confirmReplication(INTERVAL)) {
+      requestFailover("backend " + hungPid.get() + " has not run", dumpFile);
+    } else {
+      checkBatches(dumpFile);
+    }
+  }
+
+  /** Returns the backends for which a session may be waiting. */
+  private List<Integer> listAwaitedPids() {
+    List<GatedSession.Activity> activities =
+        sessions.getSessions().stream()
+            .flatMap(session -> session.findActivity().stream())
+            .toList();
+    if (resources.getGate().hasClosedTable()
+        || activities.stream().anyMatch(activity -> activity.hasRunFor(SLOW_REQUEST_AGE))) {
+      try (Connection connection = requireNonNull(primary.superuserLogin()).openConnection()) {
+        return Jdbc.queryList(connection, QUERY_BACKEND_PIDS, row -> row.getInt(1));
+      } catch (SQLException failure) {
+        LOG.debug("shard={} cannot list its backends", primary.shardId(), failure);
+      }
+    }
+    return activities.stream().map(GatedSession.Activity::backendPid).toList();
+  }
+
+  private void checkBatches(Path dumpFile) throws IOException, SQLException {
     boolean hasNoProgress = pollNoBatchEnded();
     List<ConnectionUse> uses = resources.getBatchPool().listUses();
     heldCheckCounts.keySet().retainAll(uses);
@@ -78,7 +123,6 @@ final class StallDetector {
       return;
     }
     stalledCheckCount = hasNoProgress ? stalledCheckCount + 1 : 0;
-    Path dumpFile = dataDirectory.resolveSibling("stalled-threads.txt").toAbsolutePath();
     if (stalledCheckCount >= MAX_STALLED_CHECK_COUNT
         && !hasRecentStatement(resources.getBatchPool().listBackendPids())) {
       stalledCheckCount = 0;

@@ -44,6 +44,17 @@ public final class GatedSession implements AutoCloseable {
     }
   }
 
+  /** The reason for which the agent cancels a request that waits for a lock. */
+  public enum LockWait {
+    DEADLOCK,
+    /** The cycle includes a change and its prepared writes. */
+    MIGRATION_DEADLOCK,
+    /** The holder is a prepared transaction whose deciding shard does not answer. */
+    IN_DOUBT
+  }
+
+  private record CancelledWait(long requestStartNanos, LockWait reason) {}
+
   private final ShardResources resources;
   private final RoutineIsolation routines;
   private final Set<Long> writtenTableIds = new HashSet<>();
@@ -67,9 +78,8 @@ public final class GatedSession implements AutoCloseable {
   private volatile long clientId;
   private volatile boolean truncating;
   private volatile boolean selfCommitting;
-  private volatile boolean blockingMigration;
   private volatile long requestStartNanos = NO_REQUEST;
-  private volatile long deadlockedRequestStartNanos = NO_REQUEST;
+  private volatile @Nullable CancelledWait cancelledWait;
 
   public GatedSession(ShardResources resources) {
     this.resources = resources;
@@ -109,21 +119,18 @@ public final class GatedSession implements AutoCloseable {
     return selfCommitting;
   }
 
-  /** {@code blocksMigration} is whether the cycle includes a change and its prepared writes. */
-  public void cancelDeadlockedRequest(long startNanos, boolean blocksMigration) {
-    blockingMigration = blocksMigration;
-    deadlockedRequestStartNanos = startNanos;
-    if (isDeadlocked()) {
+  /** Cancels the current request if it is the one that started at {@code startNanos}. */
+  public void cancelLockWait(long startNanos, LockWait reason) {
+    cancelledWait = new CancelledWait(startNanos, reason);
+    if (requestStartNanos == startNanos) {
       cancelStatement();
     }
   }
 
-  boolean isBlockingMigration() {
-    return blockingMigration;
-  }
-
-  boolean isDeadlocked() {
-    return requestStartNanos == deadlockedRequestStartNanos;
+  /** Returns null unless {@link #cancelLockWait} has selected the current request. */
+  @Nullable LockWait findCancelledWait() {
+    CancelledWait wait = cancelledWait;
+    return wait != null && wait.requestStartNanos() == requestStartNanos ? wait.reason() : null;
   }
 
   /** Records that the gateway is running. Thread-safe. */
@@ -196,6 +203,7 @@ public final class GatedSession implements AutoCloseable {
       throws IOException, InterruptedException {
     Admission admission = resources.getAdmission();
     Versions versions = template.versions();
+    admission.checkNotLagging(versions);
     ConnectionLease holder = acquireLease();
     requiresReset =
         requiresReset || resources.hostsUserObjects() || SessionEffects.canLeaveState(template);

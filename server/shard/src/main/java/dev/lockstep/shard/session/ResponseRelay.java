@@ -1,5 +1,6 @@
 package dev.lockstep.shard.session;
 
+import dev.lockstep.core.SqlState;
 import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.shard.resources.ShardResources;
 import dev.lockstep.wire.BackendType;
@@ -28,9 +29,14 @@ final class ResponseRelay {
   private static final Pattern WRITTEN_ROWS_TAG =
       Pattern.compile("(INSERT 0|UPDATE|DELETE|COPY) [1-9]\\d*");
 
-  private static final int MAX_COPY_NOTICE_BYTES = 32 << 10;
   private static final Message DEADLOCK_ERROR =
       new PostgresException("40P01", "deadlock detected across shards")
+          .toMessage(BackendType.ERROR_RESPONSE);
+  private static final Message IN_DOUBT_ERROR =
+      new PostgresException(
+              SqlState.SERIALIZATION_FAILURE,
+              "the statement waited for a lock of a cross-shard transaction whose deciding shard is"
+                  + " unavailable")
           .toMessage(BackendType.ERROR_RESPONSE);
 
   private final ShardResources resources;
@@ -108,10 +114,11 @@ final class ResponseRelay {
         .endMessage();
   }
 
-  void relayResponse(BackendConnection connection) throws IOException {
-    for (Message message = readAfterLargeRows(connection);
+  /** {@code rowListener} runs before each row is relayed. */
+  void relayResponse(BackendConnection connection, Runnable rowListener) throws IOException {
+    for (Message message = readAfterLargeRows(connection, rowListener);
         message.type() != BackendType.READY_FOR_QUERY;
-        message = readAfterLargeRows(connection)) {
+        message = readAfterLargeRows(connection, rowListener)) {
       checkPartitions(message);
       switch (message.type()) {
         case BackendType.ERROR_RESPONSE -> relayError(message);
@@ -131,7 +138,7 @@ final class ResponseRelay {
           }
         }
         case BackendType.DATA_ROW, BackendType.COPY_DATA -> {
-          beginRow();
+          beginRow(rowListener);
           relayMessage(message);
         }
         case BackendType.NOTICE_RESPONSE -> {
@@ -158,7 +165,8 @@ final class ResponseRelay {
   }
 
   /** At its first row a read holds its table locks, so a vote that starts later waits for it. */
-  private void beginRow() {
+  private void beginRow(Runnable rowListener) {
+    rowListener.run();
     if (startingTemplate != null && resources.getAdmission().excludesStreaming(startingTemplate)) {
       withheldResult = new WithheldResult();
     }
@@ -200,19 +208,26 @@ final class ResponseRelay {
   }
 
   private void relayError(Message error) {
-    if (session.isDeadlocked() && session.isBlockingMigration() && repeatable) {
+    GatedSession.LockWait wait = session.findCancelledWait();
+    if (wait == GatedSession.LockWait.MIGRATION_DEADLOCK && repeatable) {
       // The gateway repeats the statement if it is the first of its transaction on this shard.
       throw new LinkException(
           LinkException.Kind.ABORTED,
           "the statement waited for a lock of a migration whose change waited for its snapshot");
     }
-    relayMessage(session.isDeadlocked() ? DEADLOCK_ERROR : error);
+    relayMessage(
+        switch (wait) {
+          case null -> error;
+          case DEADLOCK, MIGRATION_DEADLOCK -> DEADLOCK_ERROR;
+          case IN_DOUBT -> IN_DOUBT_ERROR;
+        });
   }
 
   /** Streams the rows that are too large to buffer, and returns the next other message. */
-  private Message readAfterLargeRows(BackendConnection connection) throws IOException {
+  private Message readAfterLargeRows(BackendConnection connection, Runnable rowListener)
+      throws IOException {
     while (connection.isLargeRowNext()) {
-      beginRow();
+      beginRow(rowListener);
       if (withheldResult != null) {
         throw WithheldResult.createFailure();
       }
@@ -246,23 +261,20 @@ final class ResponseRelay {
       throws IOException {
     writer.writeMessage(copyInResponse);
     writer.flush();
-    while (true) {
-      if (reader.peekType() != FrontendType.COPY_DATA) {
+    CopyNoticeReader notices = CopyNoticeReader.start(connection);
+    try {
+      while (reader.peekType() == FrontendType.COPY_DATA && !notices.hasEnded()) {
+        reader.readChunks(
+            chunk -> connection.sendMessage(new Message(FrontendType.COPY_DATA, chunk)));
+      }
+      if (!notices.hasEnded()) {
         connection.sendMessage(reader.readMessage());
-        return;
       }
-      reader.readChunks(
-          chunk -> connection.sendMessage(new Message(FrontendType.COPY_DATA, chunk)));
-      while (connection.hasAvailableInput()) {
-        Message output = connection.readMessage();
-        if (output.type() == BackendType.ERROR_RESPONSE) {
-          writer.writeMessage(output);
-          return;
-        } else if (output.type() == BackendType.NOTICE_RESPONSE
-            && writer.size() < MAX_COPY_NOTICE_BYTES) {
-          writer.writeMessage(output);
-        }
-      }
+      connection.flush();
+    } catch (IOException | RuntimeException failure) {
+      connection.close();
+      throw failure;
     }
+    notices.awaitNotices().forEach(writer::writeMessage);
   }
 }

@@ -45,6 +45,7 @@ public final class SessionLinkHandler {
   private final TransactionFinisher finisher;
   private final SessionBarrier barrier;
   private final PrecedingCommits precedingCommits;
+  private final AsynchronousRoutine asynchronousRoutine;
   private final ResponseRelay relay;
   private final MessageReader reader;
   private final MessageWriter writer;
@@ -60,6 +61,7 @@ public final class SessionLinkHandler {
     this.finisher = new TransactionFinisher(resources, session);
     this.barrier = new SessionBarrier(resources.getCommits(), session);
     this.precedingCommits = new PrecedingCommits(resources, session, barrier);
+    this.asynchronousRoutine = new AsynchronousRoutine(resources.getAdmission());
     this.relay = new ResponseRelay(resources, session, reader, writer);
     this.reader = reader;
     this.writer = writer;
@@ -68,7 +70,8 @@ public final class SessionLinkHandler {
   /** Runs until the link fails or closes. */
   public void serveRequests() throws IOException, InterruptedException {
     try (finisher;
-        barrier) {
+        barrier;
+        asynchronousRoutine) {
       while (true) {
         receiveRequest();
         if (!reader.hasBufferedInput()) {
@@ -90,10 +93,11 @@ public final class SessionLinkHandler {
       // The remainder of a COPY that has already failed.
       reader.skipMessage();
     } else if (resources.getRequestMemory().tryReserve(length)) {
-      try {
-        dispatchRequest(reader.readMessage());
-      } finally {
-        resources.getRequestMemory().releaseReservation(length);
+      try (ReservedRequest request = new ReservedRequest(resources.getRequestMemory(), length)) {
+        request.readMessage(reader);
+        if (!applyNotification(request.getMessage())) {
+          answerRequest(request);
+        }
       }
     } else {
       reader.skipMessage();
@@ -101,7 +105,8 @@ public final class SessionLinkHandler {
     }
   }
 
-  private void dispatchRequest(Message request) throws InterruptedException {
+  /** Returns false if {@code request} requires a response. */
+  private boolean applyNotification(Message request) {
     switch (request.type()) {
       case LinkProtocol.SETTINGS -> {
         settings = LinkProtocol.decodeSettings(request.openPayload());
@@ -121,8 +126,11 @@ public final class SessionLinkHandler {
           GlobalTransactionId.parse(request.openPayload().readString())
               .ifPresent(resources.getDecisions()::scheduleDeletion);
       case FrontendType.COPY_DONE, FrontendType.COPY_FAIL -> {}
-      default -> answerRequest(request);
+      default -> {
+        return false;
+      }
     }
+    return true;
   }
 
   private void sendFailure(LinkException failure) {
@@ -134,7 +142,7 @@ public final class SessionLinkHandler {
     }
   }
 
-  private void answerRequest(Message request) throws InterruptedException {
+  private void answerRequest(ReservedRequest request) throws InterruptedException {
     LinkException failure = terminalFailure;
     if (failure == null) {
       try {
@@ -154,6 +162,7 @@ public final class SessionLinkHandler {
     if (failure != null) {
       sendFailure(failure);
     }
+    asynchronousRoutine.close();
     barrier.completeBind();
 
     // PostgreSQL does not run the pipelined requests that follow an error.
@@ -168,9 +177,14 @@ public final class SessionLinkHandler {
     relay.finishRequest(finisher.hasPreparedTransaction());
   }
 
-  private void executeOrRefuse(Message request) throws IOException, InterruptedException {
+  private void executeOrRefuse(ReservedRequest request) throws IOException, InterruptedException {
     try {
-      executeRequest(request);
+      BackendConnection connection = sendRequest(request.getMessage());
+      if (connection != null) {
+        // Only rows can wait for a client that does not read.
+        relay.relayResponse(connection, request::close);
+        finishStatement(connection);
+      }
     } catch (SqlException refusal) {
       writer.writeMessage(
           new PostgresException(refusal.getSqlState(), String.valueOf(refusal.getMessage()))
@@ -179,22 +193,24 @@ public final class SessionLinkHandler {
     }
   }
 
-  private void executeRequest(Message request) throws IOException, InterruptedException {
+  /** Returns the connection whose response must be relayed, or null if the response is complete. */
+  private @Nullable BackendConnection sendRequest(Message request)
+      throws IOException, InterruptedException {
     PayloadReader payload = request.openPayload();
     if (request.type() == LinkProtocol.END_TRANSACTION) {
       endTransaction(
           TransactionAction.valueOf(payload.readString()),
           payload.readString(),
           payload.hasRemaining() ? LinkProtocol.decodeShardIds(payload) : new BitSet());
-      return;
+      return null;
     } else if (request.type() == LinkProtocol.BARRIER) {
       writer.writeMessage(barrier.pollBarrier(BarrierRequest.decode(payload)).toMessage());
-      return;
+      return null;
     } else if (request.type() == LinkProtocol.RESERVE_CONNECTION) {
       if (barrier.reserveConnection(payload.readBoolean())) {
         writer.beginMessage(BackendType.COMMAND_COMPLETE).writeString("RESERVE").endMessage();
       }
-      return;
+      return null;
     }
     BackendConnection connection = session.acquireLease().getConnection();
     session.beginRequest();
@@ -205,12 +221,13 @@ public final class SessionLinkHandler {
           connection.sendBegin();
           beginPending = false;
           writer.beginMessage(BackendType.COMMAND_COMPLETE).writeString("BEGIN").endMessage();
-          return;
+          return null;
         }
         if (!connection.isInTransaction()
             && template.access() == Access.WRITE
             && Lexer.readFirstToken(template.sql()).isAnyWord(ROUTINE_COMMANDS)) {
           session.markSelfCommitting();
+          asynchronousRoutine.beginStatement(connection, template.sql());
         }
         if (session.getRoutines().requiresRoutineLogin(connection)) {
           connection = session.switchToRoutineLogin(settings);
@@ -240,7 +257,11 @@ public final class SessionLinkHandler {
       connection.sendSync();
     }
     session.getRoutines().sendWriteProbe(connection);
-    relay.relayResponse(connection);
+    return connection;
+  }
+
+  private void finishStatement(BackendConnection connection)
+      throws IOException, InterruptedException {
     session.getRoutines().readWriteProbe(connection);
     session.getRoutines().recheckStatement(connection);
     session.getRoutines().checkDependencies(connection);
@@ -255,6 +276,12 @@ public final class SessionLinkHandler {
       connection.markUnreplicatedCommit();
     }
     resources.getAdmission().checkReplicated(connection);
+    resources
+        .getAdmission()
+        .checkSnapshotReplicated(
+            session.isInTransaction()
+                ? LinkException.Kind.ABORTED
+                : LinkException.Kind.OUTCOME_UNKNOWN);
   }
 
   private StatementTemplate admitTemplate(PayloadReader payload)

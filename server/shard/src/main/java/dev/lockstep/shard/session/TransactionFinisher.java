@@ -140,7 +140,9 @@ final class TransactionFinisher implements AutoCloseable {
 
   private void prepareTransaction(ConnectionLease lease, String globalId, BitSet shardIds)
       throws IOException, InterruptedException {
-    String command = "PREPARE TRANSACTION " + Sql.quoteLiteral(globalId);
+    String command =
+        "PREPARE TRANSACTION "
+            + Sql.quoteLiteral(resources.getDecisions().getPreparedName(globalId));
     preparedId = globalId;
     resources.getResolver().addGatewayCheck(globalId, () -> !lease.isExpired());
     try {
@@ -175,7 +177,12 @@ final class TransactionFinisher implements AutoCloseable {
 
   private void finishPrepared(ConnectionLease lease, String outcome, String globalId)
       throws IOException {
-    String command = outcome + " PREPARED " + Sql.quoteLiteral(globalId);
+    String name = resources.getDecisions().getPreparedName(globalId);
+    if (!name.equals(globalId) && !globalId.equals(preparedId) && isPrepared(lease, globalId)) {
+      // An agent of release 0.2.0 has prepared it.
+      name = globalId;
+    }
+    String command = outcome + " PREPARED " + Sql.quoteLiteral(name);
     try {
       lease.runUnpausedCommit(() -> lease.getConnection().runScript(command));
     } catch (PostgresException error) {
@@ -190,6 +197,13 @@ final class TransactionFinisher implements AutoCloseable {
     resources.getCommits().endCommit(globalId);
     resources.getResolver().removeGatewayCheck(globalId);
     preparedId = null;
+  }
+
+  private static boolean isPrepared(ConnectionLease lease, String name) throws IOException {
+    String query =
+        "SELECT gid FROM pg_catalog.pg_prepared_xacts WHERE database ="
+            + " pg_catalog.current_database() AND gid = ";
+    return !lease.getConnection().queryValues(query + Sql.quoteLiteral(name)).isEmpty();
   }
 
   /** Passes a transaction that is still prepared to the resolver. */

@@ -59,6 +59,7 @@ public final class CrossShardCommits {
     long maxPriority = Long.MIN_VALUE;
 
     final @Nullable DdlTransactionId ddlId;
+    final long startNanos = System.nanoTime();
     boolean prepared;
 
     /** The written tables; empty if they are unknown, which includes every table. */
@@ -195,6 +196,17 @@ public final class CrossShardCommits {
   /** Returns whether a prepared transaction keeps its locks until a change is decided. */
   public synchronized boolean hasWaitingMigration() {
     return commits.values().stream().anyMatch(Commit::isWaitingForChange);
+  }
+
+  /** Returns whether a prepared transaction without DDL has had no outcome for {@code age}. */
+  public synchronized boolean hasCommitInDoubt(Duration age) {
+    long nowNanos = System.nanoTime();
+    return commits.values().stream()
+        .anyMatch(
+            commit ->
+                commit.prepared
+                    && commit.ddlId == null
+                    && nowNanos - commit.startNanos > age.toNanos());
   }
 
   synchronized Set<String> getPreparedIds() {

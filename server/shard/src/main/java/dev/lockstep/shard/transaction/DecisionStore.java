@@ -131,13 +131,21 @@ public final class DecisionStore {
     return globalIds;
   }
 
-  /** Returns the names of the transactions that gateways have prepared. */
+  /**
+   * Returns the name under which the shard prepares {@code globalId}. Names are unique in a server,
+   * and several adopted shards can be databases of one.
+   */
+  public String getPreparedName(String globalId) {
+    return primary.isExternal() ? globalId + "@" + primary.shardId() : globalId;
+  }
+
+  /** Returns the global ids of the transactions that gateways have prepared. */
   public static Set<String> readPreparedIds(Connection connection) throws SQLException {
     return Set.copyOf(
         Jdbc.queryList(
             connection,
-            "SELECT gid FROM pg_catalog.pg_prepared_xacts WHERE database = current_database() AND"
-                + " gid LIKE 'lockstep:%'",
+            "SELECT pg_catalog.split_part(gid, '@', 1) FROM pg_catalog.pg_prepared_xacts WHERE"
+                + " database = current_database() AND gid LIKE 'lockstep:%'",
             row -> row.getString(1)));
   }
 

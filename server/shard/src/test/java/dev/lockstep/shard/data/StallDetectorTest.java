@@ -2,11 +2,15 @@ package dev.lockstep.shard.data;
 
 import static dev.lockstep.shard.data.DataPathFixture.runConcurrently;
 import static dev.lockstep.shard.data.DataPathFixture.startTask;
+import static dev.lockstep.wire.link.Access.READ;
 import static dev.lockstep.wire.link.Access.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SwapGate;
+import dev.lockstep.wire.link.ShardSession;
+import java.sql.Connection;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
@@ -18,6 +22,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class StallDetectorTest {
   @RegisterExtension static final DataPathFixture SHARD = new DataPathFixture();
 
+  /** The time for which a gateway holds a statement. */
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(30);
+
   @Test
   void requestsNoFailoverWhileAWriteWaitsAtAClosedGate() throws Exception {
     SwapGate gate = SHARD.getSwapGate();
@@ -26,7 +33,12 @@ class StallDetectorTest {
     Future<String> write =
         startTask(() -> SHARD.executeWrite(WRITE, "UPDATE items SET value = 1 WHERE id = 1"));
 
-    Thread.sleep(StallDetector.INTERVAL.multipliedBy(StallDetector.MAX_STALLED_CHECK_COUNT + 3));
+    // The backend of this session does not run meanwhile either.
+    try (ShardSession session = SHARD.openSession()) {
+      session
+          .executeSql("SELECT pg_sleep(%d)".formatted(StallDetector.MAX_STALLED_CHECK_COUNT + 3))
+          .awaitCompletion();
+    }
 
     assertThat(write).isNotDone();
     SHARD.handingOff = false;
@@ -43,9 +55,39 @@ class StallDetectorTest {
     try {
       Future<String> write = startTask(() -> SHARD.executeWrite(WRITE, sql));
 
-      await().atMost(Duration.ofMinutes(2)).until(() -> SHARD.failoverRequested);
+      await().atMost(FAILOVER_TIMEOUT).until(() -> SHARD.failoverRequested);
 
       assertThat(write).isNotDone();
+    } finally {
+      sendSignal("CONT", pid);
+    }
+  }
+
+  @Test
+  void requestsAFailoverIfTheBackendOfATransactionHangs() throws Exception {
+    try (ShardSession session = SHARD.openSession("BEGIN")) {
+      int pid = Integer.parseInt(SHARD.queryValue(session, READ, "SELECT pg_backend_pid()"));
+      assertFailoverAfterPause(pid);
+    }
+  }
+
+  @Test
+  void requestsAFailoverIfABackendHangsWhileAGateIsClosed() throws Exception {
+    SwapGate gate = SHARD.getSwapGate();
+    gate.closeGate();
+    try (Connection swap = SHARD.openAdminConnection()) {
+      assertFailoverAfterPause(
+          Jdbc.queryOne(swap, "SELECT pg_backend_pid()", row -> row.getInt(1)));
+    } finally {
+      gate.reopenGate();
+    }
+  }
+
+  private static void assertFailoverAfterPause(int pid) throws Exception {
+    assertThat(SHARD.failoverRequested).isFalse();
+    sendSignal("STOP", pid);
+    try {
+      await().atMost(FAILOVER_TIMEOUT).until(() -> SHARD.failoverRequested);
     } finally {
       sendSignal("CONT", pid);
     }

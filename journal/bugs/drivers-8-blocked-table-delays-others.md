@@ -1,0 +1,13 @@
+# Clients of a BLOCKED table delayed the other tables
+
+**Found by** a model tester of drivers. Statements on another table took 2 to 8 s.
+
+**Cause.** Each waiting statement held a session for 2 s per attempt, and each waiting write a batch during every attempt of the
+swap.
+
+**Fix.** After one such timeout the shard refuses statements with those versions at once, and the gateway holds them
+(`LaggingVersions`). A write for the next schema is deferred before the gate.
+
+**Cost.** Each held statement is repeated every 50 ms.
+
+**Test.** `drivers/blocked_table_stops_other_tables.py`.
