@@ -30,4 +30,4 @@ of 29 got `40001`.
 10 ms. An `UPDATE … FROM` keeps a whole-row copy of each CTE or subquery that it joins, which reads every out-of-line
 value. The replay and the mirror now assign from a scalar subquery.
 
-**Not solved.** With a changed key, a loader whose every transaction takes over 300 ms to replay still prevents the vote.
+With a changed key, one attempt blocks the writers for longer: see [known-17](bugs/known-16-known-17-replay-never-ended.md).

@@ -11,5 +11,4 @@ insert or update runs no additional query. A nested trigger may find no copy, be
 Each transaction counts those misses against the skipped inserts. A skipped insert without a miss means that the nested
 trigger modified another row, and the statement fails.
 
-**Not solved.** `CopyModelTest` showed that a function which writes a key that its calling statement has just freed is
-still refused between Prepare and the swap. No wrong row results.
+A nested insert of a key that the calling statement has freed: see [known-15](bugs/known-15-nested-insert-of-a-freed-key.md).

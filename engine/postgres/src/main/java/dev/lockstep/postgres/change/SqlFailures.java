@@ -18,7 +18,7 @@ public final class SqlFailures {
   /** Data exceptions, constraint violations, size limits and errors raised by functions. */
   private static final Set<String> ROW_CLASSES = Set.of("22", "23", "2F", "38", "54", "P0");
 
-  private static final String ASSERTION_PREFIX = "lockstep assertion: ";
+  public static final String ASSERTION_PREFIX = "lockstep assertion: ";
   private static final Pattern FAILED_ASSERTION =
       Pattern.compile(".*\"" + ASSERTION_PREFIX + "(.*)\"", Pattern.DOTALL);
 

@@ -98,6 +98,59 @@ class CaptureHazardTest {
     table.swapAndCompare(change);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        DDL,
+        "ALTER TABLE t ALTER id TYPE numeric, ADD UNIQUE (day, v)",
+        "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (day, id) DEFERRABLE",
+        "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (day, id, n)"
+      })
+  void nestedStatementInsertsAKeyThatTheOuterOneHasFreed(String ddl) throws Exception {
+    ChangeExecution change = table.buildChange(ddl);
+    change.prepare(NO_HOOK);
+    String insert = "INSERT INTO t VALUES (abs($1) % 3, abs($1), $1 + 100000)";
+    String delete = "; DELETE FROM t WHERE id = abs($1)";
+    int id = 0;
+    for (String isolation : List.of("READ COMMITTED", "REPEATABLE READ")) {
+      for (String outerWrite : List.of("DELETE FROM t", "UPDATE t SET id = -id")) {
+        for (String nestedWrite :
+            List.of(
+                insert,
+                insert + "; UPDATE t SET n = 2 WHERE id = abs($1)",
+                insert + delete,
+                insert + delete + ";" + insert)) {
+          id += 3;
+          String write =
+              buildNestedWrite(
+                  outerWrite + " WHERE id IN (%d, %1$d + 1)".formatted(id), nestedWrite);
+          // The last statement is lost if the mirror expects a further delete of that key.
+          table.executeIn(
+              "public",
+              "COMMIT; BEGIN ISOLATION LEVEL %s; %s; COMMIT"
+                  .formatted(
+                      isolation,
+                      table.duplicateStatement(write + "; DELETE FROM t WHERE id = " + id)));
+        }
+      }
+    }
+    table.swapAndCompare(change);
+  }
+
+  @Test
+  void oldSnapshotInsertsAKeyThatAnotherTransactionHasFreed() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+    Connection writer =
+        table.openTransaction(
+            "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; "
+                + table.duplicateStatement("DELETE FROM t WHERE id = 6"));
+    table.executeOnBoth("DELETE FROM t WHERE id = 3");
+    Jdbc.execute(writer, table.duplicateStatement("INSERT INTO t VALUES (0, 3, '33')"));
+    writer.commit();
+    table.swapAndCompare(change);
+  }
+
   @Test
   void nestedStatementCannotOverwriteARowWithTheSameNewKey() throws Exception {
     ChangeExecution change = table.buildChange("ALTER TABLE t ALTER id TYPE int USING abs(id)");

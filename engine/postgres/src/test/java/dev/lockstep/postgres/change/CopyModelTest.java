@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -55,6 +56,7 @@ class CopyModelTest {
   private SplittableRandom random;
   private CopyScenario scenario;
   private TableFixture table;
+  private LockWaitWriter lockWaitWriter;
   private RemoteBuildFixture remote;
   private WriteGenerator generator;
   private List<ChangeExecution> changes;
@@ -82,6 +84,7 @@ class CopyModelTest {
     }
     try (TableFixture fixture = new TableFixture(SOURCE, "t", scenario.script())) {
       table = fixture;
+      lockWaitWriter = new LockWaitWriter(table);
       runScenario(selectBySeed(Cutover.values(), seed));
     } catch (Exception | AssertionError failure) {
       throw new AssertionError(
@@ -119,10 +122,12 @@ class CopyModelTest {
     waitUntilReady();
     if (remote == null && cutover == Cutover.AFTER_DISABLED_TRIGGERS) {
       bypassCapture(plan);
-    } else if (remote == null && cutover == Cutover.DURING_BULK_WRITE) {
-      startBulkWrites();
     }
-    retryStep(this::prepareChanges);
+    if (remote == null && cutover == Cutover.DURING_BULK_WRITE) {
+      prepareDuringBulkWrites();
+    } else {
+      retryStep(this::prepareChanges);
+    }
     waitForWrites();
     if (random.nextBoolean()) {
       crashServer();
@@ -213,12 +218,23 @@ class CopyModelTest {
   }
 
   /**
-   * The first write exceeds the limit of a locked replay, which leaves the second to the backfill.
+   * Each lock of Prepare waits for a write that exceeds the limit of a locked replay. With a
+   * preserved key that leaves the next write to the backfill; otherwise it is replayed under the
+   * lock.
    */
-  private void startBulkWrites() throws SQLException {
-    table.commitDuringLockWaits(
-        generator.generateInsert(11_000),
-        generator.generateInsert(2_000) + ";" + generator.generateHotRowUpdate());
+  private void prepareDuringBulkWrites() {
+    AtomicInteger writeCount = new AtomicInteger();
+    lockWaitWriter.setWrites(
+        () -> {
+          if (lockWaitWriter.hasBackfillStarted()) {
+            return null;
+          }
+          writeCount.incrementAndGet();
+          return generator.generateInsert(11_000) + ";" + generator.generateHotRowUpdate();
+        });
+    retryStep(this::prepareChanges);
+    assertThat(writeCount).hasPositiveValue();
+    assertThat(lockWaitWriter.hasBackfillStarted()).isEqualTo(!scenario.ddl().contains("t_pkey"));
   }
 
   /** The agent of a target never outlives its server; that of an adopted server does. */
@@ -284,7 +300,8 @@ class CopyModelTest {
   }
 
   /**
-   * Returns false after a failure upon which a coordinator repeats the step or aborts the change.
+   * Returns false if the change has failed, a crash has broken a connection, or a lock request has
+   * timed out. A move's target can also lag, or not have verified a restarted source yet.
    */
   private boolean tryStep(Executable step) {
     try {
@@ -292,8 +309,11 @@ class CopyModelTest {
       return true;
     } catch (Throwable failure) {
       if (failure instanceof SQLException cause
-          && (SqlFailures.isTransient(cause)
-              || SqlState.NOT_IN_PREREQUISITE_STATE.equals(cause.getSQLState())
+          && (TableFixture.isDisconnection(SqlFailures.getState(cause))
+              || SqlState.LOCK_NOT_AVAILABLE.equals(cause.getSQLState())
+              || (remote != null
+                  && List.of(SqlState.SERIALIZATION_FAILURE, SqlState.NOT_IN_PREREQUISITE_STATE)
+                      .contains(SqlFailures.getState(cause)))
               || findFailure().isPresent())) {
         return false;
       }

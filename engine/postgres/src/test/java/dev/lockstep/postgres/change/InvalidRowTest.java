@@ -34,6 +34,8 @@ class InvalidRowTest {
 
   private static final String CONVERSION = "ALTER TABLE t ALTER v TYPE int USING v::int";
   private static final String CORRECTION = "UPDATE t SET v = id WHERE id IN (30, 900)";
+  private static final String LONG_VALUE =
+      "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 200) i)";
   private static final List<String> INVALID_KEYS =
       List.of("(day, id)=(0, 30)", "(day, id)=(0, 900)");
 
@@ -84,13 +86,17 @@ class InvalidRowTest {
           ALTER TABLE t ADD g int GENERATED ALWAYS AS (1 / v::int) STORED | 0     | 22012
           ALTER TABLE t ADD UNIQUE (day, v) DEFERRABLE                    | 3     | 23505
           CREATE UNIQUE INDEX ON t (day, abs(v::int)) WHERE id <> 6       | -3    | 23505
+          CREATE INDEX ON t (day, (v::int))                               | 'x'   | 22P02
+          CREATE INDEX ON t (day, v)                                      | LONG  | 54000
+          CREATE UNIQUE INDEX ON t (day, id) INCLUDE (v)                  | LONG  | 54000
           ALTER TABLE t ALTER v SET NOT NULL; ALTER TABLE t DROP v        | NULL  | 23
           """)
   void dataCheckListsTheRowsThatPostgresRejects(String ddl, String value, String sqlState)
       throws Exception {
     table = TableFixture.createStandardTable(POSTGRES, 1_000);
     assertThat(checkData(ddl)).isEqualTo(new DataCheckProgress(true, 1_000, List.of()));
-    table.executeOnBoth("UPDATE t SET v = " + value + " WHERE id IN (30, 900)");
+    table.executeOnBoth(
+        "UPDATE t SET v = " + value.replace("LONG", LONG_VALUE) + " WHERE id IN (30, 900)");
 
     List<InvalidRow> rows = checkData(ddl).invalidRows();
 
@@ -145,6 +151,7 @@ class InvalidRowTest {
           40000 | ALTER TABLE t ALTER v TYPE int USING v::int                     | 1.5 | true
           40000 | CREATE UNIQUE INDEX ON t (day, v)                               | 3   | false
           40000 | CREATE UNIQUE INDEX ON t (day, v)                               | 3   | true
+          40000 | CREATE INDEX ON t ((v::int))                                    | 1.5 | false
           40000 | ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (day, v)  | 3   | false
           """)
   void changeWaitsUntilItsRowsAreCorrected(
@@ -215,6 +222,29 @@ class InvalidRowTest {
 
     assertThat(table.queryNumber(copyVersion)).isEqualTo(originalVersion);
     table.swapAndCompare(resumed);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"smallint, false", "smallint, true", "varchar(5), true"})
+  void changeResumesAfterTheCorrectionOfInconvertibleKeys(String type, boolean afterCopy)
+      throws Exception {
+    table = TableFixture.createStandardTable(POSTGRES, 1_000);
+    table.executeOnBoth(
+        "INSERT INTO t SELECT 0, -i, repeat('x', 200) FROM generate_series(1, 9000) i");
+    ChangeExecution change = beginWaitingChange("ALTER TABLE t ALTER id TYPE " + type);
+    if (afterCopy) {
+      change.startBuild();
+      TableFixture.waitUntilReady(change);
+    }
+    table.executeOnBoth(
+        "INSERT INTO t VALUES (0, 100001), (0, 100002); DELETE FROM t WHERE id = 3");
+    change.startBuild();
+    waitForInvalidKeys(change, List.of("(day, id)=(0, 100001)", "(day, id)=(0, 100002)"));
+
+    table.executeOnBoth(
+        "DELETE FROM t WHERE id = 100001; UPDATE t SET id = 3000 WHERE id = 100002");
+
+    table.commitAndCompare(change);
   }
 
   @Test

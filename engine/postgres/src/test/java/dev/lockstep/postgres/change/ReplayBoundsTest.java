@@ -99,15 +99,9 @@ class ReplayBoundsTest extends CutoverTestBase {
         new ConcurrentWriters(
             table,
             1,
-            _ -> {
-              int batchIndex = batchCount.getAndIncrement();
-              // No replay can follow a faster writer, so at most two batches are outstanding.
-              if (batchIndex >= 2) {
-                waitUntilReplayed(-10_001L * (batchIndex - 1));
-              }
-              return "INSERT INTO t SELECT 0, -i - 10001 * %d FROM generate_series(1, 10001) i; SELECT pg_sleep_until(now() + '0.3 s')"
-                  .formatted(batchIndex);
-            },
+            _ ->
+                "INSERT INTO t SELECT 0, -i - 10001 * %d FROM generate_series(1, 10001) i; SELECT pg_sleep_until(now() + '0.3 s')"
+                    .formatted(batchCount.getAndIncrement()),
             _ -> false);
     loader.waitForCommits(1);
     change.prepare(NO_HOOK);
@@ -119,16 +113,17 @@ class ReplayBoundsTest extends CutoverTestBase {
   }
 
   /** Each lock request waits for a transaction whose rows take 400 ms to convert. */
-  @Test
-  void prepareSucceedsAlthoughEveryLockedReplayTimesOut() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", ALTER id TYPE numeric"})
+  void prepareSucceedsAlthoughEveryLockedReplayTimesOut(String keyAction) throws Exception {
     table.executeIn(
         "public",
         """
-        CREATE FUNCTION convert_slowly(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE
+        CREATE OR REPLACE FUNCTION convert_slowly(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE
         AS 'BEGIN PERFORM pg_sleep(n / 1000.0); RETURN n; END'
         """);
     ChangeExecution change =
-        table.buildChange("ALTER TABLE t ALTER n TYPE int USING convert_slowly(n)");
+        table.buildChange("ALTER TABLE t ALTER n TYPE int USING convert_slowly(n)" + keyAction);
     AtomicInteger nextId = new AtomicInteger();
     String awaitLockRequest =
         """
@@ -201,16 +196,9 @@ class ReplayBoundsTest extends CutoverTestBase {
         CREATE FUNCTION fail_if_locked(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE
         AS 'BEGIN IF pg_try_advisory_xact_lock_shared(n) THEN RETURN n; END IF; RAISE lock_not_available; END'
         """);
-    // Each write commits between a catch-up and the lock that follows it.
+    LockWaitWriter lockWaitWriter = new LockWaitWriter(table);
     Queue<String> writes = new ConcurrentLinkedQueue<>();
-    table
-        .getEnvironment()
-        .setStatementListener(
-            script -> {
-              if (script.contains("SHARE ROW EXCLUSIVE MODE") && !writes.isEmpty()) {
-                table.executeOnBoth(writes.remove());
-              }
-            });
+    lockWaitWriter.setWrites(writes::poll);
     ChangeExecution change =
         table.buildChange(
             "ALTER TABLE t ALTER n TYPE int USING fail_if_locked(n), ADD UNIQUE (day, v)");
@@ -218,6 +206,7 @@ class ReplayBoundsTest extends CutoverTestBase {
     writes.add("INSERT INTO t SELECT 0, -generate_series(1, 10001)");
     writes.add("UPDATE t SET n = 1, v = -id WHERE id IN (1, 4, 7, 10)");
     assertThatThrownBy(() -> change.prepare(NO_HOOK)).isInstanceOf(SQLException.class);
+    assertThat(lockWaitWriter.hasBackfillStarted()).isTrue();
     change.close();
 
     table.executeOnBoth("UPDATE t SET n = 2, v = '7' WHERE id = 1; DELETE FROM t WHERE id = 4");
@@ -295,10 +284,6 @@ class ReplayBoundsTest extends CutoverTestBase {
 
   private long getLargestTransactionRowCount() throws SQLException {
     return queryShadow("SELECT count(*) FROM %s WHERE n > 0 GROUP BY xmin ORDER BY 1 DESC");
-  }
-
-  private void waitUntilReplayed(long id) {
-    waitUntil(() -> queryShadow("SELECT count(*) FROM %s WHERE day = 0 AND id = " + id) == 1);
   }
 
   private long queryShadow(String template) throws SQLException {

@@ -11,6 +11,11 @@ import java.sql.Statement;
 interface StatementListener {
   void handleScript(String script) throws SQLException;
 
+  /** {@code statement} can run other scripts first, in the same transaction. */
+  default void handleScript(Statement statement, String script) throws SQLException {
+    handleScript(script);
+  }
+
   /** Wraps a {@link Connection} or a {@link Statement}. Prepared statements are not reported. */
   default <T> T createProxy(Class<T> type, T delegate) {
     return type.cast(
@@ -19,7 +24,7 @@ interface StatementListener {
             new Class<?>[] {type},
             (_, method, arguments) -> {
               if (method.getName().equals("execute")) {
-                handleScript((String) arguments[0]);
+                handleScript((Statement) delegate, (String) arguments[0]);
               }
               try {
                 Object result = method.invoke(delegate, arguments);

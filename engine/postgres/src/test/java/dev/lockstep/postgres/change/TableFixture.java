@@ -26,8 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -370,32 +368,6 @@ public final class TableFixture implements AutoCloseable {
     client.setAutoCommit(false);
     Jdbc.execute(client, sql);
     return client;
-  }
-
-  /**
-   * Runs {@code firstWrite} on both tables, and commits it when a lock request for t waits. Then
-   * does the same with {@code secondWrite}, in the background.
-   */
-  void commitDuringLockWaits(String firstWrite, String secondWrite) throws SQLException {
-    Connection writer = openTransaction(duplicateStatement(firstWrite));
-    String commit = CutoverLockTest.buildCommitDuringLockWait("t", Duration.ZERO);
-    String script =
-        "%1$s; BEGIN; LOCK t IN ROW EXCLUSIVE MODE; %2$s; %1$s"
-            .formatted(commit, duplicateStatement(secondWrite));
-    FutureTask<Boolean> task =
-        new FutureTask<>(
-            () -> {
-              try {
-                Jdbc.execute(writer, script);
-              } catch (SQLException failure) {
-                if (!isDisconnection(failure.getSQLState())) {
-                  throw failure;
-                }
-              }
-              return true;
-            });
-    Thread.startVirtualThread(task);
-    registerResource(() -> task.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS));
   }
 
   public Connection openSession(ConnectionSource login) throws SQLException {

@@ -5,15 +5,14 @@ import static dev.lockstep.postgres.change.TableFixture.waitForFailure;
 import static dev.lockstep.postgres.change.TableFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -178,14 +177,7 @@ class UnloggedInsertTest {
     writers.waitForCommits(800);
     assertThat(change.getProgress().failure()).isNull();
     change.close();
-    // If the predecessor acquired the replay fence last, Prepare fails and the coordinator repeats
-    // it.
-    await()
-        .atMost(Duration.ofMinutes(2))
-        .pollInSameThread()
-        .ignoreExceptionsMatching(
-            failure -> failure instanceof SQLException cause && "40001".equals(cause.getSQLState()))
-        .untilAsserted(() -> table.prepareChange(successor));
+    table.prepareChange(successor);
     writers.waitForCommits(200);
     writers.close();
     table.swapAndCompare(successor);
@@ -271,10 +263,54 @@ class UnloggedInsertTest {
     table.executeOnBoth(
         "ALTER TABLE t ADD score float8 DEFAULT 0.1::float8 + 0.2, DROP CONSTRAINT t_pkey, ADD"
             + " PRIMARY KEY (day, score, id);"
-            + buildInsert(60_000));
+            + buildInsert(500_000));
+    ConcurrentWriters writer =
+        new ConcurrentWriters(
+            table,
+            1,
+            _ ->
+                "SET LOCAL synchronous_commit = off; SELECT pg_sleep(0.01);"
+                    + table.duplicateStatement("UPDATE t SET n = n + 1 WHERE day > 0"),
+            _ -> false);
+    writer.waitForCommits(100);
     change = table.beginChange(table.planChange(DDL, Map.of("extra_float_digits", "0")));
+    // On a loaded machine the writer's rate alone may not select the verification by ranges.
     table.selectIncrementalBuild();
-    table.commitAndCompare(change);
+    table.prepareChange(change);
+    writer.close();
+    table.swapAndCompare(change);
+  }
+
+  @Test
+  void prepareAcquiresAReplayFenceThatAnotherAgentHasTaken() throws Exception {
+    table.abortAndCompare(change);
+    LockWaitWriter lockWaitWriter = new LockWaitWriter(table);
+    change = table.buildChange(DDL);
+    table.executeOnBoth("UPDATE p0 SET n = 1");
+    waitUntil(() -> countLogEntries() == 0);
+    Connection predecessor = table.openSession(POSTGRES.getAgentLogin());
+    AtomicBoolean fenceTaken = new AtomicBoolean();
+    lockWaitWriter.setWrites(
+        () -> {
+          if (!fenceTaken.getAndSet(true)) {
+            takeReplayFence(predecessor);
+          }
+          return "UPDATE t SET n = n + 1 WHERE id = 3";
+        });
+    change.prepare(NO_HOOK);
+    assertThat(fenceTaken).isTrue();
+    table.swapAndCompare(change);
+  }
+
+  private void takeReplayFence(Connection connection) {
+    try {
+      Jdbc.execute(
+          connection,
+          "UPDATE %s SET token = gen_random_uuid()"
+              .formatted(table.getLayout().qualifyWork("tails")));
+    } catch (SQLException failure) {
+      throw new AssertionError(failure);
+    }
   }
 
   @Test

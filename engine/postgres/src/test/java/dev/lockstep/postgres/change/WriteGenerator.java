@@ -34,7 +34,7 @@ final class WriteGenerator {
     int coldId =
         getId(random.nextInt(random.nextBoolean() ? HOT_ROW_COUNT : idCount - 20, idCount));
     int id = random.nextBoolean() ? coldId : selectHotId();
-    return switch (random.nextInt(12)) {
+    return switch (random.nextInt(13)) {
       case 0 -> generateInsert(random.nextInt(1, 20));
       case 1 -> "DELETE FROM t WHERE id = " + coldId;
       case 2 -> generateUpdate(coldId);
@@ -49,7 +49,6 @@ final class WriteGenerator {
           "UPDATE t SET payload = repeat(md5(n::text), %s) WHERE id = %d"
               .formatted(scenario.hasPayload() ? selectOne(random, List.of(1, 100, 1_100)) : 1, id);
       case 7 -> "SAVEPOINT undone; " + generateUpdate(id) + "; ROLLBACK TO undone";
-      // The mirror refuses a nested write of a key that the outer statement has freed.
       case 8 ->
           "WITH written AS (%s RETURNING id) SELECT run_write('%s WHERE id = $1', id) FROM written"
               .formatted(
@@ -60,6 +59,7 @@ final class WriteGenerator {
                           "UPDATE t SET n = n + 7",
                           "UPDATE t SET day = 1 - day, id = -id",
                           "DELETE FROM t")));
+      case 12 -> generateReinsertion(coldId);
       default -> generateRankExchange(id, selectHotId());
     };
   }
@@ -80,6 +80,13 @@ final class WriteGenerator {
         .formatted(
             selectOne(random, List.of("n = n + 1", "day = 1 - day", "id = " + getId(idCount++))),
             id);
+  }
+
+  /** A nested statement inserts the key that its calling statement has freed. */
+  private String generateReinsertion(int id) {
+    return "WITH freed AS (%s WHERE id = %d RETURNING day) SELECT run_write(format('INSERT INTO t (day, id) VALUES (%%s, $1)', day), %2$d) FROM freed"
+        .formatted(
+            random.nextBoolean() ? "DELETE FROM t" : "UPDATE t SET id = " + getId(idCount++), id);
   }
 
   private static String generateRankExchange(int firstId, int secondId) {

@@ -7,6 +7,7 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.plan.ColumnDefinition;
+import dev.lockstep.postgres.change.plan.IndexDefinition;
 import dev.lockstep.postgres.change.plan.RowMapping;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -15,7 +16,8 @@ import java.util.List;
 
 /**
  * Temporary tables that reject the rows which one partition rejects after a change. One has the new
- * columns and checks, and is emptied at each commit. One for each unique index keeps only its keys.
+ * columns, checks and other indexes, and is emptied at each commit. One for each unique index keeps
+ * only its keys.
  *
  * @param insertions WITH queries that convert and insert the live rows of {@value #INPUT}
  */
@@ -81,6 +83,19 @@ record RowProbe(String insertions) {
               partition,
               partition,
               namespace));
+      // An index also rejects a row whose expression fails, or whose entry is too large.
+      for (IndexDefinition index :
+          IndexDefinition.readIndexes(connection, scratch.layout().getShadowTable())) {
+        if (index.tableName().equals(partitionName)
+            && (!index.unique() || index.portableMethod().contains(" INCLUDE ("))) {
+          statements.add(
+              "CREATE INDEX %s ON %s %s"
+                  .formatted(
+                      index.unique() ? "" : quoteIdentifier(index.name()),
+                      TABLE,
+                      index.portableMethod()));
+        }
+      }
       // The default of a new serial column names a sequence in the scratch namespace.
       insertions.append(
           "lockstep_converted AS (%s RETURNING *)"

@@ -3,32 +3,79 @@ package dev.lockstep.postgres.change.copy;
 import dev.lockstep.core.SqlState;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
-/** Detects a replay that does not converge. Not thread-safe. */
+/**
+ * Detects a replay that does not converge. Each round of such a replay is longer than the last, so
+ * the backlog is also sampled between the batches of a round. Thread-safe.
+ */
 final class BacklogTrend {
-  private static final Duration SLOW_ROUND_TIME = Duration.ofSeconds(5);
-  private static final int MAX_GROWING_ROUND_COUNT = 8;
+  /** Counts the writes that are not replayed yet. */
+  @FunctionalInterface
+  interface BacklogCounter {
+    long countWrites() throws SQLException, InterruptedException;
+  }
 
-  private long previousEntryCount;
-  private int growingRoundCount;
+  /** Has the SQLSTATE of an oversized row, but no row causes it. */
+  static final class DivergenceException extends SQLException {
+    private static final long serialVersionUID = 1;
 
-  /**
-   * Records one replay of the whole backlog.
-   *
-   * @throws SQLException with state 54000 if the backlog grew too often since the last quick round
-   */
-  void recordRound(long entryCount, Duration duration) throws SQLException {
-    if (duration.compareTo(SLOW_ROUND_TIME) <= 0) {
-      growingRoundCount = 0;
-    } else if (entryCount >= previousEntryCount) {
-      growingRoundCount++;
-    }
-    previousEntryCount = entryCount;
-    if (growingRoundCount > MAX_GROWING_ROUND_COUNT) {
-      throw new SQLException(
-          "client writes arrive faster than they can be replayed: the backlog grew to %d entries"
-              .formatted(entryCount),
+    DivergenceException(long writeCount) {
+      super(
+          "client writes arrive faster than they can be replayed: the backlog grew to %d writes"
+              .formatted(writeCount),
           SqlState.PROGRAM_LIMIT_EXCEEDED);
     }
+  }
+
+  private static final long PERIOD_NANOS = Duration.ofSeconds(6).toNanos();
+  private static final Duration QUICK_DRAIN_TIME = Duration.ofSeconds(5);
+  private static final int MAX_GROWING_PERIOD_COUNT = 8;
+
+  /** A longer gap between samples can be a stall of the server, which the replay may make up. */
+  private static final int MAX_PERIODS_PER_SAMPLE = 3;
+
+  private final LongSupplier nanoClock;
+  private long lastSampleNanos;
+  private long maxWriteCount;
+  private long growingPeriodCount;
+
+  BacklogTrend(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+    this.lastSampleNanos = nanoClock.getAsLong();
+  }
+
+  /** Forgets the samples if a replay of the whole backlog took a short {@code drainTime}. */
+  synchronized void recordDrain(Duration drainTime) {
+    if (drainTime.compareTo(QUICK_DRAIN_TIME) <= 0) {
+      lastSampleNanos = nanoClock.getAsLong();
+      maxWriteCount = 0;
+      growingPeriodCount = 0;
+    }
+  }
+
+  /**
+   * Takes a sample if a period has elapsed, and returns whether it exceeds every earlier one.
+   *
+   * @throws SQLException with state 54000 if that happened too often since the last quick drain
+   */
+  synchronized boolean sampleBacklog(BacklogCounter counter)
+      throws SQLException, InterruptedException {
+    long periodCount = (nanoClock.getAsLong() - lastSampleNanos) / PERIOD_NANOS;
+    if (periodCount == 0) {
+      return false;
+    }
+    long writeCount = counter.countWrites();
+    lastSampleNanos = nanoClock.getAsLong();
+    if (writeCount <= maxWriteCount) {
+      return false;
+    }
+    boolean isFirst = maxWriteCount == 0;
+    maxWriteCount = writeCount;
+    growingPeriodCount += isFirst ? 1 : Math.min(periodCount, MAX_PERIODS_PER_SAMPLE);
+    if (growingPeriodCount > MAX_GROWING_PERIOD_COUNT) {
+      throw new DivergenceException(writeCount);
+    }
+    return !isFirst;
   }
 }

@@ -252,7 +252,7 @@ final class BuildScheduler {
                 .addRetry(() -> build.buildPartition(phaseChanges::release))
                 .run();
           } catch (SQLException failure) {
-            if (!suspended.trySuspend(build.getTables().name(), failure)) {
+            if (!suspended.trySuspend(context, build.getTables(), failure)) {
               throw BuildFailures.addPartitionName(build.getTables().name(), failure);
             }
             build.recordRejection();

@@ -23,18 +23,25 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
   private static final int STAGED_BATCH_BYTES = 48 << 10;
   private static final int MAX_QUEUED_BATCH_BYTES = 1 << 20;
   private static final int WORKER_COUNT = 6;
-  private static final Batch END_OF_STREAM = new Batch(new byte[0], false);
+  private static final Batch END_OF_STREAM = new Batch(new byte[0], 0, false);
   private static final String STAGING_TABLE = "pg_temp.lockstep_staged_rows";
 
   @SuppressWarnings("ArrayRecordComponent") // Batches are never compared.
-  private record Batch(byte[] file, boolean staged) {}
+  private record Batch(byte[] file, int rowCount, boolean staged) {}
+
+  /** Runs after each batch, on the thread that has applied it. */
+  @FunctionalInterface
+  interface BatchListener {
+    void handleBatch(int rowCount) throws SQLException, InterruptedException;
+  }
 
   /**
    * Applies two queries in small parallel transactions, and returns their row count.
    *
    * @param newRowQuery returns plain rows whose keys the partition lacks, which need no staging
    */
-  long applyInBatches(Connection source, String newRowQuery, String changeQuery)
+  long applyInBatches(
+      Connection source, String newRowQuery, String changeQuery, BatchListener listener)
       throws SQLException, InterruptedException {
     BlockingQueue<Batch> batches = new ArrayBlockingQueue<>(WORKER_COUNT);
     AtomicLong rowCount = new AtomicLong();
@@ -47,16 +54,17 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
                     source,
                     newRowQuery,
                     BATCH_BYTES,
-                    (file, _) -> submitBatch(batches, new Batch(file, false))));
+                    (file, count) ->
+                        submitBatch(batches, new Batch(file, count, false), listener)));
             rowCount.addAndGet(
                 BinaryCopy.exportBatches(
                     source,
                     changeQuery,
                     STAGED_BATCH_BYTES,
-                    (file, _) -> submitBatch(batches, new Batch(file, true))));
+                    (file, count) -> submitBatch(batches, new Batch(file, count, true), listener)));
           } else {
             for (Batch batch = batches.take(); batch.file().length > 0; batch = batches.take()) {
-              applyBatch(batch);
+              applyBatch(batch, listener);
             }
           }
           batches.put(END_OF_STREAM);
@@ -65,10 +73,10 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
   }
 
   /** The queue and the workers would multiply the memory of wide rows. */
-  private void submitBatch(BlockingQueue<Batch> batches, Batch batch)
+  private void submitBatch(BlockingQueue<Batch> batches, Batch batch, BatchListener listener)
       throws SQLException, InterruptedException {
     if (batch.file().length > MAX_QUEUED_BATCH_BYTES) {
-      applyBatch(batch);
+      applyBatch(batch, listener);
     } else {
       batches.put(batch);
     }
@@ -99,7 +107,8 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
         });
   }
 
-  private void applyBatch(Batch batch) throws SQLException, InterruptedException {
+  private void applyBatch(Batch batch, BatchListener listener)
+      throws SQLException, InterruptedException {
     connections.runInTransaction(
         Durability.LOCAL,
         connection -> {
@@ -116,6 +125,7 @@ record ChangeApplier(ChangeConnections connections, String table, MoveTemplate t
                 connection, ReplayStatements.USE_INDEX_LOOKUPS + buildDelete() + buildInsert());
           }
         });
+    listener.handleBatch(batch.rowCount());
   }
 
   /** Starts a COPY of plain rows into the partition. */

@@ -28,9 +28,14 @@ record ColumnLineage(RowMapping mapping, List<Column> columns, List<String> vari
    * One column of the shadow.
    *
    * @param source the live column that has the same value, or null
+   * @param injectiveSource the live column whose distinct values stay distinct in this one, or null
    */
   record Column(
-      String name, @Nullable String source, boolean isVariableLength, boolean isAlwaysIdentity) {}
+      String name,
+      @Nullable String source,
+      @Nullable String injectiveSource,
+      boolean isVariableLength,
+      boolean isAlwaysIdentity) {}
 
   private static final String QUERY_COLUMNS =
       """
@@ -39,16 +44,19 @@ record ColumnLineage(RowMapping mapping, List<Column> columns, List<String> vari
         FROM (SELECT ?::jsonb -> 0 -> 'Plan') explained(plan),
           unnest(?::text[]) WITH ORDINALITY names(name, position)
         WHERE plan ->> 'Node Type' = 'Function Scan')
-      SELECT target.attname, (
-          SELECT source.attname FROM pg_attribute source,
+      SELECT target.attname, CASE WHEN is_equal THEN source_name END, source_name,
+        target.attlen = -1, target.attidentity = 'a'
+      FROM pg_attribute target LEFT JOIN output ON name = target.attname LEFT JOIN LATERAL (
+          SELECT source.attname AS source_name,
+            source.atttypid = target.atttypid OR target.atttypid = ANY ('{int2,int4,int8}'::regtype[]) AS is_equal
+          FROM pg_attribute source,
             unnest(ARRAY[quote_ident(source.attname), 'lockstep_row.' || quote_ident(source.attname)]) reference
           WHERE source.attrelid = ?::regclass AND source.attnum > 0 AND (
             expression = reference AND (source.atttypid, source.atttypmod, source.attcollation)
               = (target.atttypid, target.atttypmod, target.attcollation)
             OR expression = format('(%s)::%s', reference, target.atttypid::regtype)
-              AND ARRAY[source.atttypid, target.atttypid]::regtype[] <@ '{int2,int4,int8}')),
-        target.attlen = -1, target.attidentity = 'a'
-      FROM pg_attribute target LEFT JOIN output ON name = target.attname
+              AND source.atttypid = ANY ('{int2,int4,int8}'::regtype[])
+              AND target.atttypid = ANY ('{int2,int4,int8,numeric,text,varchar}'::regtype[]))) repeated ON true
       WHERE target.attrelid = ?::regclass AND target.attname = ANY (?::text[]) ORDER BY target.attnum
       """;
 
@@ -82,7 +90,11 @@ record ColumnLineage(RowMapping mapping, List<Column> columns, List<String> vari
             QUERY_COLUMNS,
             row ->
                 new Column(
-                    row.getString(1), row.getString(2), row.getBoolean(3), row.getBoolean(4)),
+                    row.getString(1),
+                    row.getString(2),
+                    row.getString(3),
+                    row.getBoolean(4),
+                    row.getBoolean(5)),
             plan,
             mapping.verified().columns().toArray(String[]::new),
             layout.getLiveTable(),
@@ -109,6 +121,15 @@ record ColumnLineage(RowMapping mapping, List<Column> columns, List<String> vari
     return !mapping.requiresLocatorIndex()
         && sources.size() == mapping.locator().columns().size()
         && Set.copyOf(sources).equals(Set.copyOf(mapping.sourceKey()));
+  }
+
+  /** Returns whether two rows with equal locators are known to have equal live keys. */
+  boolean hasInjectiveLocator() {
+    return columns.stream()
+        .filter(column -> mapping.locator().columns().contains(column.name()))
+        .map(Column::injectiveSource)
+        .toList()
+        .containsAll(mapping.sourceKey());
   }
 
   /** Returns a condition that aliases shadow and live have equal keys, if {@link #preservesKey}. */

@@ -48,8 +48,8 @@ final class LogReplayer {
   private final PartitionTables partition;
   private final BooleanSupplier isVerified;
   private final LogSegments segments;
-  private final BacklogTrend trend = new BacklogTrend();
-  private int workerLimit = INITIAL_WORKER_LIMIT;
+  private final BacklogTrend trend = new BacklogTrend(System::nanoTime);
+  private volatile int workerLimit = INITIAL_WORKER_LIMIT;
   private boolean previousRoundSlow;
   private Duration windowDuration = Duration.ZERO;
   private long windowStartWeight;
@@ -134,16 +134,23 @@ final class LogReplayer {
   long replayBacklog(BooleanSupplier shouldYield) throws SQLException, InterruptedException {
     long startNanos = System.nanoTime();
     long previousWeight = replayedWeight;
-    replayBacklog(shouldYield, TailCopier.Pacer.NONE);
+    replayBacklog(shouldYield, TailCopier.Pacer.NONE, this::sampleTrend);
     if (!shouldYield.getAsBoolean()) {
       recordRound(
           replayedWeight - previousWeight, Duration.ofNanos(System.nanoTime() - startNanos));
+      sampleTrend();
     }
     return getBacklogWeight();
   }
 
   /** Runs one round whose copying waits for {@code pacer}. It does not measure the replay rate. */
   void replayBacklog(BooleanSupplier shouldYield, TailCopier.Pacer pacer)
+      throws SQLException, InterruptedException {
+    replayBacklog(shouldYield, pacer, () -> false);
+  }
+
+  private void replayBacklog(
+      BooleanSupplier shouldYield, TailCopier.Pacer pacer, ReplayRound.StopCondition shouldRestart)
       throws SQLException, InterruptedException {
     try {
       HeapTail current = borrowTail();
@@ -153,7 +160,7 @@ final class LogReplayer {
               .connections()
               .callInSnapshot(
                   Durability.ASYNCHRONOUS,
-                  leader -> replayLog(leader, current.getFence(), shouldYield));
+                  leader -> replayLog(leader, current.getFence(), shouldYield, shouldRestart));
       if (completed) {
         long copiedWeight =
             context
@@ -244,7 +251,8 @@ final class LogReplayer {
 
   /** Returns a failure of {@link #replayAll} with the key of the row that caused it. */
   SQLException addRowKey(SQLException failure) throws SQLException, InterruptedException {
-    if (!SqlFailures.isRowRejection(failure)) {
+    if (!SqlFailures.isRowRejection(failure)
+        || failure instanceof BacklogTrend.DivergenceException) {
       return failure;
     }
     ReplayStatements statements = context.connections().callWithConnection(this::getStatements);
@@ -290,7 +298,11 @@ final class LogReplayer {
     return range;
   }
 
-  private boolean replayLog(Connection leader, ReplayFence fence, BooleanSupplier shouldYield)
+  private boolean replayLog(
+      Connection leader,
+      ReplayFence fence,
+      BooleanSupplier shouldYield,
+      ReplayRound.StopCondition shouldRestart)
       throws SQLException, InterruptedException {
     backlog = Backlog.measureBacklog(leader, getStatements(leader));
     long batchCount = Math.ceilDiv(backlog.weight(), ReplayStatements.BATCH_WEIGHT);
@@ -304,7 +316,11 @@ final class LogReplayer {
           .throttle()
           .runReplay(
               (int) Math.min(batchCount, workerLimit),
-              workerCount -> round.replayInBatches(backlog, workerCount, shouldYield));
+              workerCount ->
+                  round.replayInBatches(
+                      backlog,
+                      workerCount,
+                      () -> shouldYield.getAsBoolean() || shouldRestart.isMet()));
     }
     if (batchCount == 1) {
       fence.lockFence(leader);
@@ -313,21 +329,39 @@ final class LogReplayer {
     return true;
   }
 
-  private void recordRound(long roundWeight, Duration duration) throws SQLException {
+  /** Returns whether a growing backlog has raised the worker limit, which a new round applies. */
+  private boolean sampleTrend() throws SQLException, InterruptedException {
+    String query = "SELECT count(*) FROM " + partition.getLogTable();
+    return trend.sampleBacklog(
+            () ->
+                tailWeight
+                    + context
+                        .connections()
+                        .callWithConnection(
+                            connection -> Jdbc.queryOne(connection, query, row -> row.getLong(1))))
+        && raiseWorkerLimit();
+  }
+
+  private boolean raiseWorkerLimit() {
+    int previousLimit = workerLimit;
+    workerLimit =
+        Math.min(
+            previousLimit + 2,
+            Math.min(HostScheduler.RESERVED_WORKER_COUNT, context.throttle().getMaxWorkerCount()));
+    return workerLimit > previousLimit;
+  }
+
+  private void recordRound(long roundWeight, Duration duration) {
     long weight = getBacklogWeight();
     previousRoundSlow = duration.compareTo(CAUGHT_UP_ROUND_TIME) >= 0;
-    if (!previousRoundSlow) {
-      trend.recordRound(weight, duration);
-    } else if (windowDuration.compareTo(TREND_WINDOW) >= 0) {
-      // A round can end before the backlog does.
-      Duration drainTime = duration.multipliedBy(weight).dividedBy(Math.max(1, roundWeight));
-      trend.recordRound(weight, drainTime);
+    // A round can end before the backlog does.
+    trend.recordDrain(
+        previousRoundSlow
+            ? duration.multipliedBy(weight).dividedBy(Math.max(1, roundWeight))
+            : duration);
+    if (previousRoundSlow && windowDuration.compareTo(TREND_WINDOW) >= 0) {
       if (weight >= windowStartWeight) {
-        workerLimit =
-            Math.min(
-                workerLimit + 2,
-                Math.min(
-                    HostScheduler.RESERVED_WORKER_COUNT, context.throttle().getMaxWorkerCount()));
+        raiseWorkerLimit();
       }
       windowDuration = Duration.ZERO;
     }

@@ -27,6 +27,7 @@ record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
       DECLARE
         lockstep_row_count bigint;
         lockstep_is_current boolean := true;
+        lockstep_was_evicted boolean := false;
       BEGIN
         %1$s
         IF TG_OP = 'TRUNCATE' THEN
@@ -50,6 +51,9 @@ record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
           END IF;
         END IF;
         IF TG_OP <> 'INSERT' THEN
+          %10$s
+        END IF;
+        IF TG_OP <> 'INSERT' AND NOT lockstep_was_evicted THEN
           %6$s;
           GET DIAGNOSTICS lockstep_row_count = ROW_COUNT;
           IF lockstep_row_count <> 1 THEN
@@ -59,6 +63,7 @@ record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
         IF NOT lockstep_is_current THEN
           %8$s
         ELSIF TG_OP <> 'DELETE' THEN
+          %11$s
           %9$s;
         END IF;
         RETURN NULL;
@@ -125,6 +130,7 @@ record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
    */
   void startMirroring(Connection connection, List<PartitionTables> partitions) throws SQLException {
     new Checkpoints(layout).recordMirroring(connection, partitions);
+    new PendingDeletes(layout, lineage).createTable(connection);
     for (PartitionTables partition : partitions) {
       Jdbc.execute(connection, buildMirrorFunction(connection, partition));
     }
@@ -160,6 +166,7 @@ record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
     String shadow = partition.getShadowTable();
     String locator = "(" + mapping.locator().applyTo("SELECT OLD.*") + ") locator";
     String keyMatch = mapping.buildLocatorMatch("shadow", "locator");
+    PendingDeletes pendingDeletes = new PendingDeletes(layout, lineage);
     String transactionId =
         Jdbc.queryOne(connection, "SELECT pg_current_xact_id()", row -> row.getString(1));
     return CaptureTriggers.buildFunction(
@@ -186,7 +193,9 @@ record MirrorFunctions(TableLayout layout, ColumnLineage lineage) {
                     CaptureTriggers.RAISE_SERIALIZATION_FAILURE,
                     ADD_TO_MISSING_COUNT.formatted(1)),
                 SKIP_INSERT.formatted(ADD_TO_MISSING_COUNT.formatted(-1)),
-                mapping.buildInsert(shadow, "SELECT NEW.*")));
+                mapping.buildInsert(shadow, "SELECT NEW.*"),
+                pendingDeletes.buildConsumption(),
+                pendingDeletes.buildEviction(shadow)));
   }
 
   /** Makes the template {@code body} run under {@code settings}, and then restore the writer's. */

@@ -56,6 +56,7 @@ final class PartitionBuild {
 
   private boolean frozen;
   private boolean rejected;
+  private boolean followsCorrection;
 
   PartitionBuild(
       BuildContext context,
@@ -128,6 +129,7 @@ final class PartitionBuild {
       new CopyRewind(context, readCheckpoint()).rewindCopy();
       frozen = false;
       rejected = false;
+      followsCorrection = true;
     }
     while (!isReady()) {
       PartitionCheckpoint checkpoint = readCheckpoint();
@@ -216,7 +218,7 @@ final class PartitionBuild {
     if (streamedBlockCount > 0 || !(requiresShortSnapshots(checkpoint) && replayer.rewindTail())) {
       new ChunkCopier(context, checkpoint, copiedRowCount).copyChunks();
     }
-    new StaleRowRemoval(context, partition).removeStaleRows();
+    new StaleRowRemoval(context, partition, followsCorrection).removeStaleRows();
   }
 
   /** Selects the build mode at its first call, and stores it for all later phases and attempts. */

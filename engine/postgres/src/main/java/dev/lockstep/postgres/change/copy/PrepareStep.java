@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Switches a finished build from logging to mirroring. Writers wait only while the last few log
  * entries of a bounded number of partitions are replayed; everything else happens earlier. If that
  * backlog is too large and the key is preserved, the mirror starts first and the {@link
- * MirrorBackfill} follows. Used once, while the scheduler is excluded.
+ * MirrorBackfill} follows. Otherwise one attempt blocks the writers for longer. Used once, while
+ * the scheduler is excluded.
  */
 final class PrepareStep {
   private static final Duration BLOCKER_GRACE = Duration.ofSeconds(3);
@@ -44,6 +45,12 @@ final class PrepareStep {
 
   /** A larger backlog would always exceed LOCKED_STATEMENT_TIMEOUT. */
   private static final long MAX_UNDEFERRABLE_WEIGHT = 50_000;
+
+  /** Limits all statements of the one attempt that follows the failure of every shorter method. */
+  private static final Duration LONG_ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A larger backlog would always exceed LONG_ATTEMPT_TIMEOUT. */
+  private static final long MAX_LONG_ATTEMPT_WEIGHT = 500_000;
 
   /** The number of partitions that one lock switches. */
   private static final int GROUP_SIZE = 64;
@@ -69,6 +76,7 @@ final class PrepareStep {
   private final long startNanos = System.nanoTime();
   private boolean canDeferBacklog;
   private boolean catchUpBlocked;
+  private boolean isLongAttempt;
   private @Nullable Long graceEndNanos;
   private @Nullable LogReplayer activeReplayer;
 
@@ -89,7 +97,10 @@ final class PrepareStep {
       canDeferBacklog =
           context.connections().callWithConnection(context::getLineage).preservesKey();
       List<LogReplayer> remaining = mirrorQuietPartitions();
-      for (int attempt = 1; ; attempt++) {
+      int longAttempt = canDeferBacklog ? 3 : 2;
+      int attempt = 1;
+      while (true) {
+        isLongAttempt = attempt == longAttempt;
         try {
           if (catchUpBlocked) {
             catchUpBlocked = false;
@@ -101,6 +112,11 @@ final class PrepareStep {
           mirrorAndVote(remaining, hook);
           return;
         } catch (BacklogTooLargeException failure) {
+          if (attempt++ >= longAttempt && isExpired()) {
+            throw failure;
+          }
+        } catch (ReplayFence.OutdatedFenceException failure) {
+          activeReplayer = null;
           if (isExpired()) {
             throw failure;
           }
@@ -323,6 +339,7 @@ final class PrepareStep {
    */
   private void replayRemainingEntries(Connection connection, List<LogReplayer> replayers)
       throws SQLException, InterruptedException {
+    long lockNanos = System.nanoTime();
     runWithStatementTimeout(
         connection,
         () -> {
@@ -336,6 +353,10 @@ final class PrepareStep {
           }
           for (LogReplayer replayer : pending) {
             activeReplayer = replayer;
+            if (isLongAttempt) {
+              setStatementTimeout(
+                  connection, LONG_ATTEMPT_TIMEOUT.minusNanos(System.nanoTime() - lockNanos));
+            }
             replayer.replayAll(connection);
             replayer.removeTail(connection);
           }
@@ -361,8 +382,8 @@ final class PrepareStep {
 
   private void runWithStatementTimeout(Connection connection, BuildFailures.ResumableWork work)
       throws SQLException, InterruptedException {
-    Jdbc.execute(
-        connection, "SET LOCAL statement_timeout = " + LOCKED_STATEMENT_TIMEOUT.toMillis());
+    Duration timeout = isLongAttempt ? LONG_ATTEMPT_TIMEOUT : LOCKED_STATEMENT_TIMEOUT;
+    setStatementTimeout(connection, timeout);
     try {
       context.connections().runWithShortLockTimeout(work::run);
     } catch (SQLException failure) {
@@ -370,14 +391,21 @@ final class PrepareStep {
         throw failure;
       }
       activeReplayer = null;
-      throw new BacklogTooLargeException(
-          "its replay exceeded " + LOCKED_STATEMENT_TIMEOUT.toMillis() + " ms");
+      throw new BacklogTooLargeException("its replay exceeded " + timeout.toMillis() + " ms");
     }
     Jdbc.execute(connection, "SET LOCAL statement_timeout = 0");
   }
 
+  private static void setStatementTimeout(Connection connection, Duration timeout)
+      throws SQLException {
+    Jdbc.execute(connection, "SET LOCAL statement_timeout = " + Math.max(1, timeout.toMillis()));
+  }
+
   private long getMaxLockedWeight() {
-    return canDeferBacklog ? MAX_LOCKED_WEIGHT : MAX_UNDEFERRABLE_WEIGHT;
+    if (canDeferBacklog) {
+      return MAX_LOCKED_WEIGHT;
+    }
+    return isLongAttempt ? MAX_LONG_ATTEMPT_WEIGHT : MAX_UNDEFERRABLE_WEIGHT;
   }
 
   private boolean isExpired() {

@@ -17,6 +17,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Keeps an incoming partition equal to one incarnation of its source. A round reads the log and the
@@ -52,6 +53,7 @@ final class RemoteReplay {
   private final Capture capture;
   private final Watermark watermark;
   private final LogSegments segments;
+  private final BacklogTrend trend = new BacklogTrend(System::nanoTime);
   private Checkpoint checkpoint;
   private long unreclaimedEntryCount;
 
@@ -186,6 +188,8 @@ final class RemoteReplay {
    * Runs one round. If it is complete, {@code afterRound} then runs in its snapshot on the source.
    */
   Round runRound(ChangeConnections.Action afterRound) throws SQLException, InterruptedException {
+    long startNanos = System.nanoTime();
+    long startBlock = checkpoint.startBlock();
     Round round;
     try {
       round = runRound(true, afterRound);
@@ -197,7 +201,30 @@ final class RemoteReplay {
       round = runRound(false, afterRound);
     }
     unreclaimedEntryCount += round.entryCount();
+    // An open writer keeps a round from advancing, which says nothing about the replay rate.
+    if (round.complete()
+        || (checkpoint.startBlock() == startBlock && round.entryCount() < MAX_ROUND_ENTRY_COUNT)) {
+      trend.recordDrain(Duration.ofNanos(System.nanoTime() - startNanos));
+    }
     return round;
+  }
+
+  /** The source's log and the checkpoint omit the rows of a round only after its end. */
+  private ChangeApplier.BatchListener createTrendSampler() {
+    String query =
+        "SELECT count(*) + (SELECT count(*) FROM %s WHERE ctid >= '(%d,0)') FROM %s"
+            .formatted(source.getTable(), checkpoint.startBlock(), capture.tables().getLogTable());
+    AtomicLong appliedRowCount = new AtomicLong();
+    return rowCount -> {
+      appliedRowCount.addAndGet(rowCount);
+      trend.sampleBacklog(
+          () ->
+              source
+                      .connections()
+                      .callWithConnection(
+                          connection -> Jdbc.queryOne(connection, query, row -> row.getLong(1)))
+                  - appliedRowCount.get());
+    };
   }
 
   private Round runRound(boolean bounded, ChangeConnections.Action afterRound)
@@ -250,7 +277,8 @@ final class RemoteReplay {
                                 connection,
                                 source.buildUnloggedRowQuery(
                                     log, new BlockRange(firstNewBlock, endBlock)),
-                                query)
+                                query,
+                                createTrendSampler())
                         : context.getApplier().applyAtomically(connection, query, true);
               }
               if (rowCount > 0) {

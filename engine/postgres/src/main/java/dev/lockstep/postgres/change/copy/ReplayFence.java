@@ -20,6 +20,17 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("InlineFormatString") // The SQL templates are too long to inline.
 record ReplayFence(PartitionTables partition, UUID token, @Nullable Long startBlock) {
+  /** The next replay of the partition acquires a new version. */
+  static final class OutdatedFenceException extends SQLException {
+    private static final long serialVersionUID = 1;
+
+    OutdatedFenceException(String partitionName) {
+      super(
+          "the replay position of partition " + partitionName + " was modified concurrently",
+          SqlState.SERIALIZATION_FAILURE);
+    }
+  }
+
   private static final String IS_CURRENT =
       "partition_oid = ? AND token = ? AND filenode = pg_relation_filenode(partition_oid::oid)";
 
@@ -97,9 +108,7 @@ record ReplayFence(PartitionTables partition, UUID token, @Nullable Long startBl
 
   private void checkCurrent(long rowCount) throws SQLException {
     if (rowCount != 1) {
-      throw new SQLException(
-          "the replay position of partition " + partition.name() + " was modified concurrently",
-          SqlState.SERIALIZATION_FAILURE);
+      throw new OutdatedFenceException(partition.name());
     }
   }
 }

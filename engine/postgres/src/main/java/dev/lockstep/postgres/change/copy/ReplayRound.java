@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -39,6 +38,12 @@ record ReplayRound(
     ReplayFence fence,
     boolean checksCollisions) {
   private static final int MAX_LOCK_ATTEMPT_COUNT = 3;
+
+  /** Is evaluated after each batch, on the thread that has replayed it. */
+  @FunctionalInterface
+  interface StopCondition {
+    boolean isMet() throws SQLException, InterruptedException;
+  }
 
   /** Replays every entry in the leader's transaction. */
   void replayInLeader() throws SQLException {
@@ -63,7 +68,7 @@ record ReplayRound(
    * Replays the entries in bounded transactions that import the leader's snapshot. Returns false if
    * {@code shouldYield} ended the round early; the remaining entries stay in the log.
    */
-  boolean replayInBatches(Backlog backlog, int workerCount, BooleanSupplier shouldYield)
+  boolean replayInBatches(Backlog backlog, int workerCount, StopCondition shouldYield)
       throws SQLException, InterruptedException {
     checkCollisions();
     String snapshot =
@@ -79,7 +84,7 @@ record ReplayRound(
             if (!tryReplayBatch(snapshot, filter)) {
               rejectedFilters.add(filter);
             }
-            if (shouldYield.getAsBoolean()) {
+            if (yielded.get() || shouldYield.isMet()) {
               yielded.set(true);
               return;
             }

@@ -159,7 +159,7 @@ final class ReplayScheduler {
   /** Returns the exception to throw, which is transient if the partition is now suspended. */
   SQLException handleReplayFailure(LogReplayer replayer, SQLException failure) {
     String name = replayer.getTables().name();
-    return suspended.trySuspend(name, failure)
+    return suspended.trySuspend(context, replayer.getTables(), failure)
         ? new SQLException(
             "partition " + name + " has an invalid row", SqlState.SERIALIZATION_FAILURE)
         : BuildFailures.addPartitionName(name, failure);

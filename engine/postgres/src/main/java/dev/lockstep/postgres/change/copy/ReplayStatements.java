@@ -168,12 +168,8 @@ record ReplayStatements(PartitionTables partition, ColumnLineage lineage) {
   String buildLoggedRows(String entries) {
     boolean usesIndex = lineage.preservesKey();
     String hasLoggedValues =
-        "EXISTS (SELECT FROM %s live WHERE live.ctid = entry.%s AND record_image_eq(ROW(%s), ROW(%s)) OFFSET 0)"
-            .formatted(
-                partition.getLiveTable(),
-                LOCATION,
-                qualifyColumns("live", getMapping().loggedColumns()),
-                qualifyColumns("entry", getMapping().loggedColumns()));
+        "EXISTS (SELECT FROM %s live WHERE live.ctid = entry.%s AND %s OFFSET 0)"
+            .formatted(partition.getLiveTable(), LOCATION, buildLoggedValueMatch(getMapping()));
     return """
     SELECT live.*, lockstep_only_updated, lockstep_toast_unchanged
     FROM (SELECT %1$s, array_agg(%2$s) FILTER (WHERE %7$s) AS %2$s,
@@ -192,6 +188,14 @@ record ReplayStatements(PartitionTables partition, ColumnLineage lineage) {
                 ? getMapping().buildSourceKeyMatch("live", "logged")
                 : "ctid = ANY (logged." + LOCATION + ")",
             usesIndex ? "false" : hasLoggedValues);
+  }
+
+  /** Returns a condition that aliases live and entry have identical logged columns. */
+  static String buildLoggedValueMatch(RowMapping mapping) {
+    return "record_image_eq(ROW(%s), ROW(%s))"
+        .formatted(
+            qualifyColumns("live", mapping.loggedColumns()),
+            qualifyColumns("entry", mapping.loggedColumns()));
   }
 
   /** The window frame includes the peers of a row, so equal locators share a batch. */

@@ -13,8 +13,10 @@ import org.postgresql.copy.CopyOut;
  * Ends the COPYING phase. Chunks use separate snapshots, so the copy can hold a row twice, or a
  * unique value in two rows. Deleting such rows lets the index builds succeed; their log entries
  * remain, so the replay inserts them again.
+ *
+ * @param followsCorrection whether a stale row can have a value that an index rejects
  */
-record StaleRowRemoval(BuildContext context, PartitionTables partition) {
+record StaleRowRemoval(BuildContext context, PartitionTables partition, boolean followsCorrection) {
   private static final int MAX_PARALLEL_WORKER_COUNT = 4;
 
   /** A detached shadow partition will get the indexes of its parent and of the live partition. */
@@ -76,7 +78,7 @@ record StaleRowRemoval(BuildContext context, PartitionTables partition) {
                 context.layout().getShadowTable(),
                 partition.getLiveTable());
     return new ReplayStatements(partition, context.getLineage(connection))
-        .buildStaleRowBatches(hasOtherKey ? 1 : 2);
+        .buildStaleRowBatches(hasOtherKey || followsCorrection ? 1 : 2);
   }
 
   private void deleteRows(String locations) throws SQLException, InterruptedException {

@@ -39,7 +39,8 @@ final class SuspendedPartitions {
   }
 
   /** Suspends the partition if the plan permits it and a correction can resolve {@code failure}. */
-  boolean trySuspend(String name, SQLException failure) {
+  boolean trySuspend(BuildContext context, PartitionTables partition, SQLException failure) {
+    String name = partition.name();
     if (!scanner.plan().waitsOnInvalidRow()
         || !SqlFailures.isRowRejection(failure)
         || !isRaisedByServer(failure)) {
@@ -52,7 +53,11 @@ final class SuspendedPartitions {
             SqlFailures.getState(failure),
             "%.1000s".formatted(SqlFailures.describeFailure(failure)));
     if (invalidRows.putIfAbsent(name, List.of(row)) == null) {
-      threads.put(name, Thread.ofVirtual().name("scan-" + name).start(() -> awaitCorrection(name)));
+      threads.put(
+          name,
+          Thread.ofVirtual()
+              .name("scan-" + name)
+              .start(() -> awaitCorrection(name, new InconvertibleEntries(context, partition))));
     }
     return true;
   }
@@ -83,7 +88,7 @@ final class SuspendedPartitions {
         || (failure.getCause() != null && isRaisedByServer(failure.getCause()));
   }
 
-  private void awaitCorrection(String name) {
+  private void awaitCorrection(String name, InconvertibleEntries entries) {
     try {
       boolean foundRows = false;
       for (long startNanos = System.nanoTime();
@@ -98,6 +103,10 @@ final class SuspendedPartitions {
             backoffFactors.merge(name, 1, (last, _) -> Math.min(2 * last, MAX_BACKOFF_FACTOR));
         Thread.sleep(MIN_SCAN_INTERVAL.multipliedBy(factor));
       }
+      entries.deleteEntries();
+    } catch (SQLException failure) {
+      LOG.info(
+          "cannot check the log of partition {}: SQLSTATE {}", name, SqlFailures.getState(failure));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } finally {

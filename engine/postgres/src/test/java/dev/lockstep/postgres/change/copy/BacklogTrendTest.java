@@ -1,5 +1,6 @@
 package dev.lockstep.postgres.change.copy;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
@@ -7,22 +8,38 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class BacklogTrendTest {
-  private final BacklogTrend trend = new BacklogTrend();
+  private long nowNanos;
+  private final BacklogTrend trend = new BacklogTrend(() -> nowNanos);
 
   @Test
-  void backlogThatKeepsGrowingFailsTheChange() throws SQLException {
-    for (int round = 1; round <= 8; round++) {
-      trend.recordRound(round * 1_000_000L, Duration.ofSeconds(10));
+  void backlogThatKeepsGrowingFailsTheChange() throws Exception {
+    for (int second = 1; second < 54; second++) {
+      sampleAfter(1, second * 1_000L);
     }
-    assertThatThrownBy(() -> trend.recordRound(9_000_000, Duration.ofSeconds(10)))
+    assertThatThrownBy(() -> sampleAfter(1, 54_000))
         .hasFieldOrPropertyWithValue("SQLState", "54000");
   }
 
   @Test
-  void burstsThatAreFollowedByAQuickRoundAreTolerated() throws SQLException {
-    for (int burst = 0; burst < 100; burst++) {
-      trend.recordRound(1_000_000, Duration.ofSeconds(10));
-      trend.recordRound(1000, Duration.ofMillis(10));
+  void burstsThatAreFollowedByAQuickRoundAreTolerated() throws Exception {
+    for (int burst = 1; burst <= 100; burst++) {
+      sampleAfter(10, burst * 1_000_000L);
+      trend.recordDrain(Duration.ofMillis(10));
     }
+  }
+
+  @Test
+  void stallAndBurstsOfAShrinkingBacklogAreTolerated() throws Exception {
+    sampleAfter(6, 1_000);
+    assertThat(sampleAfter(600, 1_000_000)).isTrue();
+    for (int period = 1; period < 100; period++) {
+      assertThat(sampleAfter(6, 1_000_000 - period * 1_000L - period % 2 * 5_000L)).isFalse();
+    }
+  }
+
+  private boolean sampleAfter(int seconds, long writeCount)
+      throws SQLException, InterruptedException {
+    nowNanos += Duration.ofSeconds(seconds).toNanos();
+    return trend.sampleBacklog(() -> writeCount);
   }
 }

@@ -1,0 +1,15 @@
+# known-16, known-17: a change whose replay could not catch up stayed RUNNING
+
+- **Found by:** A model tester of the known issues. The strict form of `ReplayBoundsTest.prepareSucceedsBesideABulkLoader` showed the
+  missing vote, and that of `UnloggedInsertTest.twoAgentsThatReplayConcurrentlyLoseAndReviveNoRow` a needless 40001.
+- **Symptom:** The backlog of a move or a copy grew without 54000. With a changed key, a bulk loader prevented every vote.
+- **Cause:** A move did not watch its backlog. A copy counted one period per round, and each round was longer than the last. Prepare
+  gave the last replay 300 ms, which one transaction that its lock waits for can exceed.
+- **Fix:** Both replays sample the backlog between their batches, and fail after nine periods with a new maximum. A copy first adds
+  workers. If its shorter methods fail, Prepare makes one attempt that blocks the writers for up to 5 s. It also acquires a replay
+  fence again that another agent has taken.
+- **Test:** Those two, `ReplayBoundsTest.prepareSucceedsAlthoughEveryLockedReplayTimesOut`,
+  `UnloggedInsertTest.prepareAcquiresAReplayFenceThatAnotherAgentHasTaken`, `BacklogTrendTest`, and both cases.
+- **Rejected:** A timer, which fails a change whose server has only stalled. Counting each rise, which fails a shrinking backlog with
+  bursts. A backfill for changed keys: a missing row hides a collision.
+- **Cost:** That stall, once per vote, beside such a loader. One count of the log per 6 s of a slow replay.
