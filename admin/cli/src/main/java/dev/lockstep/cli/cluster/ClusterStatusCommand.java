@@ -10,6 +10,7 @@ import dev.lockstep.core.model.ShardState;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -54,7 +55,13 @@ final class ClusterStatusCommand implements Callable<Integer> {
           shard.state() == ShardState.ACTIVE ? "" : shard.state() + ", ",
           Objects.toString(shard.primary(), "unknown"),
           Objects.toString(shard.postgresUrl(), ""));
-      shard.replicas().forEach(ClusterStatusCommand::printUnhealthyReplica);
+      long term =
+          shard.replicas().stream()
+              .flatMap(replica -> Stream.ofNullable(replica.status()))
+              .mapToLong(ReplicaStatus::term)
+              .max()
+              .orElse(0);
+      shard.replicas().forEach(replica -> printUnhealthyReplica(replica, term));
       if (shard.unprovenCopy() != null) {
         System.out.printf(
             "  no remaining copy provably has every write; see: lockstep cluster accept-data-loss"
@@ -64,11 +71,12 @@ final class ClusterStatusCommand implements Callable<Integer> {
     }
   }
 
-  private static void printUnhealthyReplica(ClusterStatus.Replica replica) {
+  private static void printUnhealthyReplica(ClusterStatus.Replica replica, long term) {
     ReplicaStatus status = replica.status();
     if (status == null) {
       System.out.printf("  %-13s down%n", replica.node());
-    } else if (status.state() != ReplicaState.PRIMARY && status.state() != ReplicaState.STREAMING) {
+    } else if (status.term() < term
+        || (status.state() != ReplicaState.PRIMARY && status.state() != ReplicaState.STREAMING)) {
       System.out.printf(
           "  %-13s %s in term %d%s%n",
           replica.node(),

@@ -19,10 +19,14 @@ record RecoveryProgress(
     @Nullable String slotName,
     boolean idle,
     long silenceMillis) {
+  /** A receiver exits after a silence of wal_receiver_timeout, unless it hangs. */
   private static final String QUERY =
       """
       SELECT pg_last_wal_receive_lsn() - '0/0', pg_last_wal_replay_lsn() - '0/0',
-             receiver.pid IS NOT NULL, receiver.status = 'streaming', receiver.slot_name,
+             receiver.pid IS NOT NULL,
+             receiver.status = 'streaming' AND NOT coalesce(clock_timestamp() - receiver.last_msg_receipt_time
+               > 2 * nullif(current_setting('wal_receiver_timeout')::interval, '0'), false),
+             receiver.slot_name,
              startup.wait_event = 'RecoveryRetrieveRetryInterval',
         (1000 * extract(epoch FROM clock_timestamp() - receiver.last_msg_receipt_time))::bigint
       FROM pg_stat_activity startup LEFT JOIN pg_stat_wal_receiver receiver ON true
