@@ -250,6 +250,9 @@ public record SchemaExecutor(Session session) {
         throw createMixedUseError(token.value());
       }
     }
+    if (!SharedObjectExecutor.isShared(statement)) {
+      new DdlOrder(session).checkImmediateStatement(statement);
+    }
   }
 
   /**

@@ -1,6 +1,6 @@
 package dev.lockstep.gateway.schema;
 
-import dev.lockstep.core.Sql;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.routing.PlannedQuery;
 import dev.lockstep.gateway.session.AtomicCommit;
 import dev.lockstep.gateway.session.Participants;
@@ -8,37 +8,36 @@ import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.gateway.session.Transaction.DeferrableDdl;
 import dev.lockstep.gateway.session.Transaction.QueuedStatement;
+import dev.lockstep.sql.Lexer;
+import dev.lockstep.sql.ObjectModification;
 import dev.lockstep.sql.SharedObjectStatement;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
-import dev.lockstep.sql.TokenCursor;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.Words;
 import dev.lockstep.sql.function.BuiltInFunctions;
 import dev.lockstep.sql.function.Volatility;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.query.RelationReference;
 import dev.lockstep.sql.route.Router;
 import dev.lockstep.sql.tree.NodeKind;
+import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.ShardSession;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Selects the transaction for {@link SharedObjectDdl}. That is the client's, unless queued DDL on a
  * sharded table names the new object: agents see only committed objects.
  */
 public record SharedObjectExecutor(Session session) {
-  private static final String QUERY_ROUTINES =
-      "SELECT proname FROM pg_catalog.pg_proc WHERE pronamespace = 'public'::regnamespace AND"
-          + " proname IN ";
-  private static final String QUERY_DOMAINS_WITH_CALLS =
-      "SELECT typname FROM pg_catalog.pg_type WHERE typdefault LIKE '%(%' AND typname IN ";
+  private static final Set<String> DDL_COMMANDS = Words.parseSet("alter call create do drop");
+
+  /** The awaited lock can be one of the client's own transaction, which is prepared meanwhile. */
+  private static final String LOCK_TIMEOUT = "5s";
 
   /** Returns the command tag, or empty if the statement concerns no shared object. */
   public Optional<String> executeIfShared(Statement.Utility utility) {
@@ -54,13 +53,11 @@ public record SharedObjectExecutor(Session session) {
       Statement.Utility utility, SharedObjectStatement parsed, Router router) {
     router.checkUnmanaged(utility);
     Transaction transaction = session.getTransaction();
+    new DdlOrder(session).checkSharedDdl(utility);
     if (transaction.getSchemaStatements().stream().anyMatch(SharedObjectExecutor::isShared)) {
-      checkNoQueuedCaller(utility.tokens());
-      transaction.addSchemaStatement(utility);
+      enqueueStatement(utility);
       return parsed.commandTag() == null ? getCommandTag(utility.tokens()) : parsed.commandTag();
     }
-    transaction.setReplacesRoutine(
-        transaction.replacesRoutine() || replacesRoutine(utility.tokens()));
     Participants participants = transaction.getParticipants();
     List<Integer> joiningIds =
         getShardIds().stream().filter(shardId -> !participants.hasJoined(shardId)).toList();
@@ -73,87 +70,15 @@ public record SharedObjectExecutor(Session session) {
       shards.forEach(shard -> shard.executeSql("SAVEPOINT lockstep_deferrable_ddl"));
     }
     String commandTag = createDdl(shards).executeStatement(parsed);
+    transaction.getModifications().addAll(ObjectModification.listModifications(utility.tokens()));
     deferrable.statements().add(utility);
     transaction.setDeferrableDdl(deferrable);
     return commandTag;
   }
 
-  /** Queued DDL on shared objects runs before all other queued statements. */
-  private void checkNoQueuedCaller(TokenRange ddl) {
-    if (!isRoutineReplacement(ddl)) {
-      return;
-    }
-    List<TokenRange> newFunctions = new ArrayList<>();
-    List<Statement> alterations = new ArrayList<>();
-    for (Statement queued : session.getTransaction().getSchemaStatements()) {
-      if (queued instanceof Statement.AlterTable) {
-        alterations.add(queued);
-      } else if (queued instanceof Statement.Utility utility
-          && utility.tokens().slice(0, 4).containsKeywords("function")) {
-        newFunctions.add(utility.tokens());
-      }
-    }
-    boolean hasCaller =
-        alterations.stream()
-            .anyMatch(
-                alter ->
-                    newFunctions.stream()
-                            .anyMatch(
-                                function ->
-                                    mayDefineName(function, TokenRange.tokenize(alter.sql())))
-                        || callsRoutine(alter));
-    if (hasCaller
-        && (replacesRoutine(ddl)
-            || newFunctions.stream().anyMatch(function -> mayDefineName(ddl, function)))) {
-      throw SqlException.createUnsupported(
-          "a function cannot be replaced or dropped after DDL on a sharded table that may call it",
-          "Use a later transaction.");
-    }
-  }
-
-  private static boolean isRoutineReplacement(TokenRange ddl) {
-    return ddl.matchesWords(0, "create", "or", "replace", "function")
-        || (ddl.get(0).isAnyWord(Set.of("alter", "drop"))
-            && ddl.get(1).isAnyWord(Set.of("function", "routine")));
-  }
-
-  /** Returns whether {@code ddl}, which has not run yet, modifies a committed function. */
-  private boolean replacesRoutine(TokenRange ddl) {
-    if (!isRoutineReplacement(ddl)) {
-      return false;
-    }
-    List<String> names =
-        ddl.matchesWords(0, "drop")
-            ? listIdentifiers(ddl, _ -> true)
-            : List.of(
-                new TokenCursor(ddl.sliceFrom(ddl.matchesWords(0, "create") ? 4 : 2))
-                    .readName()
-                    .name());
-    return existsInCatalog(QUERY_ROUTINES, names);
-  }
-
-  /** Returns whether {@code statement} can run a user's function, and so any other, on rows. */
-  private boolean callsRoutine(Statement statement) {
-    if (!(statement instanceof Statement.AlterTable
-        || statement instanceof Statement.CreateIndex)) {
-      return false;
-    }
-    TokenRange tokens = TokenRange.tokenize(statement.sql());
-    return existsInCatalog(
-            QUERY_ROUTINES, listIdentifiers(tokens, index -> tokens.get(index + 1).isSymbol("(")))
-        || existsInCatalog(QUERY_DOMAINS_WITH_CALLS, listIdentifiers(tokens, _ -> true));
-  }
-
-  private static List<String> listIdentifiers(TokenRange tokens, IntPredicate filter) {
-    return IntStream.range(0, tokens.size())
-        .filter(index -> tokens.get(index).isIdentifier() && filter.test(index))
-        .mapToObj(index -> tokens.get(index).value())
-        .toList();
-  }
-
-  private boolean existsInCatalog(String query, List<String> names) {
-    String list = names.stream().map(Sql::quoteLiteral).collect(Collectors.joining(",", "(", ")"));
-    return !names.isEmpty() && !session.evaluateQuery(query + list, List.of(), true).isEmpty();
+  private void enqueueStatement(Statement.Utility utility) {
+    new DdlOrder(session).checkQueueable(utility);
+    session.getTransaction().addSchemaStatement(utility);
   }
 
   /** Must precede every statement that is neither queued nor DDL on a shared object. */
@@ -161,6 +86,9 @@ public record SharedObjectExecutor(Session session) {
     Transaction transaction = session.getTransaction();
     if (transaction.hasDeferrableDdl() && !isCatalogRead(statement)) {
       transaction.retainDeferrableDdl();
+    }
+    if (Lexer.readFirstToken(statement.sql()).isAnyWord(DDL_COMMANDS)) {
+      transaction.markUnshardedDdl();
     }
   }
 
@@ -190,7 +118,7 @@ public record SharedObjectExecutor(Session session) {
   void deferDependencies(Statement dependent) {
     Transaction transaction = session.getTransaction();
     DeferrableDdl deferrable = transaction.removeDeferrableDdl();
-    if (!(transaction.replacesRoutine() && callsRoutine(dependent))) {
+    if (!new DdlOrder(session).dependsOnExecutedDdl(dependent)) {
       if (deferrable == null) {
         return;
       }
@@ -203,27 +131,28 @@ public record SharedObjectExecutor(Session session) {
     if (deferrable == null || transaction.retainsSharedDdl()) {
       // The queued statements would wait for the lock that the earlier ones hold until they end.
       throw SqlException.createUnsupported(
-          "DDL on a sharded table cannot use a new or replaced object after earlier DDL on types,"
+          "DDL on a sharded table cannot use a new or modified object after earlier DDL on types,"
               + " routines, extensions or roles in its transaction",
           "Create these objects in an earlier transaction, or all directly before the table's"
               + " DDL.");
     }
     transaction.getParticipants().broadcastSql("ROLLBACK TO lockstep_deferrable_ddl");
     transaction.getParticipants().rollBackShards(deferrable.joinedShardIds());
-    deferrable.statements().forEach(transaction::addSchemaStatement);
-    transaction.setReplacesRoutine(false);
+    transaction.getModifications().clear();
+    deferrable.statements().forEach(this::enqueueStatement);
   }
 
   private static boolean mayDefineName(TokenRange ddl, TokenRange dependent) {
-    if (ddl.matchesWords(0, "do") || ddl.matchesWords(0, "create", "extension")) {
-      return true;
-    } else if (!ddl.matchesWords(0, "create") && !ddl.matchesWords(0, "alter")) {
-      return false;
-    }
-    TokenRange name = ddl.sliceFrom(ddl.matchesWords(1, "or", "replace") ? 4 : 2);
-    return name.get(0).isIdentifier()
-        && dependent.asList().stream()
-            .anyMatch(token -> token.value().equals(new TokenCursor(name).readName().name()));
+    return ddl.matchesWords(0, "create", "extension")
+        || (ddl.matchesWords(0, "do")
+            && ObjectModification.listCode(ddl).stream()
+                .anyMatch(
+                    code -> code.containsKeywords("execute") || code.containsKeywords("extension")))
+        || ObjectModification.listModifications(ddl).stream()
+            .anyMatch(
+                modification ->
+                    dependent.asList().stream()
+                        .anyMatch(token -> token.value().equals(modification.name())));
   }
 
   static boolean isShared(Statement statement) {
@@ -245,10 +174,17 @@ public record SharedObjectExecutor(Session session) {
         shards.getLast().executeSql("BEGIN ISOLATION LEVEL READ COMMITTED");
       }
       for (QueuedStatement queued : statements) {
-        session.setSessionSettings(queued.settings());
+        session.setSessionSettings(queued.settings().withValue("lock_timeout", LOCK_TIMEOUT, true));
         createDdl(shards).executeStatement(parseShared(queued.statement()).orElseThrow());
       }
       new AtomicCommit(session::openShardSession).commitSessions(shards);
+    } catch (PostgresException error) {
+      throw error.getSqlState().equals(SqlState.LOCK_NOT_AVAILABLE)
+          ? error.withField(
+              PostgresException.HINT_FIELD,
+              "DDL on types and routines ran at COMMIT, and can wait for the rest of its"
+                  + " transaction. Retry, or run that DDL in an earlier transaction.")
+          : error;
     } finally {
       shards.forEach(ShardSession::close);
     }

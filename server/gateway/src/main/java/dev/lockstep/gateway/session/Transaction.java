@@ -3,6 +3,7 @@ package dev.lockstep.gateway.session;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Catalog;
+import dev.lockstep.sql.ObjectModification;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.TokenRange;
@@ -52,6 +53,7 @@ public final class Transaction {
   private final Set<Long> usedTableIds = new HashSet<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<QueuedStatement> schemaStatements = new ArrayList<>();
+  private final Set<ObjectModification> modifications = new HashSet<>();
   private final List<Runnable> endListeners = new ArrayList<>();
   private @Nullable Instant startTime;
   private @Nullable String isolationLevel;
@@ -65,7 +67,7 @@ public final class Transaction {
   private @Nullable FailedSavepoint failedSavepoint;
 
   private boolean retainsSharedDdl;
-  private boolean replacesRoutine;
+  private boolean hasUnshardedDdl;
   private boolean truncated;
   private boolean explicit;
   private boolean multiStatement;
@@ -276,13 +278,20 @@ public final class Transaction {
     return retainsSharedDdl;
   }
 
-  /** Records whether the transaction has replaced a routine, whose old body the agents see. */
-  public void setReplacesRoutine(boolean replaces) {
-    replacesRoutine = replaces;
+  /**
+   * Returns the mutable set of the effects of executed DDL on shared objects, which no agent sees.
+   */
+  public Set<ObjectModification> getModifications() {
+    return modifications;
   }
 
-  public boolean replacesRoutine() {
-    return replacesRoutine;
+  /** Records a statement that may have run DDL on an unpartitioned relation. */
+  public void markUnshardedDdl() {
+    hasUnshardedDdl = true;
+  }
+
+  public boolean hasUnshardedDdl() {
+    return hasUnshardedDdl;
   }
 
   /** Records a TRUNCATE, for whose locks any other session of this client would wait. */

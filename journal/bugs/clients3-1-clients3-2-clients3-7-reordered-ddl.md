@@ -1,0 +1,28 @@
+# clients3-1, -2, -7: queued DDL changed places with the rest of its migration
+
+**Found by** a model tester of clients.
+
+**Symptoms.** A change used a renamed type, an old domain default or another overload, and stored wrong values (-7). An `UPDATE` ran the
+old body of a function that its transaction had replaced, and a `DELETE` removed the wrong row (-2). A COMMIT waited for ever for its
+own prepared transaction (-1).
+
+**Cause.** A transaction has three sequences: the statements that run at once, the DDL on shared objects that is queued with a table's
+DDL, and that table DDL. Only the pair of a replaced function and a change was checked for whether their order matters.
+
+**Fix.** One rule in `DdlOrder` replaces that special case. `ObjectModification` lists what DDL does to which name, and `UsedObjects`
+the names that a statement can reach through the catalog and through bodies. A pair that would run out of order is refused if the two
+intersect. Queued DDL does not alter or drop an object after DDL on other relations, which it would not see, and waits 5 s for a lock.
+
+**Rejected.** Committing the queued objects when a later statement needs them: ROLLBACK would not discard them. Refusing every write
+after a replaced function: each migration tool inserts a version row.
+
+**Failed attempt.** A migration also waits for itself if any function with an SQL-standard body reads a table that it alters. Omitting
+those functions from the comparison of shards did not help, probably because the check of routine grants deparses them too. It gets `55P03`.
+
+**Remaining.** A new type that a sharded table's DDL uses cannot be used by an unpartitioned table in the same transaction (`42704` or `0A000`).
+
+**Stored damage.** It cannot be recognized; the changelog says what to check.
+
+**Test.** `clients2/migration_reorders_ddl.py`. Without the fix, nine of its eleven refused migrations commit and two hang.
+
+**Cost.** A few catalog queries for each statement of a transaction that has both kinds of DDL.

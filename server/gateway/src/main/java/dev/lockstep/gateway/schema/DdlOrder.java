@@ -1,0 +1,119 @@
+package dev.lockstep.gateway.schema;
+
+import dev.lockstep.gateway.session.Session;
+import dev.lockstep.sql.ObjectModification;
+import dev.lockstep.sql.ObjectModification.Kind;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.Words;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses the statements of a transaction whose result could depend on the order in which they run.
+ * Most run at once. At COMMIT the queued DDL on shared objects follows, and then that on sharded
+ * tables; neither sees what the transaction has not committed.
+ */
+record DdlOrder(Session session) {
+  private static final Set<String> TABLE_COMMANDS =
+      Words.parseSet("call delete execute insert merge perform table truncate update");
+
+  /** Returns whether the queued {@code statement} may need uncommitted DDL on a shared object. */
+  boolean dependsOnExecutedDdl(Statement statement) {
+    return findUsedName(statement, session.getTransaction().getModifications(), true) != null;
+  }
+
+  /** Throws 0A000 if {@code statement}, which runs at once, may use an object of queued DDL. */
+  void checkImmediateStatement(Statement statement) {
+    String name = findUsedName(statement, listQueuedModifications(), false);
+    if (name != null) {
+      throw SqlException.createUnsupported(
+          "the statement may use \"%s\", whose DDL waits for COMMIT with DDL on a sharded table"
+              .formatted(name),
+          "Use a later transaction.");
+    }
+  }
+
+  /** Throws 0A000 if {@code ddl} modifies an object that queued DDL on a table may use. */
+  void checkSharedDdl(Statement.Utility ddl) {
+    for (Statement queued : session.getTransaction().getSchemaStatements()) {
+      String name =
+          queued instanceof Statement.Utility || queued instanceof Statement.CreatePartition
+              ? null
+              : findUsedName(queued, ObjectModification.listModifications(ddl.tokens()), false);
+      if (name != null) {
+        throw SqlException.createUnsupported(
+            "\"%s\" cannot be altered, replaced or dropped after DDL on a sharded table that may use it"
+                .formatted(name),
+            "Use a later transaction.");
+      }
+    }
+  }
+
+  /** Throws 0A000 unless {@code ddl} can run at COMMIT in a transaction of its own. */
+  void checkQueueable(Statement.Utility ddl) {
+    if (ddl.tokens().get(0).isWord("do")
+        && ObjectModification.listCode(ddl.tokens()).stream()
+            .anyMatch(
+                code -> code.containsIndex(index -> code.get(index).isAnyWord(TABLE_COMMANDS)))) {
+      throw SqlException.createUnsupported(
+          "a DO block that may use tables cannot wait for COMMIT with DDL on a sharded table",
+          "Run the block in another transaction.");
+    } else if (session.getTransaction().hasUnshardedDdl()
+        && ObjectModification.listModifications(ddl.tokens()).stream()
+            .anyMatch(
+                modification ->
+                    modification.kind() == Kind.ALTERATION
+                        && !isCreatedByQueue(modification.name()))) {
+      throw SqlException.createUnsupported(
+          "DDL that waits for COMMIT with DDL on a sharded table cannot alter or drop a type or"
+              + " routine, because it would not see the transaction's DDL on other relations",
+          "Alter or drop the object in another transaction.");
+    }
+  }
+
+  private boolean isCreatedByQueue(String name) {
+    List<ObjectModification> queued = listQueuedModifications();
+    return queued.contains(new ObjectModification(name, Kind.CREATION))
+        || queued.contains(new ObjectModification(name, Kind.DEFINITION));
+  }
+
+  private @Nullable String findUsedName(
+      Statement statement,
+      Collection<ObjectModification> modifications,
+      boolean includesCreations) {
+    List<String> names =
+        modifications.stream()
+            .filter(
+                modification ->
+                    switch (modification.kind()) {
+                      case CREATION -> includesCreations;
+                      case NEW_VALUE -> false;
+                      // A trigger calls the body that its function has when it fires.
+                      case DEFINITION -> !(statement instanceof Statement.TriggerDdl);
+                      case ALTERATION -> true;
+                    })
+            .map(ObjectModification::name)
+            .toList();
+    if (names.isEmpty()) {
+      return null;
+    }
+    UsedObjects used = new UsedObjects(session, statement, listQueuedSharedDdl());
+    return names.stream().filter(used::containsName).findFirst().orElse(null);
+  }
+
+  private List<ObjectModification> listQueuedModifications() {
+    return listQueuedSharedDdl().stream()
+        .flatMap(ddl -> ObjectModification.listModifications(ddl.tokens()).stream())
+        .toList();
+  }
+
+  private List<Statement.Utility> listQueuedSharedDdl() {
+    return session.getTransaction().getSchemaStatements().stream()
+        .filter(SharedObjectExecutor::isShared)
+        .map(Statement.Utility.class::cast)
+        .toList();
+  }
+}

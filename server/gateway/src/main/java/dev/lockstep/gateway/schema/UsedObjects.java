@@ -1,0 +1,115 @@
+package dev.lockstep.gateway.schema;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.gateway.session.Session;
+import dev.lockstep.sql.ObjectModification;
+import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.Token;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.Words;
+import dev.lockstep.wire.DataRows;
+import dev.lockstep.wire.link.Response;
+import dev.lockstep.wire.link.ShardSession;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * The names of the types and routines that a statement may use, also through other objects. Any
+ * identifier of a statement or a routine's body counts as a reference.
+ */
+final class UsedObjects {
+  /**
+   * A trigger, default, constraint, index or rule belongs to its owner, and a cast to its types.
+   */
+  private static final String QUERY_REFERENCES =
+      """
+      WITH RECURSIVE object(oid, name) AS (
+        SELECT oid, proname FROM pg_catalog.pg_proc WHERE oid >= 16384
+        UNION ALL SELECT t.oid, typname FROM pg_catalog.pg_type t LEFT JOIN pg_catalog.pg_class c ON c.oid = typrelid
+          WHERE t.oid >= 16384 AND coalesce(relkind, 'c') = 'c'
+        UNION ALL SELECT oid, oprname FROM pg_catalog.pg_operator WHERE oid >= 16384
+        UNION ALL SELECT oid, collname FROM pg_catalog.pg_collation WHERE oid >= 16384
+        UNION ALL SELECT oid, relname FROM pg_catalog.pg_class WHERE oid >= 16384 AND %s
+      ), dependency(oid, target_oid) AS MATERIALIZED (
+        SELECT objid, refobjid FROM pg_catalog.pg_depend WHERE refobjid >= 16384
+        UNION ALL
+        SELECT refobjid, objid FROM pg_catalog.pg_depend WHERE refobjid >= 16384 AND (deptype IN ('a', 'i')
+          OR (classid, refclassid) IN (('pg_cast'::regclass, 'pg_type'::regclass),
+            ('pg_constraint'::regclass, 'pg_class'::regclass)))
+      ), reached(oid) AS (
+        SELECT oid FROM object WHERE name = ANY (%s::name[])
+        UNION SELECT target_oid FROM reached JOIN dependency USING (oid)
+      )
+      SELECT string_agg(concat(quote_ident(name), ';', prosrc), chr(10) || ';')
+      FROM reached JOIN object USING (oid) LEFT JOIN pg_catalog.pg_proc USING (oid)
+      """;
+
+  /** In DDL, these precede the name of a table, column, constraint or index. */
+  private static final Set<String> NAME_PREFIXES =
+      Words.parseSet("add alter column constraint drop exists index on rename table to trigger");
+
+  private final Set<String> names = new HashSet<>();
+  private boolean hasDynamicSql;
+
+  /** Also follows the definitions of {@code queuedDdl}, which no catalog shows yet. */
+  UsedObjects(Session session, Statement statement, List<Statement.Utility> queuedDdl) {
+    boolean usesRows =
+        statement instanceof Statement.Query
+            || statement instanceof Statement.CopyFrom
+            || statement instanceof Statement.CopyTo
+            || statement instanceof Statement.Truncate
+            || statement instanceof Statement.Utility;
+    List<TokenRange> code = ObjectModification.listCode(TokenRange.tokenize(statement.sql()));
+    TokenRange tokens = code.getFirst();
+    for (int index = 0; index < tokens.size(); index++) {
+      if (usesRows || index == 0 || !tokens.get(index - 1).isAnyWord(NAME_PREFIXES)) {
+        addName(tokens.get(index));
+      }
+    }
+    code.stream().skip(1).forEach(this::addBody);
+    // Creating a trigger calls nothing.
+    for (int count = 0; count < names.size() && !(statement instanceof Statement.TriggerDdl); ) {
+      count = names.size();
+      addBody(TokenRange.tokenize(readReferences(session, usesRows)));
+      for (Statement.Utility ddl : queuedDdl) {
+        if (ObjectModification.listModifications(ddl.tokens()).stream()
+            .anyMatch(modification -> names.contains(modification.name()))) {
+          ObjectModification.listCode(ddl.tokens()).forEach(this::addBody);
+        }
+      }
+    }
+  }
+
+  boolean containsName(String name) {
+    return hasDynamicSql || names.contains(name);
+  }
+
+  private void addBody(TokenRange body) {
+    body.asList().forEach(this::addName);
+    hasDynamicSql |= body.asList().stream().anyMatch(token -> token.isWord("execute"));
+  }
+
+  private void addName(Token token) {
+    if (token.isIdentifier() || token.kind() == Token.Kind.SYMBOL) {
+      names.add(token.value());
+    }
+  }
+
+  /** Reads shard 0's catalog, with the client's uncommitted DDL if there is any. */
+  private String readReferences(Session session, boolean includesRelations) {
+    String query =
+        QUERY_REFERENCES.formatted(
+            includesRelations, Sql.quoteLiteral(Sql.formatArray(List.copyOf(names))));
+    for (ShardSession shard : session.getTransaction().getParticipants().getWrittenSessions()) {
+      if (shard.getShardId() == Session.HOME_SHARD_ID) {
+        Response response = shard.executeSql(query);
+        String text = DataRows.decodeText(Objects.requireNonNull(response.readRow()), 0);
+        response.awaitCompletion();
+        return Objects.requireNonNullElse(text, "");
+      }
+    }
+    return Objects.requireNonNullElse(session.evaluateQuery(query, List.of(), true).getFirst(), "");
+  }
+}

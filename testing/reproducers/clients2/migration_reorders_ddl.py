@@ -1,0 +1,150 @@
+#!/usr/bin/python3
+"""clients3-1, -2, -7: DDL that waits for COMMIT changes places with the other statements of its migration.
+
+Each migration must give PostgreSQL's rows, or be refused without an effect. The bug commits other rows, or never ends.
+In a case, @ stands for its name. Its sharded table is @, and its unpartitioned table @_carriers.
+"""
+
+import threading
+
+import psycopg
+from trial_support import Cluster, create_table, exit_with_verdict, log_message
+
+TIMEOUT_SECONDS = 60
+SETUP = """
+CREATE TYPE @_state AS ENUM ('open', 'closed');
+CREATE DOMAIN @_rate AS int DEFAULT 1;
+CREATE TABLE @_carriers (id int PRIMARY KEY, rate int, state @_state);
+INSERT INTO @_carriers VALUES (1, 10, 'open'), (2, 10, 'closed');
+CREATE FUNCTION @_convert(numeric) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 2';
+CREATE FUNCTION @_stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.rate = @_convert(1.0); RETURN NEW; END';
+INSERT INTO @ VALUES (0, 1, -1), (1, 1, -1), (2, 1, -1)
+"""
+QUERY_STATE = """
+SELECT ARRAY(SELECT t::text FROM @_carriers t ORDER BY id), @_convert(1), to_regtype('@_level')::text,
+  enum_range(NULL::@_state)::text, (SELECT count(*) FROM versions)
+"""
+NEW_COLUMN = ["CREATE TYPE @_level AS ENUM ('low', 'high')", "ALTER TABLE @ ADD level @_level DEFAULT 'low'"]
+REPLACEMENT = "CREATE OR REPLACE FUNCTION @_convert(numeric) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 100'"
+OVERLOAD = "CREATE FUNCTION @_convert(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 * 100'"
+CONVERSION = "ALTER TABLE @ ALTER amount TYPE bigint USING @_convert(amount)"
+VERSION = "INSERT INTO versions VALUES ('@')"
+QUERY_LEVEL = "SELECT DISTINCT level::text FROM @"
+QUERY_AMOUNT = "SELECT DISTINCT amount FROM @"
+
+# The statements, and a query with its value.
+COMMITTED_CASES = {
+    "unrelated_ddl": (["ALTER TABLE @_carriers ADD email text", *NEW_COLUMN, VERSION], QUERY_LEVEL, "low"),
+    "unrelated_replacement": (
+        [*NEW_COLUMN, REPLACEMENT, "UPDATE @_carriers SET rate = 3", VERSION],
+        QUERY_LEVEL,
+        "low",
+    ),
+    "adjacent_overload": ([OVERLOAD, CONVERSION, VERSION], QUERY_AMOUNT, -100),
+    "adjacent_default": (
+        ["ALTER DOMAIN @_rate SET DEFAULT 2", "ALTER TABLE @ ADD fee @_rate", VERSION],
+        "SELECT DISTINCT fee FROM @",
+        2,
+    ),
+    "unused_replacement": ([REPLACEMENT, VERSION, "ALTER TABLE @ ALTER amount TYPE bigint"], QUERY_AMOUNT, -1),
+    "conditional_type": (
+        [f"DO $$BEGIN {NEW_COLUMN[0]}; EXCEPTION WHEN duplicate_object THEN NULL; END$$", NEW_COLUMN[1], VERSION],
+        QUERY_LEVEL,
+        "low",
+    ),
+}
+
+# The statements, and the SQLSTATE.
+REFUSED_CASES = {
+    "dropped_type": ([*NEW_COLUMN, "ALTER TABLE @_carriers DROP state", "DROP TYPE @_state"], "0A000"),
+    "own_lock": (
+        [
+            *NEW_COLUMN,
+            "ALTER TABLE @_carriers ADD email text",
+            "CREATE FUNCTION @_f() RETURNS int LANGUAGE sql AS 'SELECT rate FROM @_carriers'",
+        ],
+        "55P03",
+    ),
+    "replaced_function": ([*NEW_COLUMN, REPLACEMENT, "UPDATE @_carriers SET rate = @_convert(rate)"], "0A000"),
+    "fired_trigger": (
+        [
+            "CREATE TRIGGER stamp BEFORE UPDATE ON @_carriers FOR EACH ROW EXECUTE FUNCTION @_stamp()",
+            *NEW_COLUMN,
+            REPLACEMENT,
+            "UPDATE @_carriers SET id = id",
+        ],
+        "0A000",
+    ),
+    "renamed_label": (
+        [*NEW_COLUMN, "ALTER TYPE @_state RENAME VALUE 'open' TO 'new'", "DELETE FROM @_carriers WHERE state = 'open'"],
+        "0A000",
+    ),
+    "writing_block": ([f"DO $$BEGIN {NEW_COLUMN[0]}; DELETE FROM @_carriers; END$$", NEW_COLUMN[1]], "0A000"),
+    "replaced_enum": (
+        [
+            "ALTER TYPE @_state RENAME TO @_old",
+            "CREATE TYPE @_state AS ENUM ('open', 'closed', 'lost')",
+            "ALTER TABLE @_carriers ALTER state TYPE @_state USING state::text::@_state",
+            "ALTER TABLE @ ADD state @_state",
+        ],
+        "0A000",
+    ),
+    "earlier_default": (["ALTER DOMAIN @_rate SET DEFAULT 2", VERSION, "ALTER TABLE @ ADD fee @_rate"], "0A000"),
+    "later_check": (["ALTER TABLE @ ALTER amount TYPE @_rate", "ALTER DOMAIN @_rate ADD CHECK (VALUE > 0)"], "0A000"),
+    "later_default": (
+        [
+            "CREATE DOMAIN @_level AS int DEFAULT 1",
+            "ALTER TABLE @ ADD fee @_level",
+            "ALTER DOMAIN @_level SET DEFAULT 2",
+        ],
+        "0A000",
+    ),
+    "earlier_overload": ([OVERLOAD, VERSION, CONVERSION], "0A000"),
+}
+
+
+def run_migration(connection, name, statements):
+    """Returns None after a commit, or the SQLSTATE. A migration that hangs is cancelled."""
+    timer = threading.Timer(TIMEOUT_SECONDS, connection.cancel)
+    timer.start()
+    try:
+        with connection.transaction():
+            for statement in statements:
+                connection.execute(statement.replace("@", name))
+    except psycopg.Error as error:
+        log_message(name, error.sqlstate, error)
+        return error.sqlstate
+    finally:
+        timer.cancel()
+    return None
+
+
+def run_trial():
+    failures = []
+    with Cluster(shards=2) as cluster, cluster.open_connection() as connection:
+        connection.prepare_threshold = None
+        connection.execute("CREATE TABLE versions (name text PRIMARY KEY)")
+
+        def query_rows(query, name):
+            return connection.execute(query.replace("@", name)).fetchall()
+
+        def read_state(name):
+            return query_rows(QUERY_STATE, name), query_rows("SELECT * FROM @ ORDER BY day", name)
+
+        for name in [*COMMITTED_CASES, *REFUSED_CASES]:
+            create_table(connection, name, "id int, amount int")
+            for statement in SETUP.split(";\n"):
+                connection.execute(statement.replace("@", name))
+        for name, (statements, query, expected) in COMMITTED_CASES.items():
+            actual = run_migration(connection, name, statements) or query_rows(query, name)
+            if actual != [(expected,)]:
+                failures.append(f"{name}: {actual}")
+        for name, (statements, expected) in REFUSED_CASES.items():
+            initial_state = read_state(name)
+            actual = run_migration(connection, name, statements)
+            if actual != expected or read_state(name) != initial_state:
+                failures.append(f"{name}: {actual or 'committed'}")
+    return "; ".join(failures)
+
+
+exit_with_verdict(run_trial)
