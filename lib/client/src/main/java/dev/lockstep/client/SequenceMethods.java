@@ -15,7 +15,14 @@ public final class SequenceMethods {
       new RpcMethod<>(
           "AdvanceSequence", AdvanceRequest.class, AdvanceResult.class, Set.of(NodeRole.GATEWAY));
 
+  public static final RpcMethod<SequenceName, ResidueClass> GET_RESIDUE_CLASS =
+      new RpcMethod<>(
+          "GetResidueClass", SequenceName.class, ResidueClass.class, Set.of(NodeRole.GATEWAY));
+
   private SequenceMethods() {}
+
+  /** The values that a sequence can generate. {@code remainder} is not negative. */
+  public record ResidueClass(long increment, long remainder) {}
 
   /** A sequence on one shard, as a client names it. */
   public record SequenceName(int shardId, String schema, String name) {}

@@ -17,7 +17,10 @@ public final class SequencePositions {
 
   private SequencePositions() {}
 
-  /** Returns the most advanced value of each used sequence on any of {@code shards}. */
+  /**
+   * Returns for each used sequence the last value before the most advanced next one of {@code
+   * shards}. A shard that was advanced to another shard's value stands up to one step before it.
+   */
   public static Map<String, Long> readPositions(List<Connection> shards, Table table)
       throws IOException, InterruptedException {
     Map<String, Long> values = new TreeMap<>();
@@ -35,7 +38,9 @@ public final class SequencePositions {
         shard,
         """
         WITH owned AS MATERIALIZED (SELECT * FROM pg_sequences WHERE schemaname = ?)
-        SELECT sequencename, last_value, increment_by > 0 FROM owned WHERE last_value IS NOT NULL
+        SELECT sequencename, greatest(min_value, least(max_value,
+          last_value::numeric + increment_by - sign(increment_by::numeric)))::bigint, increment_by > 0
+        FROM owned WHERE last_value IS NOT NULL
         """,
         row -> new Position(row.getString(1), row.getLong(2), row.getBoolean(3)),
         table.getNamespace());

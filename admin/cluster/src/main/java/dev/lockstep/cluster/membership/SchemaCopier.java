@@ -118,16 +118,8 @@ record SchemaCopier(ClusterConnection cluster, SequenceAllocator sequences, Cata
     VerbatimSql.executeAll(transaction, List.of(script));
     stride.shiftCopiedSequences(transaction);
     for (Table table : catalog.tables()) {
-      Map<String, Long> used = positions.getOrDefault(table.tableId(), Map.of());
-      SequencePositions.applyPositions(transaction, table, used);
-      // A member that was advanced to a value of another shard stands up to one step before it.
-      for (String name : used.keySet()) {
-        Jdbc.execute(
-            transaction,
-            "SELECT nextval("
-                + Sql.quoteLiteral(Sql.qualifyName(table.getNamespace(), name))
-                + ")");
-      }
+      SequencePositions.applyPositions(
+          transaction, table, positions.getOrDefault(table.tableId(), Map.of()));
     }
   }
 

@@ -186,10 +186,6 @@ public final class ShardAddition {
     new SchemaCopier(cluster, sequences, catalog).copySchema(shardIds);
     editor.setStates(shardIds, ShardState.ACTIVE);
     editor.publishMembership(_ -> false);
-    catalog = editor.synchronizeCatalog(shardIds);
-    // Until now, a client's setval has omitted the new shards.
-    for (int shardId : shardIds) {
-      sequences.carryPositions(List.of(0), shardId, catalog);
-    }
+    var _ = editor.synchronizeCatalog(shardIds);
   }
 }

@@ -4,6 +4,7 @@ import dev.lockstep.gateway.schema.SchemaExecutor;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SequenceDdl;
+import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
@@ -17,19 +18,55 @@ import org.jspecify.annotations.Nullable;
 /** Runs {@code SELECT setval(...)} and {@code ALTER SEQUENCE} on a {@link ShardedSequence}. */
 record SequenceExecutor(Session session, QueryExecutor queries) {
   /**
-   * Returns the index of the argument list if {@code tokens} select only a call of setval, else -1.
+   * Returns the index of the argument list of the first call of setval, or -1. A bulk INSERT is not
+   * scanned.
    */
   static int findSetvalArguments(TokenRange tokens) {
-    if (!tokens.get(0).isWord("select")) {
-      return -1;
+    return tokens.get(0).isWord("insert") ? -1 : findNextCall(tokens, 0);
+  }
+
+  private static int findNextCall(TokenRange tokens, int startIndex) {
+    for (int index = startIndex; index < tokens.size(); index++) {
+      if (tokens.get(index).isWord("setval") && tokens.get(index + 1).isSymbol("(")) {
+        return index + 1;
+      }
     }
-    int nameIndex = tokens.get(1).isWord("pg_catalog") && tokens.get(2).isSymbol(".") ? 3 : 1;
-    Token next = tokens.get(tokens.skipGroup(nameIndex + 1));
-    return tokens.get(nameIndex).isWord("setval")
-            && tokens.get(nameIndex + 1).isSymbol("(")
-            && (next.kind() == Token.Kind.END || next.isWord("from"))
-        ? nameIndex + 1
-        : -1;
+    return -1;
+  }
+
+  /** Returns whether the call with the arguments at {@code listIndex} is the only output column. */
+  private static boolean isOnlyOutput(TokenRange tokens, int listIndex) {
+    boolean isQualified = tokens.get(1).isWord("pg_catalog") && tokens.get(2).isSymbol(".");
+    Token next = tokens.get(tokens.skipGroup(listIndex));
+    return tokens.get(0).isWord("select")
+        && listIndex == (isQualified ? 4 : 2)
+        && (next.kind() == Token.Kind.END || next.isWord("from"));
+  }
+
+  /** Returns the first argument without a cast to regclass. */
+  private static TokenRange getSequenceArgument(TokenRange tokens, int listIndex) {
+    TokenRange arguments = tokens.getGroupContent(listIndex);
+    TokenRange name = arguments.isEmpty() ? arguments : arguments.splitAtCommas().getFirst();
+    return name.get(name.size() - 2).isSymbol("::") && name.get(name.size() - 1).isWord("regclass")
+        ? name.slice(0, name.size() - 2)
+        : name;
+  }
+
+  private boolean isUnshardedLiteral(TokenRange name) {
+    return name.size() == 1
+        && name.get(0).kind() == Token.Kind.STRING
+        && ShardedSequence.findSequence(session, name.get(0).value()).isEmpty();
+  }
+
+  /** An adopted server would run such a call by itself; Lockstep's own deny it. */
+  private void checkNoShardedCall(TokenRange tokens) {
+    for (int index = findNextCall(tokens, 0); index >= 0; index = findNextCall(tokens, index)) {
+      if (!isUnshardedLiteral(getSequenceArgument(tokens, index))) {
+        throw SqlException.createUnsupported(
+            "this call of setval could modify a sharded sequence on one server only",
+            "Make it the only output column, without an alias.");
+      }
+    }
   }
 
   /**
@@ -37,17 +74,15 @@ record SequenceExecutor(Session session, QueryExecutor queries) {
    */
   @Nullable Result executeSetval(Execution execution, TokenRange tokens) {
     int listIndex = findSetvalArguments(tokens);
-    List<TokenRange> arguments = tokens.getGroupContent(listIndex).splitAtCommas();
-    if (arguments.size() != 2 && arguments.size() != 3) {
+    if (!isOnlyOutput(tokens, listIndex)) {
+      if (session.getServices().shards().hasExternalShards()) {
+        checkNoShardedCall(tokens);
+      }
       return queries.executeQuery(execution);
     }
-    TokenRange name = arguments.getFirst();
-    if (name.get(name.size() - 2).isSymbol("::") && name.get(name.size() - 1).isWord("regclass")) {
-      name = name.slice(0, name.size() - 2);
-    }
-    if (name.size() == 1
-        && name.get(0).kind() == Token.Kind.STRING
-        && ShardedSequence.findSequence(session, name.get(0).value()).isEmpty()) {
+    List<TokenRange> arguments = tokens.getGroupContent(listIndex).splitAtCommas();
+    TokenRange name = getSequenceArgument(tokens, listIndex);
+    if ((arguments.size() != 2 && arguments.size() != 3) || isUnshardedLiteral(name)) {
       return queries.executeQuery(execution);
     }
     String argumentQuery =

@@ -1,10 +1,12 @@
 package dev.lockstep.gateway.execution;
 
 import dev.lockstep.client.SequenceMethods;
+import dev.lockstep.client.SequenceMethods.ResidueClass;
 import dev.lockstep.client.ShardClient;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.SqlState;
+import dev.lockstep.gateway.schema.MembershipCheck;
 import dev.lockstep.gateway.session.Backoff;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.rpc.RpcMethod;
@@ -53,7 +55,35 @@ record ShardedSequence(Session session, String schema, String name) {
           "cannot advance a sequence in a read-only transaction",
           null);
     }
-    for (int shardId : session.getServices().shards().listShardIds()) {
+    List<Integer> shardIds = session.getServices().shards().listShardIds();
+    if (session.getServices().shards().hasExternalShards()) {
+      checkInterleaved(shardIds);
+      advanceShards(shardIds, value, isCalled);
+    } else {
+      MembershipCheck.checkComplete(session.getServices().metadata(), shardIds);
+      advanceShards(shardIds, value, isCalled);
+      // A shard that has begun to join meanwhile can have copied the earlier positions.
+      MembershipCheck.checkComplete(session.getServices().metadata(), shardIds);
+    }
+  }
+
+  /** Adopted servers can draw from disjoint ranges, which one position would make overlap. */
+  private void checkInterleaved(List<Integer> shardIds) {
+    List<ResidueClass> classes =
+        shardIds.stream()
+            .map(shardId -> callShard(shardId, SequenceMethods.GET_RESIDUE_CLASS, getName(shardId)))
+            .toList();
+    if (classes.stream().map(ResidueClass::increment).distinct().count() > 1
+        || classes.stream().distinct().count() < classes.size()) {
+      throw SqlException.createUnsupported(
+          "the servers would generate equal values of sequence \"%s\" from one position"
+              .formatted(name),
+          "Set the sequence directly on each server.");
+    }
+  }
+
+  private void advanceShards(List<Integer> shardIds, long value, boolean isCalled) {
+    for (int shardId : shardIds) {
       session.getCancellation().checkNotRequested();
       var request = new SequenceMethods.AdvanceRequest(getName(shardId), value, isCalled);
       ShardMethods.Refusal refusal =

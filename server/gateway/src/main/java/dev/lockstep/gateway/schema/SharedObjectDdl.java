@@ -3,10 +3,6 @@ package dev.lockstep.gateway.schema;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.client.MetadataClient;
-import dev.lockstep.core.SqlState;
-import dev.lockstep.core.metadata.Query;
-import dev.lockstep.core.model.ShardState;
-import dev.lockstep.core.model.Topology;
 import dev.lockstep.sql.SharedDefinitions;
 import dev.lockstep.sql.SharedObjectStatement;
 import dev.lockstep.sql.SqlException;
@@ -101,22 +97,7 @@ record SharedObjectDdl(List<ShardSession> shards, Versions versions, MetadataCli
    * statement. So would a member that the gateway does not know yet.
    */
   private void checkMembership() {
-    Topology topology = metadata.query(new Query.GetTopology());
-    List<Integer> joiningIds = topology.membership().listShardIds(ShardState.JOINING::equals);
-    if (!joiningIds.isEmpty()) {
-      throw new SqlException(
-          SqlState.OBJECT_IN_USE,
-          "cluster add-shards has not finished for shards " + joiningIds,
-          "Wait, or run that command again if it was interrupted.");
-    } else if (!shards.stream()
-        .map(ShardSession::getShardId)
-        .toList()
-        .containsAll(topology.listMemberIds())) {
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE,
-          "a shard was added during the statement",
-          "Retry the transaction.");
-    }
+    MembershipCheck.checkComplete(metadata, shards.stream().map(ShardSession::getShardId).toList());
   }
 
   /** Copies what a routine or an earlier release has created on shard 0, where that is possible. */

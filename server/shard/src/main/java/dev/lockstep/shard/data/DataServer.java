@@ -65,6 +65,9 @@ public final class DataServer implements AutoCloseable {
         SequenceMethods.FIND_SEQUENCE,
         name -> getService(name.shardId()).getSequences().hasSequence(name));
     server.register(
+        SequenceMethods.GET_RESIDUE_CLASS,
+        name -> getService(name.shardId()).getSequences().readResidueClass(name));
+    server.register(
         SequenceMethods.ADVANCE_SEQUENCE,
         request ->
             getService(request.sequence().shardId()).getSequences().advanceSequence(request));

@@ -2,6 +2,7 @@ package dev.lockstep.shard.data;
 
 import dev.lockstep.client.SequenceMethods.AdvanceRequest;
 import dev.lockstep.client.SequenceMethods.AdvanceResult;
+import dev.lockstep.client.SequenceMethods.ResidueClass;
 import dev.lockstep.client.SequenceMethods.SequenceName;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.core.SqlState;
@@ -34,15 +35,21 @@ record SequenceHandler(ShardResources resources, ServingAuthority authority) {
     }
   }
 
+  ResidueClass readResidueClass(SequenceName name) throws SQLException {
+    try (Connection connection = resources.getAgentLogin().openConnection()) {
+      return Jdbc.queryOne(
+          connection,
+          "SELECT seqincrement, last_value FROM %s state JOIN pg_sequence ON seqrelid = state.tableoid"
+              .formatted(getSequence(connection, name).qualifiedName()),
+          row ->
+              new ResidueClass(
+                  row.getLong(1), Math.abs(Math.floorMod(row.getLong(2), row.getLong(1)))));
+    }
+  }
+
   AdvanceResult advanceSequence(AdvanceRequest request) throws SQLException {
     try (Connection connection = resources.getAgentLogin().openConnection()) {
-      Sequence sequence =
-          findSequence(connection, request.sequence())
-              .orElseThrow(
-                  () ->
-                      new SQLException(
-                          "sequence \"" + request.sequence().name() + "\" does not exist",
-                          SqlState.UNDEFINED_TABLE));
+      Sequence sequence = getSequence(connection, request.sequence());
       Jdbc.runInTransaction(connection, transaction -> setPosition(transaction, sequence, request));
     } catch (SQLException error) {
       String sqlState = String.valueOf(error.getSQLState());
@@ -58,6 +65,14 @@ record SequenceHandler(ShardResources resources, ServingAuthority authority) {
     resources.getAdmission().recordUnreplicatedCommit();
     resources.getAdmission().checkServing();
     return new AdvanceResult(null);
+  }
+
+  private Sequence getSequence(Connection connection, SequenceName name) throws SQLException {
+    return findSequence(connection, name)
+        .orElseThrow(
+            () ->
+                new SQLException(
+                    "sequence \"" + name.name() + "\" does not exist", SqlState.UNDEFINED_TABLE));
   }
 
   private Optional<Sequence> findSequence(Connection connection, SequenceName name)

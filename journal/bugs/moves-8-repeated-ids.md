@@ -1,0 +1,18 @@
+# Generated ids repeated (moves-8, moves-9, sql-18, adoption-14)
+
+**Found by** model testers of moves, SQL and adoption.
+
+| Id | Trigger | Cause | Fix |
+|---|---|---|---|
+| moves-8 | `remove-shards`, backup, restore | A shard that is advanced to another's value stands up to one step before it, and the backup took that as the highest drawn value. | A position is the last value before the shard's next one. That replaces the extra `nextval` of `add-shards`. |
+| moves-9 | `setval` during `add-shards` | The joining shard received it only after its activation, or never after an interruption. | `setval` checks the membership before and after its calls, and gets `55006` while a shard joins. |
+| sql-18, adoption-14 | `setval` on adopted servers with disjoint ranges | All servers moved to one position. | `0A000` unless their values interleave. |
+| sql-18 | `setval` with an alias on adopted servers | It ran on one server. | `0A000` for any other form in a query, unless a literal names an unsharded sequence. |
+
+**Remaining.** A backup of 0.2.0 does not record the stride, so moves-8 needs a `setval` after its restore. On adopted servers, a `setval` inside
+an `INSERT` or a routine still reaches one server.
+
+**Tests.** `moves/{restore_after_remove_shards_repeats_id,setval_during_add_shards}.py`, `sql/adopted_types_and_sequences.py`,
+`adoption/shared_sequences.py`.
+
+**Cost.** `setval` on a sharded sequence needs a metadata quorum. A new RPC, `GetResidueClass`.
