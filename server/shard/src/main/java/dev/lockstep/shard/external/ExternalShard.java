@@ -52,6 +52,7 @@ public final class ExternalShard implements AutoCloseable {
   private volatile @Nullable AutoCloseable services;
   private volatile @Nullable String problem;
   private boolean closed;
+  private boolean isRewindDue;
 
   /** Not null while the services run on a state that was not compared with the metadata. */
   private @Nullable RestoredMetadataCheck pendingCheck;
@@ -144,7 +145,9 @@ public final class ExternalShard implements AutoCloseable {
     RestoredMetadataCheck check = new RestoredMetadataCheck(attachment.shardId(), metadata, login);
     Catalog olderCatalog = findOlderCatalog(check).orElse(null);
     if (olderCatalog != null) {
+      isRewindDue = true;
       check.rewindState(olderCatalog);
+      isRewindDue = false;
       LOG.warn(
           "shard={} returned to catalog version {}", attachment.shardId(), olderCatalog.version());
     }
@@ -165,7 +168,7 @@ public final class ExternalShard implements AutoCloseable {
   private Optional<Catalog> findOlderCatalog(RestoredMetadataCheck check) throws SQLException {
     try {
       pendingCheck = null;
-      return check.findOlderCatalog();
+      return check.findOlderCatalog(isRewindDue);
     } catch (MetadataUnavailableException unavailable) {
       pendingCheck = check;
       return Optional.empty();

@@ -20,22 +20,34 @@ import java.util.Optional;
 record RestoredMetadataCheck(int shardId, MetadataClient metadata, ConnectionSource server) {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  /** Returns the metadata's catalog if it is older than the server's. */
-  Optional<Catalog> findOlderCatalog() throws SQLException {
+  /**
+   * Returns the metadata's catalog if it is older than the server's.
+   *
+   * @param isKnownOlder an earlier rewind has failed; the version can have advanced since
+   */
+  Optional<Catalog> findOlderCatalog(boolean isKnownOlder) throws SQLException {
     try (StateStore store = new StateStore(server)) {
       long storedVersion = store.readCatalog().version();
       return metadata.query(new Query.GetSummary(), TIMEOUT).catalogVersion() < storedVersion
+              || isKnownOlder
           ? Optional.of(metadata.query(new Query.GetCatalog()))
           : Optional.empty();
     }
   }
 
-  /** Makes the stopped agent start from {@code catalog}; throws if that lacks a schema change. */
+  /**
+   * Makes the stopped agent start from {@code catalog}; throws if that lacks a change or release.
+   */
   void rewindState(Catalog catalog) throws SQLException {
     try (StateStore store = new StateStore(server)) {
       for (Table table : catalog.tables()) {
         StoredTable stored = store.readState().tables().get(table.tableId());
-        if (stored != null && stored.schemaVersion() > table.schemaVersion()) {
+        if (stored == null) {
+          // A new record would start at the first version, and so repeat every committed change.
+          throw SqlFailures.createRefusal(
+              "the server has released table \"%s\" since the metadata's state: restore a newer copy of the cluster, or release the table and adopt it again"
+                  .formatted(table.name()));
+        } else if (stored.schemaVersion() > table.schemaVersion()) {
           throw SqlFailures.createRefusal(
               "table \"%s\" has schema version %d on the server, but %d in the metadata: restore a newer copy of the cluster, or empty the metadata and run metadata recover"
                   .formatted(table.name(), stored.schemaVersion(), table.schemaVersion()));
