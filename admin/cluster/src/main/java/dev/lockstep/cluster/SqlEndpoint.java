@@ -82,17 +82,24 @@ public record SqlEndpoint(
     return formatUrl(false);
   }
 
-  /** Runs a PostgreSQL client program with this login, and returns its output. */
-  public String runProgram(PostgresInstallation installation, String program, String... arguments)
-      throws IOException, InterruptedException {
+  /** Prepares a PostgreSQL client program with this login. */
+  public ProcessBuilder buildProcess(
+      PostgresInstallation installation, String program, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(installation.binDirectory().resolve(program).toString());
     command.add("--no-password");
-    command.addAll(List.of(arguments));
-    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    command.addAll(arguments);
+    ProcessBuilder builder = new ProcessBuilder(command);
     builder.environment().keySet().removeIf(name -> name.startsWith("PG"));
     builder.environment().putAll(getLibpqEnvironment());
-    Process process = builder.start();
+    return builder;
+  }
+
+  /** Runs a PostgreSQL client program with this login, and returns its output. */
+  public String runProgram(PostgresInstallation installation, String program, String... arguments)
+      throws IOException, InterruptedException {
+    Process process =
+        buildProcess(installation, program, List.of(arguments)).redirectErrorStream(true).start();
     try {
       String output = new String(process.getInputStream().readAllBytes(), UTF_8);
       if (process.waitFor() != 0) {

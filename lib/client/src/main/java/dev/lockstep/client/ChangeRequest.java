@@ -5,6 +5,7 @@ import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.ChangeOptions;
 import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.Relocation;
+import dev.lockstep.core.model.RestoreSetting;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.Analyzer;
@@ -48,7 +49,7 @@ public record ChangeRequest(
     long characterCount = statements.stream().mapToLong(String::length).sum();
     if (statements.isEmpty()) {
       throw SqlException.createSyntaxError("a change requires at least one statement");
-    } else if (characterCount > MAX_CHARACTER_COUNT) {
+    } else if (characterCount > MAX_CHARACTER_COUNT && !RestoreSetting.isEnabled(settings)) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the statements have %d characters; the limit for one change is %d"

@@ -5,6 +5,7 @@ import dev.lockstep.common.Json;
 import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.postgres.table.RoutineFlags;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param unshardedObjects the pg_dump archive of the tables and routines that only shard 0 stores
  * @param privilegeStatements the GRANT and REVOKE statements for those; null in format version 1.
  *     From version 3, CREATE ROLE statements precede them.
+ * @param routineFlags the origin of each routine's privileges; empty in a backup of 0.2.0
  * @param partitionFiles the rows of each partition, by partition id
  */
 public record BackupManifest(
@@ -29,6 +31,7 @@ public record BackupManifest(
     List<TableEntry> tables,
     BackupFile unshardedObjects,
     @OptionalField @Nullable List<String> privilegeStatements,
+    @OptionalField List<RoutineFlags.Flag> routineFlags,
     Map<Long, PartitionFile> partitionFiles) {
   static final int FORMAT_VERSION = 3;
   private static final String FILE_NAME = "manifest.json";
@@ -38,7 +41,7 @@ public record BackupManifest(
    *
    * @param definition the columns, constraints and indexes that a restore must reproduce
    * @param script null in format version 1
-   * @param sequencePositions the most advanced value that any shard has drawn, by sequence name
+   * @param sequencePositions a value beyond which no shard has drawn one, by sequence name
    */
   public record TableEntry(
       Table table,

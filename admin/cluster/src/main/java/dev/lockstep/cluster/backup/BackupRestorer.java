@@ -4,6 +4,7 @@ import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.backup.BackupManifest.TableEntry;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.PartitionedRange;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.server.PostgresInstallation;
 import java.io.IOException;
@@ -35,23 +36,43 @@ public record BackupRestorer(Path directory, BackupManifest manifest) {
           "a restore requires an empty cluster, but table \"%s\" exists"
               .formatted(existing.getFirst().name()));
     }
+    checkShardCount(cluster.config().listMemberIds().size());
     progress.accept("restoring unsharded objects");
     List<String> privileges = Objects.requireNonNullElse(manifest.privilegeStatements(), List.of());
     // Policies name roles.
     List<String> roles =
         privileges.stream().takeWhile(sql -> sql.startsWith("CREATE ROLE")).toList();
     UnshardedPrivileges.executeStatements(cluster.getOperatorEndpoints().getFirst(), roles);
-    new UnshardedObjects(PostgresInstallation.findInstallation(), directory)
-        .restoreObjects(cluster.getOperatorEndpoints().getFirst(), cluster.getPrimaryEndpoint(0));
-    List<String> differences = restoreTables(cluster, progress);
+    List<String> differences =
+        new ArrayList<>(
+            new UnshardedObjects(PostgresInstallation.findInstallation(), directory)
+                .restoreObjects(
+                    cluster.getOperatorEndpoints().getFirst(), cluster.getPrimaryEndpoint(0)));
+    differences.addAll(restoreTables(cluster, progress));
     // CREATE TRIGGER requires a privilege on its function, which can have been revoked later.
     UnshardedPrivileges.executeStatements(
         cluster.getOperatorEndpoints().getFirst(),
         privileges.subList(roles.size(), privileges.size()));
+    UnshardedPrivileges.restoreRoutineFlags(cluster, manifest.routineFlags());
     if (!differences.isEmpty()) {
       throw new IOException(
-          "all rows were restored, but definitions differ from the backup: "
+          "all tables and privileges were restored, but these objects differ from the backup: "
               + String.join("; ", differences));
+    }
+  }
+
+  /** A shard can hold only one leaf of a partitioned range. */
+  private void checkShardCount(int shardCount) {
+    for (TableEntry entry : manifest.tables()) {
+      for (PartitionedRange range : entry.table().partitionedRanges()) {
+        long leafCount =
+            entry.table().partitions().stream().filter(leaf -> range.equals(leaf.parent())).count();
+        if (leafCount > shardCount) {
+          throw new IllegalArgumentException(
+              "the leaves of range \"%s\" require %d shards, but the cluster has %d"
+                  .formatted(range.name(), leafCount, shardCount));
+        }
+      }
     }
   }
 

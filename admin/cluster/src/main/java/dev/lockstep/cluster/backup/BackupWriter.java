@@ -11,6 +11,7 @@ import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.server.PostgresInstallation;
+import dev.lockstep.postgres.table.RoutineFlags;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -136,6 +137,7 @@ public final class BackupWriter implements AutoCloseable {
         new UnshardedObjects(PostgresInstallation.findInstallation(), directory)
             .dumpObjects(homeShard.getEndpoint(), homeShard.getSnapshotId());
     List<String> privilegeStatements = homeShard.readPrivilegeStatements();
+    List<RoutineFlags.Flag> routineFlags = homeShard.readRoutineFlags();
     Map<Long, PartitionFile> partitionFiles = new ConcurrentSkipListMap<>();
     Parallel.forEach(snapshot.getShards(), shard -> writePartitions(shard, partitionFiles));
     BackupManifest manifest =
@@ -145,6 +147,7 @@ public final class BackupWriter implements AutoCloseable {
             tables,
             unshardedObjects,
             privilegeStatements,
+            routineFlags,
             partitionFiles);
     manifest.writeFile(directory);
     return manifest;

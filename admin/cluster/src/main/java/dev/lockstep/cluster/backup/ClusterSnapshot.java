@@ -1,6 +1,7 @@
 package dev.lockstep.cluster.backup;
 
 import dev.lockstep.client.BackupMethods;
+import dev.lockstep.client.DdlTransactionId;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.SqlEndpoint;
@@ -8,6 +9,7 @@ import dev.lockstep.common.Parallel;
 import dev.lockstep.common.Polling;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Outcome;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionSet;
 import dev.lockstep.core.model.ShardPlacement;
@@ -101,13 +103,14 @@ final class ClusterSnapshot implements AutoCloseable {
     resumeCommits();
     long startNanos = System.nanoTime();
     boolean paused;
+    Set<String> preparedIds = new HashSet<>();
     try {
       paused =
           pauseCommits(pauseTimeout)
               && Polling.waitUntil(pauseTimeout, Duration.ofMillis(1), () -> !hasPartialCommit());
       if (paused) {
         time = Instant.now();
-        Parallel.forEach(getShards(), ShardSnapshot::takeSnapshot);
+        Parallel.map(primaries, ClusterSnapshot::takeSnapshot).forEach(preparedIds::addAll);
       }
     } catch (IOException failure) {
       resumeCommits();
@@ -121,6 +124,7 @@ final class ClusterSnapshot implements AutoCloseable {
     }
     pauseDuration = Duration.ofNanos(System.nanoTime() - startNanos);
     Catalog laterCatalog = cluster.metadata().query(new Query.GetCatalog());
+    checkNoDecidedDdl(preparedIds);
     Parallel.forEach(getShards(), shard -> shard.checkCatalog(catalog));
     List<Table> tables = new ArrayList<>();
     for (Table table : catalog.tables()) {
@@ -133,6 +137,37 @@ final class ClusterSnapshot implements AutoCloseable {
       tables.add(table.withPartitions(selectPartitions(table, later)));
     }
     catalog = new Catalog(catalog.version(), tables);
+  }
+
+  /** Returns the ids of the transactions that were prepared just before or after the snapshot. */
+  private static List<String> takeSnapshot(Primary primary) throws SQLException {
+    List<String> preparedIds = new ArrayList<>(readPreparedIds(primary.connection()));
+    primary.snapshot().takeSnapshot();
+    preparedIds.addAll(readPreparedIds(primary.connection()));
+    return preparedIds;
+  }
+
+  /**
+   * Throws if the snapshots can have the DDL of a transaction without its prepared writes. A change
+   * can run for hours, but a catalog request is decided at once.
+   */
+  private void checkNoDecidedDdl(Set<String> preparedIds) throws IOException {
+    for (String preparedId : preparedIds) {
+      if (DdlTransactionId.parse(preparedId)
+          .filter(id -> !id.isChange() || isCommitted(id.decisionId()))
+          .isPresent()) {
+        throw new IOException("the writes of the migration " + preparedId + " have not committed");
+      }
+    }
+  }
+
+  private boolean isCommitted(String changeId) {
+    return cluster
+        .metadata()
+        .query(new Query.GetChange(changeId))
+        .findFirst()
+        .filter(change -> change.hasOutcome(Outcome.COMMIT))
+        .isPresent();
   }
 
   /**
@@ -211,17 +246,14 @@ final class ClusterSnapshot implements AutoCloseable {
     Map<Integer, List<GlobalTransactionId>> idsByDecider =
         Parallel.map(getConnections(), ClusterSnapshot::readPreparedIds).stream()
             .flatMap(List::stream)
+            .map(GlobalTransactionId::parse)
             .flatMap(Optional::stream)
             .collect(Collectors.groupingBy(GlobalTransactionId::decisionShardId));
     return Parallel.map(idsByDecider.values(), this::hasCommitRecord).contains(true);
   }
 
-  private static List<Optional<GlobalTransactionId>> readPreparedIds(Connection connection)
-      throws SQLException {
-    return Jdbc.queryList(
-        connection,
-        "SELECT gid FROM pg_prepared_xacts",
-        row -> GlobalTransactionId.parse(row.getString(1)));
+  private static List<String> readPreparedIds(Connection connection) throws SQLException {
+    return Jdbc.queryList(connection, "SELECT gid FROM pg_prepared_xacts", row -> row.getString(1));
   }
 
   /** All {@code globalIds} have the same deciding shard. */

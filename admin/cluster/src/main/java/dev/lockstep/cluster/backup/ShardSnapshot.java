@@ -8,6 +8,7 @@ import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.table.RoutineFlags;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -180,6 +181,15 @@ final class ShardSnapshot implements AutoCloseable {
     } catch (SQLException failure) {
       throw new IOException(
           "the backup is incomplete: reading privileges failed: " + failure.getMessage(), failure);
+    }
+  }
+
+  List<RoutineFlags.Flag> readRoutineFlags() throws IOException {
+    try {
+      return RoutineFlags.readFlags(connection).orElse(List.of());
+    } catch (SQLException failure) {
+      throw new IOException(
+          "the backup is incomplete: reading routines failed: " + failure.getMessage(), failure);
     }
   }
 

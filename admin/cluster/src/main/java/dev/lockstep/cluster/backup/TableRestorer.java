@@ -12,6 +12,7 @@ import dev.lockstep.core.Sql;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionedRange;
+import dev.lockstep.core.model.RestoreSetting;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.plan.DdlStatement;
@@ -44,7 +45,7 @@ record TableRestorer(
   private static final int BUFFER_BYTES = 64 << 10;
 
   void createParent() throws SQLException, IOException, InterruptedException {
-    runDdl(List.of(script.createStatement()));
+    runDdl(List.of(NewerKeywords.quoteNames(script.createStatement())));
     if (!script.serialSequences().isEmpty()) {
       Table created = readRestoredTable();
       Parallel.forEach(listShardIds(), shardId -> renameSequences(shardId, created));
@@ -57,6 +58,8 @@ record TableRestorer(
     runDdl(entry.table().partitionedRanges().stream().map(this::formatCreateStatement).toList());
     runDdl(entry.table().partitions().stream().map(this::formatCreateStatement).toList());
     loadPartitions();
+    UnshardedPrivileges.grantTriggerFunctions(
+        cluster.getOperatorEndpoints().getFirst(), String.join(";", script.finalStatements()));
     runChanges(script.finalStatements());
     Table restored = readRestoredTable();
     return Parallel.map(listShardIds(), shardId -> finishShard(shardId, restored)).stream()
@@ -82,7 +85,7 @@ record TableRestorer(
   private void runChanges(List<String> statements) throws SQLException {
     List<String> change = new ArrayList<>();
     int characterCount = 0;
-    for (String statement : statements) {
+    for (String statement : NewerKeywords.quoteNames(statements)) {
       if (change.size() == DdlStatement.MAX_STATEMENT_COUNT
           || characterCount + statement.length() > ChangeRequest.MAX_CHARACTER_COUNT) {
         runDdl(change);
@@ -101,7 +104,7 @@ record TableRestorer(
       return;
     }
     try (Connection gateway = cluster.getOperatorEndpoints().getFirst().openConnection()) {
-      Jdbc.execute(gateway, "SET TimeZone = 'UTC'");
+      Jdbc.execute(gateway, "SET TimeZone = 'UTC'; SET " + RestoreSetting.NAME + " = on");
       Jdbc.execute(gateway, "BEGIN;" + String.join(";", statements) + ";COMMIT");
     }
   }
@@ -200,11 +203,13 @@ record TableRestorer(
   private List<String> finishShard(int shardId, Table restored) throws SQLException {
     try (Connection shard = ShardSnapshot.openConnection(cluster.getPrimaryEndpoint(shardId))) {
       SequencePositions.applyPositions(shard, restored, entry.sequencePositions());
-      RelationDescription actual = TableScriptReader.readDescription(shard, restored);
+      RelationDescription actual =
+          NewerKeywords.removeQuotes(TableScriptReader.readDescription(shard, restored));
       List<String> structure = actual.listStructure();
       return Stream.concat(
-              script.description().findDifferences(actual).stream(),
+              NewerKeywords.removeQuotes(script.description()).findDifferences(actual).stream(),
               entry.definition().stream()
+                  .map(NewerKeywords::removeQuotes)
                   .map(
                       line -> line.startsWith("property ") ? line : DeparsedSql.normalizeText(line))
                   .filter(line -> !structure.contains(line))

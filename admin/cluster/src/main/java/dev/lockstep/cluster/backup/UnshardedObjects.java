@@ -2,15 +2,12 @@ package dev.lockstep.cluster.backup;
 
 import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.postgres.server.PostgresInstallation;
-import dev.lockstep.postgres.server.PostgresServer;
 import dev.lockstep.postgres.table.RoutineRole;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Runs pg_dump and pg_restore for the tables, routines and other objects of shard 0. */
 record UnshardedObjects(PostgresInstallation installation, Path directory) {
@@ -31,6 +28,32 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
           "\\d+; \\d+ \\d+ (SCHEMA|EXTENSION|(SHELL )?TYPE|DOMAIN|CHECK"
               + " CONSTRAINT|FUNCTION|PROCEDURE|CAST|COLLATION) .*");
 
+  /**
+   * The entries that call routines on rows, whose bodies resolve names as for a client. Other
+   * definitions keep the empty search path for which they were printed.
+   */
+  private static final Pattern EVALUATING_ENTRY =
+      Pattern.compile("\\d+; \\d+ \\d+ (TABLE DATA|INDEX|CONSTRAINT) .*");
+
+  private static final Pattern TRIGGER_ENTRY = Pattern.compile("\\d+; \\d+ \\d+ TRIGGER .*");
+  private static final Pattern REFRESH_ENTRY =
+      Pattern.compile("\\d+; \\d+ \\d+ MATERIALIZED VIEW DATA .*");
+
+  private static final String CLIENT_SEARCH_PATH = "public";
+
+  /** Rows are loaded before policies apply, but a materialized view is refreshed after that. */
+  private static final String[] HOME_OPTIONS = {
+    "--role=" + RoutineRole.NAME, "--enable-row-security"
+  };
+
+  private enum EntryKind {
+    SHARED,
+    DEFINITION,
+    EVALUATING,
+    TRIGGER,
+    REFRESH
+  }
+
   BackupFile dumpObjects(SqlEndpoint shard, String snapshotId)
       throws IOException, InterruptedException {
     shard.runProgram(
@@ -49,52 +72,58 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
   /**
    * Restores all but the shared objects directly on {@code homeShard}. A gateway would refuse or
    * reinterpret what a routine has created there, and limits the size of a row.
+   *
+   * @return the errors of the materialized views, whose queries can fail on later rows
    */
-  void restoreObjects(SqlEndpoint gateway, SqlEndpoint homeShard)
+  List<String> restoreObjects(SqlEndpoint gateway, SqlEndpoint homeShard)
       throws IOException, InterruptedException {
+    Path file = directory.resolve(FILE_NAME).toAbsolutePath();
+    DumpArchive home = new DumpArchive(installation, file, homeShard);
     List<String> entries =
-        gateway
-            .runProgram(installation, "pg_restore", "--list", getArchivePath())
-            .lines()
-            .filter(line -> !line.startsWith(";") && !INTERNAL_ENTRY.matcher(line).matches())
-            .toList();
-    Predicate<String> isShared = SHARED_ENTRY.asMatchPredicate();
+        home.listEntries().stream().filter(INTERNAL_ENTRY.asMatchPredicate().negate()).toList();
+    List<String> refreshErrors = new ArrayList<>();
     for (int index = 0; index < entries.size(); ) {
-      List<String> shared = entries.stream().skip(index).takeWhile(isShared).toList();
-      restoreEntries(gateway, shared);
-      index += shared.size();
-      List<String> local = entries.stream().skip(index).takeWhile(isShared.negate()).toList();
-      // Rows are loaded before policies apply, but a materialized view is refreshed after that.
-      restoreEntries(homeShard, local, "--role=" + RoutineRole.NAME, "--enable-row-security");
-      index += local.size();
+      EntryKind kind = classifyEntry(entries.get(index));
+      List<String> group =
+          entries.stream().skip(index).takeWhile(entry -> classifyEntry(entry) == kind).toList();
+      switch (kind) {
+        case SHARED -> new DumpArchive(installation, file, gateway).restoreEntries(group, "");
+        case DEFINITION -> home.restoreEntries(group, "", HOME_OPTIONS);
+        case EVALUATING -> home.restoreEntries(group, CLIENT_SEARCH_PATH, HOME_OPTIONS);
+        case TRIGGER -> {
+          UnshardedPrivileges.grantTriggerFunctions(gateway, home.readPostDataScript());
+          home.restoreEntries(group, "", HOME_OPTIONS);
+        }
+        case REFRESH -> refreshErrors.addAll(refreshViews(home, group));
+      }
+      index += group.size();
     }
+    return refreshErrors;
   }
 
-  private void restoreEntries(SqlEndpoint endpoint, List<String> entries, String... options)
-      throws IOException, InterruptedException {
-    if (entries.isEmpty()) {
-      return;
+  private static EntryKind classifyEntry(String entry) {
+    if (SHARED_ENTRY.matcher(entry).matches()) {
+      return EntryKind.SHARED;
+    } else if (EVALUATING_ENTRY.matcher(entry).matches()) {
+      return EntryKind.EVALUATING;
+    } else if (TRIGGER_ENTRY.matcher(entry).matches()) {
+      return EntryKind.TRIGGER;
     }
-    Path entryList = Files.createTempFile("lockstep-restore-", ".list");
-    try {
-      Files.write(entryList, entries);
-      Stream<String> arguments =
-          Stream.of(
-              "--dbname=" + PostgresServer.DATABASE,
-              "--use-list=" + entryList,
-              "--no-owner",
-              "--single-transaction",
-              getArchivePath());
-      endpoint.runProgram(
-          installation,
-          "pg_restore",
-          Stream.concat(Stream.of(options), arguments).toArray(String[]::new));
-    } finally {
-      Files.delete(entryList);
-    }
+    return REFRESH_ENTRY.matcher(entry).matches() ? EntryKind.REFRESH : EntryKind.DEFINITION;
   }
 
-  private String getArchivePath() {
-    return directory.resolve(FILE_NAME).toAbsolutePath().toString();
+  private static List<String> refreshViews(DumpArchive home, List<String> entries)
+      throws InterruptedException {
+    List<String> errors = new ArrayList<>();
+    for (String entry : entries) {
+      try {
+        home.restoreEntries(List.of(entry), CLIENT_SEARCH_PATH, HOME_OPTIONS);
+      } catch (IOException failure) {
+        errors.add(
+            "%s is missing: %s"
+                .formatted(entry.substring(entry.indexOf("MATERIALIZED")), failure.getMessage()));
+      }
+    }
+    return errors;
   }
 }

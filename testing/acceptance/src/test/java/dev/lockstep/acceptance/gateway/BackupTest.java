@@ -194,6 +194,7 @@ class BackupTest {
   void restoresABackupOfFormatVersion1() throws Exception {
     try (TestCluster target = TestCluster.startMinimal(1);
         Connection restored = target.connectToGateway()) {
+      assertRefusal("require 2 shards", target.runCli("restore", writeBackupWithLeaves()));
       assertSuccess(target.runCli("restore", "src/test/resources/formats/v1/backup"));
       assertThat(
               queryText(
@@ -203,6 +204,21 @@ class BackupTest {
       assertThat(queryText(restored, "SELECT count(*) FROM events")).isEqualTo("3");
       assertThat(queryText(restored, "SELECT name FROM carriers")).isEqualTo("north");
     }
+  }
+
+  private String writeBackupWithLeaves() throws Exception {
+    try (Connection source = GATEWAY.openConnection(0)) {
+      Jdbc.execute(
+          source,
+          """
+          CREATE TABLE spread (day int, id int, PRIMARY KEY (day, id)) PARTITION BY RANGE (day);
+          CREATE TABLE spread_1 PARTITION OF spread FOR VALUES FROM (1) TO (2) PARTITION BY HASH (id);
+          CREATE TABLE spread_1_0 PARTITION OF spread_1 FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+          CREATE TABLE spread_1_1 PARTITION OF spread_1 FOR VALUES WITH (MODULUS 2, REMAINDER 1)
+          """);
+    }
+    var _ = writeBackup(directory);
+    return directory.toString();
   }
 
   private static void assertSequencesAndConstraintsRestored(Connection restored)

@@ -4,6 +4,7 @@ import static dev.lockstep.core.Sql.quoteIdentifier;
 
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.RestoreSetting;
 import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.ConnectionSource;
@@ -108,9 +109,13 @@ public final class ChangePlanner {
                 return result.newNames();
               });
       checkNoStandaloneSequence(connection, scratch);
-      RowTrigger.checkNewFunctions(connection, scratch);
 
       Map<String, String> literals = new HashMap<>(constants.getLiterals());
+      if (RestoreSetting.isEnabled(clientSettings)) {
+        RestoreSetting.enableSetting(literals);
+      } else {
+        RowTrigger.checkNewFunctions(connection, scratch);
+      }
       if (clientSettings
           .getOrDefault(ChangePlan.GATEWAY_CLIENTS_ONLY, "")
           .matches("(?i)on|true|yes|1")) {

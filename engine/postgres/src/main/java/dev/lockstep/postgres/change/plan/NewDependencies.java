@@ -1,6 +1,7 @@
 package dev.lockstep.postgres.change.plan;
 
 import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.RestoreSetting;
 import dev.lockstep.postgres.ConnectionSource;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
@@ -49,7 +50,7 @@ public final class NewDependencies {
     try {
       actual =
           new ChangePlanner(source)
-              .planChange(layout, plan.statements(), plan.settings())
+              .planChange(layout, plan.statements(), RestoreSetting.getPlanningSettings(plan))
               .constants()
               .getOrDefault(KEY, "none");
     } catch (SQLException failure) {
