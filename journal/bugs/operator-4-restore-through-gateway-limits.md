@@ -11,7 +11,5 @@
 | operator-6 | A trigger whose function's `EXECUTE` was revoked | Privileges are restored last. |
 | operator-7 | Over 65,536 characters of comments or indexes on a table | Changes are also split by length. |
 
-- **Remaining:** one statement of over 65,536 characters, and a trigger function whose body was replaced by one that names an
-  unpartitioned table, are still refused.
 - **Tests:** `testing/reproducers/operator/restore_fails_on_{large_row,objects_from_do_block,revoked_trigger_function,long_definition}.py`.
 - **Cost:** `restore` needs access to every primary's PostgreSQL port for the rows too. The format is unchanged.
