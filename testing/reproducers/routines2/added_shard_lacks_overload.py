@@ -24,15 +24,24 @@ def run_trial():
                 return None
         result = cluster.run_command("cluster", "add-shards", "--count", "1")
         if result.returncode:
-            if "overload" in result.stderr:
-                return None
-            raise RuntimeError(f"add-shards exited with {result.returncode}: {result.stderr}")
+            if "overload" not in result.stderr:
+                raise RuntimeError(f"add-shards exited with {result.returncode}: {result.stderr}")
+            with cluster.open_connection() as connection:
+                connection.execute(
+                    "CREATE OR REPLACE FUNCTION get_price(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 50; END'"
+                )
+            cluster.run_command("cluster", "add-shards", "--count", "1", check=True)
         with cluster.open_connection() as connection:
             create_table(connection, "orders", "id int, total int", partition_count=2)
             connection.execute("INSERT INTO orders VALUES (0, 1), (1, 2)")
         cluster.log_statement("UPDATE orders SET total = get_price(id)")
         totals = cluster.log_statement("SELECT total FROM orders ORDER BY day")
-        return f"one UPDATE stored {totals}" if (5,) in totals else None
+        if totals != [(50,), (50,)]:
+            return f"one UPDATE stored {totals}"
+        if cluster.run_command("verify").returncode:
+            return "verify fails for equal routines"
+        cluster.log_statement("ALTER FUNCTION get_price(int) STRICT", cluster.get_primary_url(1))
+        return None if cluster.run_command("verify").returncode == 1 else "verify misses a routine's attribute"
 
 
 exit_with_verdict(run_trial)

@@ -12,10 +12,15 @@ import java.util.stream.Stream;
 
 /** Finds the calls that run other code on shard 0 than on another of Lockstep's own shards. */
 public record RoutineVerifier(ClusterConnection cluster) {
+  /** Deparsing a body would lock its unpartitioned relations, which no other shard has. */
   private static final String QUERY_SOURCES =
       """
-      SELECT format('%s with source hash %s', oid::regprocedure, left(md5(prosrc), 8)) FROM pg_proc
-      WHERE pronamespace = 'public'::regnamespace AND proowner = to_regrole('lockstep_routine')
+      SELECT format('%s with source hash %s', oid::regprocedure, left(md5(CASE prokind
+        WHEN 'a' THEN prosrc ELSE pg_get_functiondef(oid) END), 8))
+      FROM pg_proc
+      WHERE pronamespace = 'public'::regnamespace AND proowner = to_regrole('lockstep_routine') AND NOT EXISTS (
+        SELECT FROM pg_depend JOIN pg_class c ON (c.tableoid, c.oid) = (refclassid, refobjid)
+        WHERE (classid, objid) = (pg_proc.tableoid, pg_proc.oid) AND relkind <> 'c')
       """;
 
   private record Routines(List<String> sources, List<String> overloads) {}

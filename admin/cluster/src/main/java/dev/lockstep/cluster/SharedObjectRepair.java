@@ -13,6 +13,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -63,6 +64,7 @@ public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
     List<TimelineEvent> events = cluster.metadata().query(new Query.GetTimeline()).events();
     return cluster.config().listMemberIds().stream()
         .filter(id -> id != shardId && events.stream().noneMatch(event -> event.isDataLossOf(id)))
+        .sorted(Comparator.comparing(id -> id == 0))
         .filter(cluster::isShardServing)
         .findFirst();
   }

@@ -31,7 +31,7 @@ public final class SharedDefinitions {
             'COLLATE ' || nullif(typcollation, 0)::regcollation, 'DEFAULT ' || pg_get_expr(typdefaultbin, 0),
             CASE WHEN typnotnull THEN 'NOT NULL' END,
             (SELECT string_agg(format('CONSTRAINT %I CHECK (%s)', conname, pg_get_expr(conbin, 0)), ' ' ORDER BY conname)
-              FROM pg_constraint WHERE contypid = t.oid AND contype = 'c'))
+              FROM pg_constraint WHERE contypid = t.oid AND contype = 'c' AND convalidated))
           WHEN 'c' THEN (SELECT format('CREATE TYPE public.%I AS (%s)', typname,
             (SELECT string_agg(concat_ws(' ', quote_ident(attname), format_type(atttypid, atttypmod),
                 'COLLATE ' || nullif(attcollation, 0)::regcollation), ', ' ORDER BY attnum)
@@ -43,6 +43,10 @@ public final class SharedDefinitions {
               'COLLATION = ' || nullif(rngcollation, 0)::regcollation, 'SUBTYPE_DIFF = ' || nullif(rngsubdiff::oid, 0)::regproc))
             FROM pg_range WHERE rngtypid = t.oid) END
         FROM pg_type t WHERE oid >= 16384
+        UNION ALL
+        SELECT tableoid, oid, connamespace, format('ALTER DOMAIN %s ADD CONSTRAINT %I CHECK (%s) NOT VALID',
+          contypid::regtype, conname, pg_get_expr(conbin, 0))
+        FROM pg_constraint WHERE contypid >= 16384 AND NOT convalidated
         UNION ALL
         SELECT tableoid, oid, pronamespace, CASE WHEN prokind <> 'a' THEN pg_get_functiondef(oid) END
         FROM pg_proc WHERE oid >= 16384 AND {includes routines}

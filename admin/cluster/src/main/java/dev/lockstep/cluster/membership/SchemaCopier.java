@@ -50,13 +50,40 @@ record SchemaCopier(ClusterConnection cluster, SequenceAllocator sequences, Cata
                 }));
   }
 
+  /**
+   * A gateway refuses an overload that only shard 0 can have, unless that is the only shard. Call
+   * it before {@code shardId} is JOINING, when clients can still rename the routine.
+   */
+  static void checkOverloads(ClusterConnection cluster, int shardId)
+      throws SQLException, InterruptedException {
+    if (cluster.config().listMemberIds().size() > 1) {
+      return;
+    }
+    List<String> overloads =
+        cluster.readFromPrimary(
+            shardId,
+            target -> {
+              try (Connection source = cluster.connectToPrimary(0)) {
+                return SharedObjects.findUncopyableOverloads(source, target);
+              }
+            });
+    if (!overloads.isEmpty()) {
+      throw new IllegalStateException(
+          ("the overload %s depends on an unpartitioned relation, so a new shard would call another"
+                  + " routine: rename it or create it in PL/pgSQL, and repeat the command")
+              .formatted(overloads.getFirst()));
+    }
+  }
+
   /** Copies the types, routines, extensions and roles that the shards lack. */
   private void copySharedObjects(List<Integer> shardIds) throws SQLException, InterruptedException {
+    int sourceId =
+        cluster.config().listMemberIds().stream().filter(id -> id != 0).findFirst().orElse(0);
     for (int shardId : shardIds) {
       cluster.readFromPrimary(
           shardId,
           target -> {
-            try (Connection source = cluster.connectToPrimary(0)) {
+            try (Connection source = cluster.connectToPrimary(sourceId)) {
               SharedObjects.copyObjects(source, target);
               return true;
             }

@@ -177,6 +177,7 @@ public final class ShardAddition {
       throw new IOException(
           String.join(", ", unready) + " did not become ready: repeat the command once they run");
     }
+    SchemaCopier.checkOverloads(cluster, shardIds.getFirst());
     editor.setStates(shardIds, ShardState.JOINING);
     editor.publishMembership(state -> state.isMember() || state == ShardState.JOINING);
     List<Integer> memberIds = cluster.config().listMemberIds();

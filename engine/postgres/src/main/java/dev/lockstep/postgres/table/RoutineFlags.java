@@ -5,6 +5,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Transfers the flags of {@link RoutineGrants} between agent connections with equal search paths. A
@@ -14,6 +16,9 @@ import java.util.Optional;
 public final class RoutineFlags {
   /** One flag of the routine with the qualified {@code signature}. */
   public record Flag(String signature, String name) {}
+
+  private static final String SIGNATURE =
+      "format('%s.%I(%s)', pronamespace::regnamespace, proname, oidvectortypes(proargtypes))";
 
   static final String IS_INACCESSIBLE =
       "NOT has_table_privilege('lockstep_agent', 'lockstep_isolation.privileged_object_v2',"
@@ -59,11 +64,30 @@ public final class RoutineFlags {
     return Optional.of(
         Jdbc.queryList(
             shard,
-            """
-            SELECT format('%s.%I(%s)', pronamespace::regnamespace, proname, oidvectortypes(proargtypes)), flag
-            FROM lockstep_isolation.routine_flag_v1 JOIN pg_proc ON oid = routine_oid ORDER BY 1, 2
-            """,
+            "SELECT "
+                + SIGNATURE
+                + ", flag FROM lockstep_isolation.routine_flag_v1 JOIN pg_proc ON oid = routine_oid"
+                + " ORDER BY 1, 2",
             row -> new Flag(row.getString(1), row.getString(2))));
+  }
+
+  /**
+   * Returns the flags of {@code source}, and those of the routines that only {@code target} has.
+   */
+  static List<Flag> mergeFlags(Connection source, Connection target) throws SQLException {
+    Set<String> signatures =
+        Set.copyOf(
+            Jdbc.queryList(
+                source,
+                "SELECT " + SIGNATURE + " FROM pg_proc WHERE oid >= 16384",
+                row -> row.getString(1)));
+    return Stream.concat(
+            readFlags(source)
+                .orElseThrow(() -> new IllegalStateException("the source shard must be upgraded"))
+                .stream(),
+            readFlags(target).orElseThrow().stream()
+                .filter(flag -> !signatures.contains(flag.signature())))
+        .toList();
   }
 
   /**

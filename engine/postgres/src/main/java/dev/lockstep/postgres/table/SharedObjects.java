@@ -80,14 +80,12 @@ public final class SharedObjects {
       ORDER BY 1
       """;
 
-  /** A copied routine is declared SECURITY DEFINER, so it must not keep its default grant. */
-  private static final String QUERY_ROUTINE_GRANTS =
-      """
-      SELECT format('REVOKE ALL ON ROUTINE %s FROM PUBLIC, application', oid::regprocedure) || concat((
-        SELECT string_agg(format('; GRANT EXECUTE ON ROUTINE %s TO %s', p.oid::regprocedure, name), '' ORDER BY name)
-        FROM aclexplode(proacl), coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC') name))
-      FROM pg_proc p WHERE pronamespace = 'public'::regnamespace AND proowner = 'lockstep_routine'::regrole
-      """;
+  /**
+   * Edits no role, and then suspends the default grants of routines that read a revoked table,
+   * which only shard 0 has.
+   */
+  private static final String APPLY_DEFAULT_GRANTS =
+      "SELECT lockstep_roles.edit_roles('grant', '{}', '{}', false)";
 
   private SharedObjects() {}
 
@@ -97,9 +95,12 @@ public final class SharedObjects {
   }
 
   /**
-   * Creates the shared objects of {@code source} that {@code target} lacks, in one transaction.
-   * Both are agent connections in autocommit mode. It first waits for open transactions with DDL on
-   * these objects; the caller must exclude later ones.
+   * Creates the shared objects of {@code source} that {@code target} lacks, with their privileges,
+   * in one transaction. Both are agent connections in autocommit mode. It first waits for open
+   * transactions with DDL on these objects; the caller must exclude later ones.
+   *
+   * <p>Bodies are not checked, because routines can call each other. So {@code source} must be
+   * shard 0 only if there is no other, or {@code target} would get routines that its peers lack.
    */
   public static void copyObjects(Connection source, Connection target) throws SQLException {
     Jdbc.runInTransaction(
@@ -110,17 +111,48 @@ public final class SharedObjects {
     Jdbc.runInTransaction(
         target,
         transaction -> {
-          for (String sql : findMissingStatements(source, transaction, QUERY_ROLES)) {
-            Jdbc.execute(
-                transaction,
-                SharedObjectStatement.parseStatement(TokenRange.tokenize(sql)).orElseThrow().sql());
-          }
-          Jdbc.execute(transaction, "SET LOCAL ROLE " + RoutineRole.NAME);
-          for (String query : List.of(SharedDefinitions.OBJECT_QUERY, QUERY_ROUTINE_GRANTS)) {
-            executeInDependencyOrder(
-                transaction, findMissingStatements(source, transaction, query));
-          }
+          List<RoutineFlags.Flag> flags = RoutineFlags.mergeFlags(source, transaction);
+          createObjects(source, transaction);
+          List<String> scripts = new ArrayList<>(ClientPrivileges.readSharedScripts(source));
+          scripts.removeAll(ClientPrivileges.readSharedScripts(transaction));
+          executeInDependencyOrder(transaction, scripts);
+          Jdbc.execute(transaction, "RESET ROLE");
+          RoutineFlags.replaceFlags(transaction, flags);
+          Jdbc.execute(transaction, APPLY_DEFAULT_GRANTS);
         });
+  }
+
+  /**
+   * Returns the overloads of {@code source} without which {@code target} would call another routine
+   * after {@link #copyObjects}. It leaves {@code target} unchanged.
+   */
+  public static List<String> findUncopyableOverloads(Connection source, Connection target)
+      throws SQLException {
+    return Jdbc.callInTransaction(
+        target,
+        transaction -> {
+          Savepoint savepoint = transaction.setSavepoint();
+          createObjects(source, transaction);
+          List<String> overloads =
+              SharedDefinitions.findShadowingOverloads(
+                  Jdbc.queryList(source, SharedDefinitions.OVERLOAD_QUERY, row -> row.getString(1)),
+                  Jdbc.queryList(
+                      transaction, SharedDefinitions.OVERLOAD_QUERY, row -> row.getString(1)));
+          transaction.rollback(savepoint);
+          return overloads;
+        });
+  }
+
+  private static void createObjects(Connection source, Connection transaction) throws SQLException {
+    for (String sql : findMissingStatements(source, transaction, QUERY_ROLES)) {
+      Jdbc.execute(
+          transaction,
+          SharedObjectStatement.parseStatement(TokenRange.tokenize(sql)).orElseThrow().sql());
+    }
+    Jdbc.execute(
+        transaction, "SET LOCAL check_function_bodies = off; SET LOCAL ROLE " + RoutineRole.NAME);
+    executeInDependencyOrder(
+        transaction, findMissingStatements(source, transaction, SharedDefinitions.OBJECT_QUERY));
   }
 
   private static List<String> findMissingStatements(

@@ -22,12 +22,16 @@ class SharedObjectsTest {
       CREATE DOMAIN quantity AS int NOT NULL DEFAULT 1;
       CREATE FUNCTION is_valid(int) RETURNS boolean IMMUTABLE RETURN $1 > 0;
       ALTER DOMAIN quantity ADD CHECK (is_valid(VALUE));
+      CREATE DOMAIN weight AS int;
+      ALTER DOMAIN weight ADD CHECK (VALUE > 0) NOT VALID;
       CREATE TYPE parcel AS (label citext, units quantity, code text COLLATE binary_order);
       CREATE TYPE stage_range AS RANGE (SUBTYPE = stage);
       CREATE CAST (text AS stage) WITH INOUT AS ASSIGNMENT;
       GRANT EXECUTE ON FUNCTION is_valid TO auditor;
       CREATE FUNCTION get_secret() RETURNS int RETURN 7;
       REVOKE EXECUTE ON FUNCTION get_secret FROM application;
+      GRANT EXECUTE ON FUNCTION get_secret TO auditor WITH GRANT OPTION;
+      REVOKE USAGE ON TYPE parcel FROM PUBLIC;
       CREATE TABLE rate (value int);
       CREATE FUNCTION get_rate() RETURNS int RETURN (SELECT value FROM rate);
       RESET ROLE
@@ -40,7 +44,10 @@ class SharedObjectsTest {
         (SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contypid = 'quantity'::regtype AND contype = 'c'),
         (SELECT castcontext::text FROM pg_cast WHERE casttarget = 'stage'::regtype),
         has_function_privilege('reader', 'is_valid(int)', 'EXECUTE')::text,
-        has_function_privilege('application', 'get_secret()', 'EXECUTE')::text])
+        has_function_privilege('application', 'get_secret()', 'EXECUTE')::text,
+        has_function_privilege('auditor', 'get_secret()', 'EXECUTE WITH GRANT OPTION')::text,
+        has_type_privilege('application', 'parcel', 'USAGE')::text,
+        (SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contypid = 'weight'::regtype)])
       """;
 
   @Test
@@ -62,9 +69,46 @@ class SharedObjectsTest {
               "CHECK (is_valid(VALUE))",
               "a",
               "true",
-              "false");
+              "false",
+              "true",
+              "false",
+              "CHECK ((VALUE > 0)) NOT VALID");
+      assertThat(RoutineFlags.readFlags(target)).isEqualTo(RoutineFlags.readFlags(source));
       assertThat(queryValues(target, "SELECT proname FROM pg_proc WHERE proname = 'get_rate'"))
           .isEmpty();
+    }
+  }
+
+  @Test
+  void keepsTheSuspendedGrantsOfShardZero() throws Exception {
+    String function =
+        "CREATE FUNCTION get_salary() RETURNS int LANGUAGE plpgsql"
+            + " AS 'BEGIN RETURN (SELECT amount FROM salaries); END'";
+    try (TemporaryPostgres sourceServer = new TemporaryPostgres().start();
+        TemporaryPostgres targetServer = new TemporaryPostgres().start();
+        Connection source = openAgentConnection(sourceServer);
+        Connection target = openAgentConnection(targetServer)) {
+      for (Connection shard : List.of(source, target)) {
+        Jdbc.execute(shard, "SET ROLE lockstep_routine");
+        Jdbc.execute(shard, function);
+      }
+      Jdbc.execute(
+          target,
+          """
+          CREATE TABLE salaries (amount int); REVOKE ALL ON salaries FROM application;
+          CREATE FUNCTION get_total() RETURNS int SECURITY DEFINER RETURN (SELECT sum(amount) FROM salaries)
+          """);
+      Jdbc.execute(source, "RESET ROLE");
+      Jdbc.execute(target, "RESET ROLE");
+
+      SharedObjects.copyObjects(source, target);
+
+      assertThat(
+              queryValues(
+                  target,
+                  "SELECT has_function_privilege('application', name, 'EXECUTE')::text"
+                      + " FROM unnest('{get_salary(),get_total()}'::text[]) name"))
+          .containsExactly("false", "true");
     }
   }
 
