@@ -46,11 +46,12 @@ def run_trial():
             reply = execute_statement(connection, update)
             if "40003" in str(reply):  # The write was in flight at the failover; it is idempotent.
                 reply = execute_statement(connection, update)
-            log_message(f"{update} -> {reply} after {time.monotonic() - start_time:.1f} s")
+            duration = time.monotonic() - start_time
+            log_message(f"{update} -> {reply} after {duration:.1f} s")
             cluster.log_command("cluster", "status")
         finally:
             is_forwarding.set()
-        return report_verdict(reply != "UPDATE 1", f"the write to shard 2 got: {reply}")
+        return report_verdict(reply != "UPDATE 1" or duration > 35, f"the write to shard 2 got: {reply}")
 
 
 run_main(run_trial)
