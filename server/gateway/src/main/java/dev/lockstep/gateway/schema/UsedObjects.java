@@ -31,7 +31,7 @@ final class UsedObjects {
           WHERE t.oid >= 16384 AND coalesce(relkind, 'c') = 'c'
         UNION ALL SELECT oid, oprname FROM pg_catalog.pg_operator WHERE oid >= 16384
         UNION ALL SELECT oid, collname FROM pg_catalog.pg_collation WHERE oid >= 16384
-        UNION ALL SELECT oid, relname FROM pg_catalog.pg_class WHERE oid >= 16384 AND %s
+        UNION ALL SELECT oid, relname FROM pg_catalog.pg_class WHERE oid >= 16384 AND {includes relations}
       ), dependency(oid, target_oid) AS MATERIALIZED (
         SELECT objid, refobjid FROM pg_catalog.pg_depend WHERE refobjid >= 16384
         UNION ALL
@@ -39,7 +39,7 @@ final class UsedObjects {
           OR (classid, refclassid) IN (('pg_cast'::regclass, 'pg_type'::regclass),
             ('pg_constraint'::regclass, 'pg_class'::regclass)))
       ), reached(oid) AS (
-        SELECT oid FROM object WHERE name = ANY (%s::name[])
+        SELECT oid FROM object WHERE name = ANY ({names}::name[])
         UNION SELECT target_oid FROM reached JOIN dependency USING (oid)
       )
       SELECT string_agg(concat(quote_ident(name), ';', prosrc), chr(10) || ';')
@@ -100,8 +100,9 @@ final class UsedObjects {
   /** Reads shard 0's catalog, with the client's uncommitted DDL if there is any. */
   private String readReferences(Session session, boolean includesRelations) {
     String query =
-        QUERY_REFERENCES.formatted(
-            includesRelations, Sql.quoteLiteral(Sql.formatArray(List.copyOf(names))));
+        QUERY_REFERENCES
+            .replace("{includes relations}", String.valueOf(includesRelations))
+            .replace("{names}", Sql.quoteLiteral(Sql.formatArray(List.copyOf(names))));
     for (ShardSession shard : session.getTransaction().getParticipants().getWrittenSessions()) {
       if (shard.getShardId() == Session.HOME_SHARD_ID) {
         Response response = shard.executeSql(query);
