@@ -12,6 +12,7 @@ import dev.lockstep.sql.query.InsertStatement;
 import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
+import dev.lockstep.sql.tree.Parser;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -56,10 +57,7 @@ final class InsertResolver implements RouteResolver {
     this.keyColumns = target.getTable().listKeyColumns();
     List<String> columns = target.getColumnNames(insert.rows().getFirst().size());
     this.keyIndexes = keyColumns.stream().map(columns::indexOf).toList();
-    this.keys =
-        keyIndexes.stream()
-            .map(index -> insert.rows().stream().map(row -> parseKey(row.get(index))).toList())
-            .toList();
+    this.keys = keyIndexes.stream().map(index -> parseKeys(index, columns.get(index))).toList();
     this.keysConstant = keys.stream().flatMap(List::stream).allMatch(KeyExpression::isConstant);
     // PostgreSQL accepts a set-returning function only in a single row.
     List<Node> calls =
@@ -94,6 +92,28 @@ final class InsertResolver implements RouteResolver {
             .isEmpty()) {
       throw createSetFunctionError();
     }
+  }
+
+  /** Without a default, the first row's key shows whether the column is an identity column. */
+  private List<KeyExpression> parseKeys(int valueIndex, String column) {
+    String ownedValue = target.renderOwnedValue(column);
+    boolean hasDefault = target.relation().findDefault(column) != null;
+    KeyExpression nextValue = null;
+    List<KeyExpression> expressions = new ArrayList<>();
+    for (List<Node> row : insert.rows()) {
+      Node value = row.get(valueIndex);
+      if (value.hasKind(NodeKind.CALL)
+          && (hasDefault || nextValue == null)
+          && value.toString().equals(ownedValue)) {
+        if (nextValue == null) {
+          nextValue = new KeyExpression(Parser.parseExpression(target.renderNextValue(column)));
+        }
+        expressions.add(nextValue);
+      } else {
+        expressions.add(parseKey(value));
+      }
+    }
+    return expressions;
   }
 
   private static KeyExpression parseKey(Node value) {

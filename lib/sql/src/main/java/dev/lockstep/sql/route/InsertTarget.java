@@ -6,6 +6,7 @@ import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.key.KeyTypes;
 import dev.lockstep.sql.key.RowKey;
 import dev.lockstep.sql.query.InsertStatement;
@@ -13,13 +14,19 @@ import dev.lockstep.sql.query.ManagedRelation;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** An INSERT into a managed table, with the table's column order and defaults. */
 public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
+  private static final Pattern SEQUENCE_DEFAULT =
+      Pattern.compile("nextval\\('([^']*)'::regclass\\)");
+
   /** Throws 0A000 if PostgreSQL may ignore the key by which a row would be routed. */
   void checkOverridingClause() {
     Node clause = insert.node().findChild(NodeKind.OVERRIDING);
@@ -99,19 +106,50 @@ public record InsertTarget(InsertStatement insert, ManagedRelation relation) {
     boolean mayOwnSequence =
         isIntegerKey(columnName) && (expression == null || isSequenceDefault(expression));
     if (mayOwnSequence) {
-      return renderNextValue(columnName);
+      return renderOwnedValue(columnName);
     }
     return expression == null ? "NULL" : expression;
   }
 
   static boolean isSequenceDefault(String expression) {
-    return expression.matches("nextval\\('[^']*'::regclass\\)");
+    return SEQUENCE_DEFAULT.matcher(expression).matches();
   }
 
-  /** Returns an expression that is NULL if the column owns no sequence. */
-  String renderNextValue(String columnName) {
-    return "pg_catalog.nextval(pg_catalog.pg_get_serial_sequence(%s, %s))"
+  /** Stands for {@link #renderNextValue} in a statement, which must not read the catalog. */
+  String renderOwnedValue(String columnName) {
+    return "pg_catalog.nextval(" + renderOwnedSequence(columnName) + ")";
+  }
+
+  private String renderOwnedSequence(String columnName) {
+    return "pg_catalog.pg_get_serial_sequence(%s, %s)"
         .formatted(Sql.quoteLiteral(relation.getParentName()), Sql.quoteLiteral(columnName));
+  }
+
+  /**
+   * Returns the next value of a column that has a sequence default or none. The default can use
+   * another column's sequence, and a column can own a sequence after its default was dropped.
+   */
+  String renderNextValue(String columnName) {
+    Matcher call = SEQUENCE_DEFAULT.matcher(Objects.toString(relation.findDefault(columnName), ""));
+    String ownedSequence = renderOwnedSequence(columnName) + "::pg_catalog.regclass";
+    if (!call.matches()) {
+      return """
+      pg_catalog.nextval((SELECT %s FROM pg_catalog.pg_attribute
+        WHERE attrelid = %s::pg_catalog.regclass AND attname = %s AND attidentity <> ''))
+      """
+          .formatted(
+              ownedSequence,
+              Sql.quoteLiteral(relation.getParentName()),
+              Sql.quoteLiteral(columnName));
+    }
+    String name = call.group(1);
+    String qualifiedName =
+        TokenRange.tokenize(name).size() > 1
+            ? name
+            : Sql.quoteIdentifier(getTable().getNamespace()) + "." + name;
+    // A direct client can rename the sequence of an adopted table.
+    return "pg_catalog.nextval(COALESCE(pg_catalog.to_regclass(%s), %s, pg_catalog.to_regclass(%s)))"
+        .formatted(Sql.quoteLiteral(qualifiedName), ownedSequence, Sql.quoteLiteral(name));
   }
 
   /**

@@ -23,6 +23,15 @@ public final class TypeOids {
 
   private record Translation(int oid, long checkedNanos) {}
 
+  private enum TypeState {
+    PRESENT,
+    ABSENT,
+    UNKNOWN
+  }
+
+  /** {@code text} is a remembered name or null, unless the type is PRESENT. */
+  private record TypeName(@Nullable String text, TypeState state) {}
+
   /** A direct client can create a type again on one adopted server only. */
   private static final Duration ADOPTED_CHECK_INTERVAL = Duration.ofSeconds(10);
 
@@ -63,7 +72,7 @@ public final class TypeOids {
     if (isRowType == null) {
       String oidText = Integer.toUnsignedString(oid);
       isRowType = queryValue(session, Session.HOME_SHARD_ID, ROW_TYPE_QUERY + oidText) != null;
-      if (findName(session, oid, Session.HOME_SHARD_ID) != null) {
+      if (findName(session, oid, Session.HOME_SHARD_ID).text() != null) {
         rowTypeFlags.put(oid, isRowType);
       }
     }
@@ -85,7 +94,8 @@ public final class TypeOids {
       // Other statements use the known OID during the check, and after it has failed.
       translations.put(key, new Translation(known.oid(), System.nanoTime()));
     }
-    String name = findName(session, oid, sourceShardId);
+    TypeName sourceName = findName(session, oid, sourceShardId);
+    String name = sourceName.text();
     String text =
         name == null
             ? null
@@ -98,8 +108,14 @@ public final class TypeOids {
     }
     int targetOid = Integer.parseUnsignedInt(text);
     translations.put(key, new Translation(targetOid, System.nanoTime()));
-    translations.put(
-        new Key(targetOid, targetShardId, sourceShardId), new Translation(oid, System.nanoTime()));
+    // A remembered name can belong to a dropped type, whose OID no client may receive.
+    Key reverseKey = new Key(targetOid, targetShardId, sourceShardId);
+    Translation reverse = new Translation(oid, System.nanoTime());
+    switch (sourceName.state()) {
+      case PRESENT -> translations.put(reverseKey, reverse);
+      case UNKNOWN -> translations.asMap().putIfAbsent(reverseKey, reverse);
+      case ABSENT -> {}
+    }
     return targetOid;
   }
 
@@ -123,22 +139,37 @@ public final class TypeOids {
     return layout;
   }
 
-  private @Nullable String findName(Session session, int oid, int shardId) {
-    String name = queryValue(session, shardId, NAME_QUERY + Integer.toUnsignedString(oid));
-    if (shardId != Session.HOME_SHARD_ID) {
-      return name;
-    } else if (name != null) {
-      homeNames.put(oid, name);
+  private TypeName findName(Session session, int oid, int shardId) {
+    boolean isHome = shardId == Session.HOME_SHARD_ID;
+    TypeState state;
+    try {
+      String name = executeQuery(session, shardId, NAME_QUERY + Integer.toUnsignedString(oid));
+      if (name != null) {
+        if (isHome) {
+          homeNames.put(oid, name);
+        }
+        return new TypeName(name, TypeState.PRESENT);
+      }
+      state = TypeState.ABSENT;
+    } catch (LinkException | PostgresException unavailable) {
+      state = TypeState.UNKNOWN;
     }
-    return homeNames.getIfPresent(oid);
+    return new TypeName(isHome ? homeNames.getIfPresent(oid) : null, state);
   }
 
-  private static @Nullable String queryValue(Session session, int shardId, String sql) {
+  private static @Nullable String executeQuery(Session session, int shardId, String sql) {
     try (ShardSession shard = session.openShardSession(shardId)) {
       Response response = shard.executeSql(sql);
       Message row = response.readRow();
       response.awaitCompletion();
       return row == null ? null : DataRows.decodeText(row, 0);
+    }
+  }
+
+  private static @Nullable String queryValue(Session session, int shardId, String sql) {
+    try {
+      return executeQuery(session, shardId, sql);
+
     } catch (LinkException | PostgresException unavailable) {
       // The described statement may have committed, so it must not fail.
       return null;
