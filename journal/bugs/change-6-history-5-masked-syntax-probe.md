@@ -9,7 +9,10 @@ definition list, `_events`, `ROW((e.*))` and `xmlforest(e)` exposed the hidden c
 
 **Fix.** The probe is not masked, because PostgreSQL executes none of it. `QueryMasker` rewrites the four forms.
 
-**Test.** `change/hidden_column_breaks_statements.py`. With `--open-cases` it shows what remains: `INSERT … SELECT *` with fewer
-values than columns gets 42601, and a query of `pg_type` alone lists the types of internal schemas.
+**Test.** `change/hidden_column_breaks_statements.py`. 
 
-**Cost.** None.
+**Second fix.** `INSERT … SELECT *` with fewer values than columns got 42601, because the mask lists every visible column. The gateway
+now describes the query first, and lists as many. `TypeTable` hides the types of internal schemas in a query of `pg_type` alone.
+Such an INSERT into a named partition still gets 42601, and `pg_type` with GROUP BY or a system column still has those types.
+
+**Cost.** One more Describe for `INSERT … SELECT *` without a column list.

@@ -17,6 +17,8 @@ import dev.lockstep.sql.query.ResolvedQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * Rewrites a query on PostgreSQL's catalog so that one shard answers it for the whole cluster: the
@@ -61,7 +63,28 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
     return CatalogFunctions.LOCAL.rewriteCalls(editor.renderTokens()).getSource();
   }
 
+  /** Returns the string constants of a query that denote relations. */
+  public static List<Token> findRelationConstants(TokenRange tokens) {
+    return IntStream.range(0, tokens.size())
+        .filter(index -> RelationArguments.isRelationArgument(tokens, index))
+        .mapToObj(tokens::get)
+        .filter(token -> token.kind() == Token.Kind.STRING)
+        .toList();
+  }
+
   public Result rewriteQuery(
+      TokenRange clientTokens, List<Parameter> clientParameters, CatalogContext context) {
+    List<String> texts =
+        clientTokens.asList().stream()
+            .map(token -> NameCondition.readText(token, clientParameters))
+            .filter(Objects::nonNull)
+            .map(NameCondition::readRelationName)
+            .toList();
+    return new CatalogRewriter(catalog, names.excludeUnshardedNames(texts, context))
+        .rewriteTokens(clientTokens, clientParameters, context);
+  }
+
+  private Result rewriteTokens(
       TokenRange clientTokens, List<Parameter> clientParameters, CatalogContext context) {
     TokenRange tokens = removeColumnSchemas(clientTokens);
     if (tokens.containsIndex(index -> tokens.get(index).isWord("pg_partition_tree"))) {
@@ -103,6 +126,7 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
     SequenceOptions sequences = new SequenceOptions(shardId, context.getSequenceStride());
     CatalogFunctions functions =
         remoteRelations == null ? CatalogFunctions.LOCAL : new CatalogFunctions(remoteRelations);
+    String rowEstimate = RowEstimates.renderColumn(scope.findEstimatedTables(catalog), context);
     ParsedQuery query = ParsedQuery.parseQuery(functions.rewriteCalls(resolved));
     SqlEditor editor = new SqlEditor(query.tokens());
     for (RelationReference reference : query.relations()) {
@@ -118,7 +142,7 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
         reference.replaceSource(
             editor,
             CatalogTables.renderSource(
-                reference.name().name(), remoteRelations, sequences, hasTextBounds));
+                reference.name().name(), remoteRelations, sequences, hasTextBounds, rowEstimate));
       }
     }
     return new Result(shardId, editor.renderText(), parameters);

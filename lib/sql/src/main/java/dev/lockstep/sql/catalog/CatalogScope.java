@@ -2,6 +2,7 @@ package dev.lockstep.sql.catalog;
 
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
@@ -153,14 +154,35 @@ record CatalogScope(
     }
     boolean selectsKinds =
         query.relations().stream()
-            .flatMap(reference -> reference.getFilter().asList().stream())
-            .anyMatch(
-                token -> token.kind() == Token.Kind.STRING && token.value().matches("[rpvmSf]"));
+            .flatMap(reference -> reference.getConjuncts().stream())
+            .anyMatch(CatalogScope::listsKinds);
+
     return !remoteIndexNames.isEmpty()
         || query.tokens().containsIndex(this::selectsIndexes)
         || referencesTable("pg_index")
         || referencesTable("pg_constraint")
         || !(selectsKinds || referencesTable("pg_attribute") || requiresRowType());
+  }
+
+  /** Returns whether {@code condition} restricts relkind to a list of constants. */
+  private static boolean listsKinds(Node condition) {
+    List<Node> children = condition.getChildren();
+    return switch (condition.getKind()) {
+      case AND -> children.stream().anyMatch(CatalogScope::listsKinds);
+      case OR -> children.stream().allMatch(CatalogScope::listsKinds);
+      case INFIX, IN_LIST, ANY ->
+          isEquality(condition)
+              && children.stream()
+                  .anyMatch(child -> child.containsNode(node -> node.getName().equals("relkind")))
+              && condition.findNodes(NodeKind.COLUMN, NodeKind.PARAMETER).size() == 1
+              && condition.findNodes(NodeKind.STRING).stream()
+                  .allMatch(kind -> Expressions.getValue(kind).length() <= 1);
+      default -> false;
+    };
+  }
+
+  private static boolean isEquality(Node condition) {
+    return condition.hasKind(NodeKind.IN_LIST) || condition.getNames().equals(List.of("="));
   }
 
   /** An index has no row type, so only an outer join with pg_type returns it. */
@@ -227,8 +249,61 @@ record CatalogScope(
         .filter(
             condition ->
                 RELATION_COLUMNS.contains(condition.getColumnName())
-                    && !isOidOfOtherObject(condition, reference))
+                    && !isOidOfOtherObject(condition, reference)
+                    && !isOfUnrelatedAlias(condition, reference))
         .toList();
+  }
+
+  /** In a self-join of pg_class, a condition restricts another alias only through its OIDs. */
+  private boolean isOfUnrelatedAlias(NameCondition condition, RelationReference reference) {
+    Node block = reference.block().node();
+    boolean isOfOtherAlias =
+        query.relations().stream()
+            .filter(other -> other.block().equals(reference.block()) && !other.equals(reference))
+            .filter(other -> other.name().name().equals("pg_class"))
+            .anyMatch(
+                other ->
+                    Expressions.findColumnName(condition.column(), other.getExposedName()) != null);
+    return reference.name().name().equals("pg_class")
+        && isOfOtherAlias
+        && !block.containsKind(NodeKind.JOIN_COLUMNS)
+        && block.findNodes(NodeKind.INFIX, NodeKind.IN_LIST, NodeKind.ANY).stream()
+            .filter(CatalogScope::isEquality)
+            .noneMatch(
+                equality ->
+                    equality.containsNode(
+                        node ->
+                            Expressions.isColumnOf(node, reference.getExposedName())
+                                && node.getName().matches("oid|reltoastrelid")));
+  }
+
+  /** Returns the tables whose row estimates the query can read. */
+  List<Table> findEstimatedTables(Catalog catalog) {
+    if (!new StoredColumns(query, false).readsColumn("pg_class", "reltuples")) {
+      return List.of();
+    }
+    return catalog.tables().stream()
+        .filter(
+            table ->
+                streamExtendedTables()
+                    .filter(reference -> reference.name().name().equals("pg_class"))
+                    .anyMatch(reference -> mayMatchTable(reference, table)))
+        .toList();
+  }
+
+  private boolean mayMatchTable(RelationReference reference, Table table) {
+    return findRelationConditions(reference).stream()
+        .filter(
+            condition ->
+                Expressions.findColumnName(condition.column(), reference.getExposedName()) != null)
+        .filter(condition -> condition.getColumnName().matches("oid|relname"))
+        .allMatch(
+            condition ->
+                condition.values().stream()
+                    .map(NameCondition::removeQualifiers)
+                    .anyMatch(
+                        value ->
+                            value.equalsIgnoreCase(table.name()) || value.matches("[0-9]{1,9}")));
   }
 
   /** The OID of a namespace or a role, for example, does not select one relation. */

@@ -81,12 +81,14 @@ final class CatalogTables {
    *
    * @param remoteRelations an expression for the jsonb of {@link RemoteRelations}, or null
    * @param hasTextBounds whether relpartbound is text, because pg_node_tree has no input function
+   * @param rowEstimate the expression for reltuples
    */
   static String renderSource(
       String table,
       @Nullable String remoteRelations,
       SequenceOptions sequences,
-      boolean hasTextBounds) {
+      boolean hasTextBounds,
+      String rowEstimate) {
     boolean isExtended =
         remoteRelations != null && (EXTENDED_TABLES.contains(table) || table.equals("pg_type"));
     String remoteSource =
@@ -99,7 +101,7 @@ final class CatalogTables {
         """
             .formatted(remoteRelations);
     return "("
-        + renderLocalRows(table, sequences, hasTextBounds)
+        + renderLocalRows(table, sequences, hasTextBounds, rowEstimate)
         + (isExtended ? " UNION ALL " + renderRemoteRows(table, remoteSource, hasTextBounds) : "")
         + ")";
   }
@@ -109,7 +111,7 @@ final class CatalogTables {
    * replaced column is renamed by position and remains as an additional column.
    */
   private static String renderLocalRows(
-      String table, SequenceOptions sequences, boolean hasTextBounds) {
+      String table, SequenceOptions sequences, boolean hasTextBounds, String rowEstimate) {
     String filter =
         " WHERE NOT EXISTS (SELECT FROM pg_catalog.pg_class hidden WHERE hidden.oid = %s AND %s)"
             .formatted(
@@ -123,7 +125,7 @@ final class CatalogTables {
             CASE relowner WHEN (SELECT pg_catalog.to_regrole('lockstep_routine')::oid)
               THEN pg_catalog.to_regrole('operator')::oid ELSE relowner END AS relowner,
             relam, relfilenode,
-            reltablespace, relpages, reltuples, relallvisible, reltoastrelid, relhasindex,
+            reltablespace, relpages, %s AS reltuples, relallvisible, reltoastrelid, relhasindex,
             relisshared, relpersistence, relkind, %s AS relnatts, %s AS relchecks, relhasrules, relhastriggers,
             relhassubclass, relrowsecurity, relforcerowsecurity, relispopulated, relreplident,
             relispartition, relrewrite, relfrozenxid, relminmxid, relacl, reloptions, relpartbound%s
@@ -131,6 +133,7 @@ final class CatalogTables {
           """
               .formatted(
                   mapNamespace("relnamespace"),
+                  rowEstimate,
                   renderVisibleValue("hidden", "relnatts"),
                   renderVisibleValue("hidden", "relchecks"),
                   hasTextBounds ? "::text" : "",

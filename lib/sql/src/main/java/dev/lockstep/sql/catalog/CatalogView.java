@@ -37,6 +37,19 @@ final class CatalogView {
       """
           .formatted(CatalogTables.EARLY_NAME);
 
+  /** The view shows a table only to its owner, which is no login for a sharded table. */
+  private static final String CONSTRAINT_COLUMNS =
+      """
+      (SELECT * FROM information_schema.constraint_column_usage UNION ALL
+      SELECT pg_catalog.current_database(), nspname, relname, attname, pg_catalog.current_database(), nspname, conname
+      FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_class c ON c.oid = conrelid
+        JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+        JOIN pg_catalog.pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+      WHERE nspname ~ '^lockstep_t[0-9]+$' AND contype IN ('p', 'u', 'c', 'n') AND conname !~ '^lockstep_'
+        AND pg_catalog.pg_has_role(pg_catalog.to_regrole('operator'), 'USAGE')
+        AND NOT pg_catalog.pg_has_role(relowner, 'USAGE'))
+      """;
+
   private final String viewName;
   private final String relationName;
   private final SequenceOptions sequences;
@@ -131,7 +144,7 @@ pg_catalog.replace(pg_catalog.json_strip_nulls(pg_catalog.to_json(%s))::text,
   'owner":"lockstep_routine"', 'owner":"operator"')
 """
                     .formatted(shardSequences.renderRow(relationName, "v"))),
-            viewName,
+            relationName.equals("constraint_column_usage") ? CONSTRAINT_COLUMNS : viewName,
             renderVisibilityFilter()
                 + (names.isEmpty() ? "" : " AND " + tableColumn + " IN (" + nameList + ")"));
   }

@@ -37,6 +37,12 @@ record NameCondition(TokenRange column, List<String> values) {
     return value.substring(value.lastIndexOf('.') + 1).replace("\"", "");
   }
 
+  /** Returns the relation name in a regclass input or in psql's pattern. */
+  static String readRelationName(String value) {
+    Matcher name = PSQL_EXACT_PATTERN.matcher(value);
+    return name.matches() ? name.group(1) : removeQualifiers(value);
+  }
+
   String getColumnName() {
     return column.get(column.size() - 1).value();
   }

@@ -1,7 +1,9 @@
 package dev.lockstep.sql.query;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
+import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.TokenCursor;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.tree.Node;
@@ -112,6 +114,27 @@ public record InsertStatement(Node node, Node query, List<List<Node>> rows) {
     return shiftedIndex > lastWildcard
         ? List.of(outputs.get(shiftedIndex))
         : outputs.subList(firstWildcard, lastWildcard + 1);
+  }
+
+  /**
+   * Returns whether only the description of the query shows which columns are assigned. False if a
+   * parameter needs the INSERT for its type.
+   */
+  public boolean hasUnknownColumnCount() {
+    return getColumnList().isEmpty()
+        && query.findNodes(NodeKind.OUTPUT).stream()
+            .noneMatch(output -> output.hasChild(NodeKind.PARAMETER))
+        && getSuffixClauses().stream().noneMatch(clause -> clause.containsKind(NodeKind.PARAMETER))
+        && (query.hasKind(NodeKind.TABLE)
+            || query.findNodes(NodeKind.OUTPUT).stream()
+                .anyMatch(output -> output.hasChild(NodeKind.WILDCARD)));
+  }
+
+  /** Requires a statement without a column list. */
+  public String renderWithColumns(List<String> columns) {
+    SqlEditor editor = new SqlEditor(node.getTokens());
+    editor.insertAfter(getTarget(), " (" + Sql.joinIdentifiers(columns) + ") ");
+    return editor.renderText();
   }
 
   public boolean hasReturning() {

@@ -6,11 +6,13 @@ import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.PartitionedRange;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.key.EvaluationContext;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
 import java.util.ArrayList;
@@ -31,12 +33,28 @@ public final class NameResolver {
 
   private static final Pattern INDEX_NAME = Pattern.compile(".{1,63}_(idx|p?key)[0-9]*");
 
-  private final Map<String, ManagedRelation> relations = new HashMap<>();
-  private final Map<String, RangeRelation> ranges = new HashMap<>();
-  private final Set<String> repeatedNames = new HashSet<>();
-  private final Set<String> indexNames = new HashSet<>();
+  private final Map<String, ManagedRelation> relations;
+  private final Map<String, RangeRelation> ranges;
+  private final Set<String> repeatedNames;
+  private final Set<String> indexNames;
+
+  /** The relations of shard 0 whose names only look like those of a partition's indexes. */
+  private final Set<String> unshardedNames;
+
+  private NameResolver(NameResolver base, Set<String> unshardedNames) {
+    this.relations = base.relations;
+    this.ranges = base.ranges;
+    this.repeatedNames = base.repeatedNames;
+    this.indexNames = base.indexNames;
+    this.unshardedNames = unshardedNames;
+  }
 
   public NameResolver(Catalog catalog) {
+    relations = new HashMap<>();
+    ranges = new HashMap<>();
+    repeatedNames = new HashSet<>();
+    indexNames = new HashSet<>();
+    unshardedNames = Set.of();
     for (Table table : catalog.tables()) {
       relations.put(table.name(), new ManagedRelation(table, null));
       if (new QualifiedName("public", table.name(), 0, 0).isInSchemaOf(table)) {
@@ -126,9 +144,30 @@ public final class NameResolver {
     }
   }
 
+  /** Returns a resolver whose {@link #findOwningPartition} is exact for {@code names}. */
+  public NameResolver excludeUnshardedNames(List<String> names, EvaluationContext context) {
+    List<String> candidates =
+        names.stream()
+            .filter(name -> INDEX_NAME.matcher(name).matches() && !relations.containsKey(name))
+            .filter(name -> findOwningPartition(name) != null)
+            .toList();
+    if (candidates.isEmpty()) {
+      return this;
+    }
+    String sql =
+        """
+        SELECT c.relname FROM pg_catalog.pg_class c LEFT JOIN pg_catalog.pg_index ON indexrelid = c.oid
+          LEFT JOIN pg_catalog.pg_class t ON t.oid = indrelid
+        WHERE c.relname = ANY ($1::pg_catalog.name[]) AND t.relispartition IS NOT TRUE
+          AND c.relnamespace::pg_catalog.regnamespace::pg_catalog.text !~ '^lockstep_'
+        """;
+    List<Parameter> parameters = List.of(Parameter.ofText(Sql.formatArray(candidates)));
+    return new NameResolver(this, new HashSet<>(context.evaluateQuery(sql, parameters, true)));
+  }
+
   /** Returns the partition called {@code name}, or the one whose index has that generated name. */
   public @Nullable Partition findOwningPartition(String name) {
-    boolean isIndexName = INDEX_NAME.matcher(name).matches();
+    boolean isIndexName = INDEX_NAME.matcher(name).matches() && !unshardedNames.contains(name);
     for (int end = name.length(); end > 0; end = isIndexName ? name.lastIndexOf('_', end - 1) : 0) {
       ManagedRelation relation = relations.get(name.substring(0, end));
       if (relation != null) {

@@ -4,6 +4,9 @@ import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.query.InsertStatement;
+import dev.lockstep.sql.query.QueryBlock;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
 import java.util.List;
 
 /**
@@ -17,7 +20,7 @@ public record OrderedSequences(InsertTarget target, int valueCount, List<String>
   public static OrderedSequences findColumns(InsertTarget target, int valueCount) {
     List<String> listedColumns = target.getColumnNames(valueCount);
     boolean isOrdered =
-        target.insert().query().getTokens().stripParentheses().containsKeywords("order", "by")
+        hasOrderedQuery(target.insert().node())
             && listedColumns.size() == valueCount
             && !target.insert().getOverridingClause().containsKeywords("user");
     return new OrderedSequences(
@@ -29,6 +32,15 @@ public record OrderedSequences(InsertTarget target, int valueCount, List<String>
             .filter(name -> !listedColumns.contains(name))
             .filter(name -> !target.getTable().listKeyColumns().contains(name))
             .toList());
+  }
+
+  /** The order of a WITH query or of a subquery in FROM can become that of the result. */
+  private static boolean hasOrderedQuery(Node node) {
+    return !node.hasKind(NodeKind.OUTPUTS)
+        && !node.hasKind(NodeKind.WHERE)
+        && node.containsKind(NodeKind.ORDER_BY)
+        && ((QueryBlock.isStatement(node) && node.hasChild(NodeKind.ORDER_BY))
+            || node.getChildren().stream().anyMatch(OrderedSequences::hasOrderedQuery));
   }
 
   /** The catalog does not distinguish an identity column from one without a default. */

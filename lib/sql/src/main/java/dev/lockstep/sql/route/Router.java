@@ -11,6 +11,7 @@ import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.catalog.BackendSignal;
 import dev.lockstep.sql.catalog.BackendViews;
 import dev.lockstep.sql.catalog.CatalogRewriter;
+import dev.lockstep.sql.catalog.TypeTable;
 import dev.lockstep.sql.key.KeyEvaluator;
 import dev.lockstep.sql.query.Calls;
 import dev.lockstep.sql.query.ClockFunctions;
@@ -74,6 +75,7 @@ public final class Router {
    */
   public QueryPlan planQuery(ParsedQuery syntax) {
     ResolvedQuery query = names.resolveQuery(syntax);
+    checkNoLargeObjects(query);
     if (query.syntax().relations().stream().anyMatch(Router::isGeneratedView)) {
       // Refuses a call that the gateway does not send to its row's shard.
       BackendSignal.findSignal(syntax);
@@ -101,8 +103,26 @@ public final class Router {
     return new QueryPlan(
         query,
         query.getTables(),
-        addInsertAnalysis(query, createResolver(query)),
+        addInsertAnalysis(query, createResolver(hideInternalTypes(query))),
         _ -> new ShardStatement(0, query.renderWithParents(), List.of()));
+  }
+
+  /** Large objects are on shard 0, and neither a move nor a backup would copy another shard's. */
+  private static void checkNoLargeObjects(ResolvedQuery query) {
+    for (Node call : Calls.findCalls(query.syntax().tree())) {
+      if (Calls.getBuiltInName(call).matches("lo_.*|loread|lowrite")
+          && query.getTables().stream().anyMatch(table -> !table.isAdopted())) {
+        throw SqlException.createUnsupported(
+            "a statement on a sharded table cannot call the large object function "
+                + call.getName(),
+            "Call it in a separate statement, or use a bytea column.");
+      }
+    }
+  }
+
+  private ResolvedQuery hideInternalTypes(ResolvedQuery query) {
+    TokenRange tokens = TypeTable.hideInternalTypes(query.syntax());
+    return tokens.equals(query.syntax().tokens()) ? query : names.resolveQuery(tokens);
   }
 
   /** Plans one of the statements that an {@code INSERT ... SELECT} is divided into. */

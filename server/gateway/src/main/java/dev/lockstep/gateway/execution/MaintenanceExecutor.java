@@ -146,7 +146,8 @@ record MaintenanceExecutor(Session session) {
   /** Returns the table or partition that is called {@code name} or has such an index. */
   private @Nullable ManagedRelation findRelation(QualifiedName name) {
     Catalog catalog = getCatalog();
-    NameResolver names = new NameResolver(catalog);
+    NameResolver names =
+        new NameResolver(catalog).excludeUnshardedNames(List.of(name.name()), session);
     Partition partition = names.findOwningPartition(name.name());
     String ownerName =
         catalog

@@ -8,12 +8,16 @@ import dev.lockstep.gateway.routing.AnalyzedStatement;
 import dev.lockstep.gateway.routing.StatementCache;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.SessionSettings;
+import dev.lockstep.sql.MaintenanceStatement;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SearchPath;
+import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.catalog.CatalogRewriter;
 import dev.lockstep.sql.query.ManagedRelation;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.query.RelationReference;
@@ -69,13 +73,42 @@ record SearchPathResolver(Session session) {
       if (table == null && !(statement instanceof Statement.CreatePartitionedTable)) {
         continue;
       }
-      String tableSchema = table != null && table.isAdopted() ? table.getNamespace() : "public";
+      String tableSchema = getSchema(table);
       if (SearchPath.parseSchemas(searchPath).indexOf(tableSchema) != 0) {
         String schema = Sql.quoteIdentifier(findSchema(name.name(), tableSchema));
         sql = name.replaceIn(sql, " " + schema + "." + sql.substring(name.start(), name.end()));
       }
     }
+    if (statement instanceof Statement.Query query
+        && !CatalogRewriter.findRelationConstants(query.tokens()).isEmpty()) {
+      sql = qualifyConstants(TokenRange.tokenize(sql), router, searchPath);
+    }
     return sql.equals(statement.sql()) ? analyzed : statements.analyzeStatement(sql);
+  }
+
+  /** Qualifies a constant such as {@code 'events'::regclass} if it denotes no sharded relation. */
+  private String qualifyConstants(TokenRange tokens, Router router, String searchPath) {
+    SqlEditor editor = new SqlEditor(tokens);
+    for (Token constant : CatalogRewriter.findRelationConstants(tokens)) {
+      if (!constant.value().matches("[\\p{L}_][\\p{L}\\w]*|\"[^\"]+\"")) {
+        continue;
+      }
+      QualifiedName name =
+          new QualifiedName(null, TokenRange.tokenize(constant.value()).get(0).value(), 0, 0);
+      Table table = findTable(router, name);
+      if (table != null && SearchPath.parseSchemas(searchPath).indexOf(getSchema(table)) != 0) {
+        String schema = findSchema(name.name(), getSchema(table));
+        if (!schema.equals(getSchema(table))) {
+          editor.replaceToken(
+              constant, " " + Sql.quoteLiteral(Sql.qualifyName(schema, name.name())));
+        }
+      }
+    }
+    return editor.hasEdits() ? editor.renderText() : tokens.getSource();
+  }
+
+  private static String getSchema(@Nullable Table table) {
+    return table != null && table.isAdopted() ? table.getNamespace() : "public";
   }
 
   private static @Nullable Table findTable(Router router, QualifiedName name) {
@@ -115,6 +148,11 @@ record SearchPathResolver(Session session) {
       case Statement.DropIndex drop -> drop.indexes();
       case Statement.DropTable drop -> drop.tables();
       case Statement.Truncate truncate -> truncate.tables();
+      case Statement.Utility utility ->
+          MaintenanceStatement.parseStatement(utility.tokens()).stream()
+              .flatMap(maintenance -> maintenance.targets().stream())
+              .map(MaintenanceStatement.Target::name)
+              .toList();
       default -> List.of();
     };
   }

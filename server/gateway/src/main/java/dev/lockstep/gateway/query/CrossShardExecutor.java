@@ -5,6 +5,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.gateway.routing.StatementTraits;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.merge.PlanningSession.Column;
+import dev.lockstep.sql.query.InsertStatement;
+import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.route.Route;
 import dev.lockstep.wire.Formats;
@@ -81,11 +83,31 @@ public final class CrossShardExecutor {
             source.parameters(),
             context.getVersions(),
             isCacheable(source.query()) && namesOnlyBuiltIns(route.statement()),
-            template ->
-                context.getSession(source.getMergeShardId(), true).describeStatement(template));
+            template -> describeInsert(route, context, template));
     StatementBinder binder = new StatementBinder(context.getVersions(), parameters);
     new InsertBatcher(route, context, binder.parameters(), prepareRead(source, context, binder))
         .writeBatches(batchWriter);
+  }
+
+  /** While a column is hidden, a shard lists all other columns for a query with a wildcard. */
+  private static Response describeInsert(
+      Route.InsertSelect route, QueryContext context, StatementTemplate insert) {
+    ShardSession session = context.getSession(route.source().getMergeShardId(), true);
+    if (!route.target().insert().hasUnknownColumnCount()) {
+      return session.describeStatement(insert);
+    }
+    StatementBinder binder = new StatementBinder(insert.versions(), route.source().parameters());
+    Response source =
+        session.describeStatement(
+            binder.createTemplate(route.source().query().renderWithParents(), Access.READ, false));
+    int valueCount = ShardPlanningSession.readFields(source).size();
+    source.awaitCompletion();
+    String sql =
+        valueCount == 0
+            ? insert.sql()
+            : InsertStatement.fromNode(ParsedQuery.parseQuery(insert.sql()).tree())
+                .renderWithColumns(route.target().getColumnNames(valueCount));
+    return session.describeStatement(binder.createTemplate(sql, Access.READ, false));
   }
 
   /**

@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -165,7 +166,35 @@ public record SchemaExecutor(Session session) {
             .isPresent()
         || (name.isInPublicSchema()
             && session.getTransaction().getSchemaStatements().stream()
-                .anyMatch(queued -> definesIndexName(queued, name.name())));
+                .anyMatch(
+                    queued ->
+                        definesIndexName(queued, name.name())
+                            || (mayDefineIndexName(queued, name.name())
+                                && new CatalogEditor(session)
+                                    .findUnshardedNames(List.of(name.name()))
+                                    .isEmpty())));
+  }
+
+  /** Only the change's plan shows a generated name, and whether a constraint has an index. */
+  private static boolean mayDefineIndexName(Statement statement, String name) {
+    return switch (statement) {
+      case Statement.CreateIndex create ->
+          create.indexName() == null && isGeneratedName(name, create.table());
+      case Statement.AlterTable alter ->
+          alter.actions().stream()
+              .anyMatch(
+                  action ->
+                      (action.matchesWords(0, "rename", "constraint")
+                              && action.get(4).value().equals(name))
+                          || ((action.containsKeywords("unique")
+                                  || action.containsKeywords("primary"))
+                              && isGeneratedName(name, alter.table())));
+      default -> false;
+    };
+  }
+
+  private static boolean isGeneratedName(String indexName, QualifiedName table) {
+    return indexName.matches(Pattern.quote(table.name()) + "(_pkey|_.+_(idx|key))[0-9]*");
   }
 
   private static boolean definesIndexName(Statement statement, String name) {
