@@ -25,7 +25,7 @@ public final class ClientPrivileges {
       ), client(oid, name) AS (
         SELECT 0::oid, 'PUBLIC'
         UNION ALL SELECT oid, quote_ident(rolname) FROM pg_roles
-        WHERE rolname IN ('application', 'reader', 'operator', 'lockstep_app')
+        WHERE rolname IN ('application', 'reader', 'operator', 'lockstep_app', 'lockstep_named_default')
           OR oid IN (SELECT member FROM pg_auth_members WHERE roleid = to_regrole('lockstep_custom'))
       ), member AS (
         SELECT classid, objid FROM pg_depend

@@ -116,9 +116,13 @@ final class RoutineGrants {
    *
    * <p>The default grant to application stands for PostgreSQL's to PUBLIC, so a statement that
    * names PUBLIC replaces it. Nothing restores a default grant that lacks the flag {@code revoked}.
+   * A default privilege that names application is also given to lockstep_named_default, which has
+   * no member. That marks the routines that a REVOKE from PUBLIC leaves to application. A restore
+   * names the routine role in its statements, and sets the mark by itself.
    */
   private static final String CREATE_FLAG_TRIGGER =
       """
+      CREATE ROLE lockstep_named_default;
       CREATE FUNCTION lockstep_isolation.record_routine_tuples() RETURNS event_trigger
       LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
       BEGIN
@@ -139,19 +143,28 @@ final class RoutineGrants {
         command record;
         routine record;
         grantees text[];
+        prefix text := 'ALTER DEFAULT PRIVILEGES FOR ROLE lockstep_routine'
+          || CASE WHEN current_query() ~* '\\min\\s+schema\\M' THEN ' IN SCHEMA public' ELSE '' END;
+        mark aclitem := makeaclitem('lockstep_named_default'::regrole, 'lockstep_routine'::regrole, 'EXECUTE', false);
       BEGIN
         FOR command IN
           SELECT objid FROM pg_event_trigger_ddl_commands() WHERE concat(schema_name) !~ '^lockstep(_|$)'
             AND lower(object_type) ~ '^(function|procedure|routine)s?$' AND NOT (in_extension AND objid IS NULL)
         LOOP
           IF tg_tag = 'ALTER DEFAULT PRIVILEGES' THEN
+            IF 'application' = ANY (lockstep_isolation.parse_grantees(current_query(), 'revoke')) THEN
+              EXECUTE prefix || ' REVOKE EXECUTE ON ROUTINES FROM lockstep_named_default';
+            ELSIF 'application' = ANY (lockstep_isolation.parse_grantees(current_query(), 'grant'))
+              AND current_query() !~ 'FOR ROLE lockstep_routine' THEN
+              EXECUTE prefix || ' GRANT EXECUTE ON ROUTINES TO lockstep_named_default';
+            END IF;
             IF 'public' = ANY (lockstep_isolation.parse_grantees(current_query(), 'revoke'))
-              AND current_query() !~* '\\min\\s+schema\\M' THEN
-              ALTER DEFAULT PRIVILEGES FOR ROLE lockstep_routine REVOKE EXECUTE ON ROUTINES FROM application;
+              AND prefix !~ 'IN SCHEMA' THEN
+              IF NOT EXISTS (SELECT FROM pg_default_acl WHERE defaclnamespace = 0 AND defaclacl @> mark) THEN
+                EXECUTE prefix || ' REVOKE EXECUTE ON ROUTINES FROM application';
+              END IF;
             ELSIF 'public' = ANY (lockstep_isolation.parse_grantees(current_query(), 'grant')) THEN
-              EXECUTE format('%1$s REVOKE EXECUTE ON ROUTINES FROM PUBLIC; %1$s GRANT EXECUTE ON ROUTINES TO application',
-                'ALTER DEFAULT PRIVILEGES FOR ROLE lockstep_routine'
-                  || CASE WHEN current_query() ~* '\\min\\s+schema\\M' THEN ' IN SCHEMA public' ELSE '' END);
+              EXECUTE format('%1$s REVOKE EXECUTE ON ROUTINES FROM PUBLIC; %1$s GRANT EXECUTE ON ROUTINES TO application', prefix);
             END IF;
           ELSIF tg_tag IN ('GRANT', 'REVOKE') THEN
             grantees := lockstep_isolation.parse_grantees(current_query(), tg_tag);
@@ -162,6 +175,7 @@ final class RoutineGrants {
                 AND (oid, 'explicit') NOT IN (TABLE lockstep_isolation.routine_flag_v1)
                 -- No client can call a trigger function. Its grant shows that it does not exceed application.
                 AND (prorettype <> 'trigger'::regtype OR tg_tag = 'GRANT' OR 'application' = ANY (grantees))
+                AND (NOT coalesce(proacl @> mark, false) OR tg_tag = 'GRANT' OR 'application' = ANY (grantees))
             LOOP
               DELETE FROM lockstep_isolation.routine_flag_v1 WHERE (routine_oid, flag) = (routine.oid, 'revoked');
               IF 'application' <> ALL (grantees) AND routine.proowner = 'lockstep_routine'::regrole THEN

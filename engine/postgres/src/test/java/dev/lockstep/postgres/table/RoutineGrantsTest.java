@@ -11,6 +11,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RoutineGrantsTest {
   private TemporaryPostgres postgres;
@@ -111,6 +113,44 @@ class RoutineGrantsTest {
   }
 
   @Test
+  void revokeFromPublicKeepsADefaultPrivilegeThatNamesApplication() throws SQLException {
+    execute(
+        "CREATE FUNCTION earlier() RETURNS int RETURN 1",
+        "ALTER DEFAULT PRIVILEGES GRANT EXECUTE ON FUNCTIONS TO application",
+        "CREATE FUNCTION named() RETURNS int RETURN 1",
+        "CREATE FUNCTION read() RETURNS int LANGUAGE sql AS 'SELECT amount FROM salaries'",
+        "ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC",
+        "CREATE FUNCTION later() RETURNS int RETURN 1",
+        "REVOKE ALL ON ALL FUNCTIONS IN SCHEMA public FROM PUBLIC");
+
+    assertThat(
+            List.of(
+                isCallable("earlier()"),
+                isCallable("named()"),
+                isCallable("read()"),
+                isCallable("later()")))
+        .containsExactly(false, true, false, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreKeepsWhetherTheDefaultPrivilegeNamesApplication(boolean isNamed) throws SQLException {
+    String grant = "ALTER DEFAULT PRIVILEGES GRANT EXECUTE ON FUNCTIONS TO application";
+    if (isNamed) {
+      execute(grant);
+    }
+    List<String> statements = ClientPrivileges.readStatements(operator);
+    execute(
+        isNamed ? "ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM application" : grant);
+    execute(statements.toArray(String[]::new));
+    execute(
+        "CREATE FUNCTION later() RETURNS int SECURITY DEFINER RETURN 1",
+        "REVOKE ALL ON FUNCTION later() FROM PUBLIC");
+
+    assertThat(isCallable("later()")).isEqualTo(isNamed);
+  }
+
+  @Test
   void upgradeKeepsFlagsAndTriggersAndDoesNotWaitForAPreparedTransaction() throws SQLException {
     execute(
         "CREATE FUNCTION read() RETURNS int LANGUAGE sql AS 'SELECT amount FROM salaries'",
@@ -127,6 +167,7 @@ class RoutineGrantsTest {
           CREATE TRIGGER estimate BEFORE INSERT ON public.salaries FOR EACH ROW EXECUTE FUNCTION public.estimate();
           RESET ROLE;
           ALTER VIEW lockstep_isolation.privileged_object_v2 RENAME TO privileged_object;
+          DROP ROLE lockstep_named_default;
           DROP FUNCTION lockstep_isolation.record_routine_tuples, lockstep_isolation.parse_grantees CASCADE
           """);
       Jdbc.execute(
