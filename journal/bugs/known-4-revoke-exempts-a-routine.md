@@ -28,6 +28,6 @@ refused; the script now fails on that.
 |---|---|---|
 | routines2-1 | The upgrade applied the new rule, which raised for an existing trigger function on `pg_stats`, so shard 0 never served. | Existing triggers are exempt, as in the first installation. `RoutineGrantsTest`; also run once on a cluster of `cf2a13c9`. |
 | routines2-5 | A default privilege for PUBLIC made every later routine callable with its owner's privileges. Older than the fix. | It becomes the default grant to `application`. `routines2/default_privileges_bypass_routine_check.py`. |
-| routines2-6 | A REVOKE from PUBLIC also removes a default privilege that named `application`. | Open; the effect is a denial. Recording that default would bring the leak back after a restore, which sets it by name for every backup. |
+| routines2-6 | A REVOKE from PUBLIC also removes a default privilege that named `application`. | A role without members marks that default in each ACL. A restore sets the default by name for every backup, which would bring the leak back, so its statements set no mark and copy the original one. `RoutineGrantsTest`, `routines2/default_grant_to_application_is_lost.py`. |
 
 `BackupTest` found another: the rule also changed the default privileges of `lockstep_procedure`, which a restore does not set.
