@@ -1,0 +1,29 @@
+# The journal's other losses and wrong answers, and where less is promised than in the brief
+
+**Found by** reviews of the journal and the documents of `cf2a13c9`. These are arguments; none of the cases below was run for this page.
+
+## No fix is possible
+
+| Case | Reason |
+|---|---|
+| Two of a shard's three disks, or the only one, lose a write (LE5) | A commit waits for two copies, so that one node can be down. With both gone, the write exists nowhere. |
+| A virtual machine is reverted with its memory, while the primary stays down and the third copy lags (LE5) | The machine's disk and memory are those of an earlier instant, and no running node has seen a later one. |
+| Two metadata replicas are down, a third is rolled back, and no witness answers (LE4) | The three are indistinguishable from three that restarted. P4 requires those to answer. |
+| All five metadata disks are lost before any shard node has stored a decision (LE8) | The decision exists nowhere. If every shard has voted yes it may have been reported, so an abort without asking could reverse a COMMITTED. |
+| An adopted server's asynchronous standby is promoted, or its old primary is not fenced (LE5) | Lockstep neither configures nor fails over those servers. |
+| Direct clients see adopted servers swap at different times (LE2) | PostgreSQL has no atomic visibility across servers; only a gateway can compare versions. |
+| COMMITTED is reported while a shard is down (LE2) | P4 requires the answer within 60 s. That shard serves no gateway until it has swapped. |
+| ABORTED precedes the cleanup (LE7) | The same deadline. Dropping a trigger needs a lock, which an open transaction can hold. |
+| A change that is copying stays RUNNING after UNKNOWN (LE1) | It has no final answer yet. The only one available in 60 s is an abort of hours of work, and the brief asks to resume. |
+
+## Not attempted
+
+| Case | Note |
+|---|---|
+| On adopted servers, a snapshot that is passed through three `SET TRANSACTION SNAPSHOT` hops during a migration, or held on a standby, misses rows after the swap | [Design](../adopted-snapshots.md) |
+| A direct client creates a partition that overlaps another server's, and a gateway reads it before the next poll | [Design](../direct-partitions.md) |
+| A direct connection to one of Lockstep's own servers keeps a retired namespace | [Cause](../stale-search-path.md) |
+| The check against misrouting omits batched writes | It matters only together with a defect of the parser. |
+| A revoked certificate is accepted by PostgreSQL and on open Raft sessions | [Limits](../../docs/deployment.md#rotate-credentials) |
+| A change that later aborts can reject writes, and leaves an `attnum` gap (LE3) | [Early rules](../../docs/in-place.md#early-rules) |
+| Checksums omit generated and volatile columns, and `verify` omits indexes (LE6) | [Command](../../docs/cli.md) |
