@@ -9,8 +9,14 @@ index build for the statement's snapshot. The deadlock detector knew only waits 
 **Fix.** The wait graph has one node for migrations. A statement that waits for it, on a cycle, is cancelled. The gateway repeats it
 if it is its transaction's first on that shard; otherwise it gets 40001.
 
-**Remaining.** The copy of an adopted table polls for old snapshots, which the detector does not see. Such a cycle ends after an hour.
+**Polls (clients3-5, found by a model tester of clients).** A new column polls for long transactions, and the copy of an adopted
+table for old snapshots, which no lock queue shows. The migration's node now also waits for every client that has a lock on a changing
+table, and for every snapshot during such a drain. The drain cancels a direct client's statement (57014) that has waited 5 s for the
+migration. This overestimates: a statement that uses the changing table and waits for the migration is repeated, or gets 40001.
+
+**Remaining.** With `DROP TABLE` of a partition instead of a change, both wait for 30 s, and the migration gets 40003.
 
 **Cost.** Each such cycle delays the build by about 2.5 s, possibly once per partition. One new RPC, `GetChangeWaits`.
 
-**Tests.** `clients/migration_deadlocks_with_reader.py`, `drivers/second_migration_runner_deadlocks.py`.
+**Tests.** `clients/migration_deadlocks_with_reader.py`, `drivers/second_migration_runner_deadlocks.py`,
+`clients2/migration_waits_for_its_own_locks.py`.

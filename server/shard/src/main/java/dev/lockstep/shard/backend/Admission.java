@@ -32,6 +32,10 @@ public final class Admission {
     return authority.getDependentTableNames();
   }
 
+  public List<String> getChangingTableNames() {
+    return authority.getChangingTableNames();
+  }
+
   public List<String> getLiveNamespaces() {
     return authority.getLiveNamespaces();
   }

@@ -82,6 +82,11 @@ public interface ServingAuthority {
     return getTableNames();
   }
 
+  /** Returns the quoted, qualified names of the tables that have an open change. */
+  default List<String> getChangingTableNames() {
+    return List.of();
+  }
+
   /** Returns the masks of the changes that have hidden objects. */
   default TableMasks getTableMasks() {
     return new TableMasks();

@@ -161,6 +161,17 @@ record VersionAuthority(
   }
 
   @Override
+  public List<String> getChangingTableNames() {
+    return getTables().stream()
+        .filter(
+            table ->
+                state.getChanges().stream()
+                    .anyMatch(change -> change.getIntent().tableId() == table.tableId()))
+        .map(table -> Sql.qualifyName(table.getNamespace(), table.name()))
+        .toList();
+  }
+
+  @Override
   public List<String> getLiveNamespaces() {
     return state.getLiveNamespaces();
   }

@@ -9,6 +9,7 @@ import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.RpcMethod;
 import dev.lockstep.shard.session.GatedSession;
 import dev.lockstep.shard.session.GatedSession.LockWait;
+import java.sql.Array;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -51,10 +52,23 @@ final class DeadlockDetector implements AutoCloseable {
   /** The pid by which pg_blocking_pids reports a prepared transaction. */
   private static final int PREPARED_PID = 0;
 
-  /** A concurrent index build waits for the virtual ids of the transactions with old snapshots. */
+  /**
+   * A concurrent index build waits for the virtual ids of the transactions with old snapshots.
+   * Other waits of a change are polls, which no lock queue shows: for the transactions that use its
+   * table, and for all snapshots while the copy of an adopted table has a drain_start and is not
+   * drained.
+   */
   private static final String QUERY_AWAITED_PIDS =
-      "SELECT unnest(pg_blocking_pids(pid)) FROM pg_locks"
-          + " WHERE locktype = 'virtualxid' AND NOT granted AND pid <> ALL (?)";
+      """
+      SELECT unnest(pg_blocking_pids(pid)) FROM pg_locks WHERE locktype = 'virtualxid' AND NOT granted AND pid <> ALL (?)
+      UNION SELECT pid FROM pg_locks WHERE granted AND pid IS NOT NULL AND relation IN (
+        SELECT to_regclass(name) FROM unnest(?) name
+        UNION ALL SELECT inhrelid FROM unnest(?) name JOIN pg_inherits ON inhparent = to_regclass(name))
+      UNION SELECT pid FROM pg_stat_activity WHERE backend_xmin IS NOT NULL AND EXISTS (
+        SELECT FROM pg_class started JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE relname = 'drain_start' AND nspname ~ '^lockstep_t[0-9]+_w[0-9]+$' AND NOT EXISTS (
+          SELECT FROM pg_class WHERE relname = 'snapshots_drained' AND relnamespace = n.oid))
+      """;
 
   record WaitsRequest() {}
 
@@ -137,12 +151,17 @@ final class DeadlockDetector implements AutoCloseable {
         continue;
       }
       try (Connection connection = service.getResources().getAgentLogin().openConnection()) {
+        Array tables =
+            connection.createArrayOf(
+                "text", service.getResources().getAdmission().getChangingTableNames().toArray());
         for (int pid :
             Jdbc.queryList(
                 connection,
                 QUERY_AWAITED_PIDS,
                 row -> row.getInt(1),
-                connection.createArrayOf("int4", activities.keySet().toArray()))) {
+                connection.createArrayOf("int4", activities.keySet().toArray()),
+                tables,
+                tables)) {
           GatedSession.Activity blocker = activities.get(pid);
           if (blocker != null) {
             edges.add(new WaitGraph.Edge(WaitGraph.MIGRATION_ID, 0, blocker.clientId()));

@@ -30,15 +30,16 @@ final class BacklogTrend {
 
   private static final long PERIOD_NANOS = Duration.ofSeconds(6).toNanos();
   private static final Duration QUICK_DRAIN_TIME = Duration.ofSeconds(5);
-  private static final int MAX_GROWING_PERIOD_COUNT = 8;
+  private static final long MAX_GROWTH_NANOS = 9 * PERIOD_NANOS;
 
-  /** A longer gap between samples can be a stall of the server, which the replay may make up. */
-  private static final int MAX_PERIODS_PER_SAMPLE = 3;
+  /** A longer gap between maximums can be a stall of the server, which the replay may make up. */
+  private static final long MAX_GAP_NANOS = 3 * PERIOD_NANOS;
 
   private final LongSupplier nanoClock;
   private long lastSampleNanos;
+  private long lastMaximumNanos;
   private long maxWriteCount;
-  private long growingPeriodCount;
+  private long growthNanos;
 
   BacklogTrend(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
@@ -50,19 +51,19 @@ final class BacklogTrend {
     if (drainTime.compareTo(QUICK_DRAIN_TIME) <= 0) {
       lastSampleNanos = nanoClock.getAsLong();
       maxWriteCount = 0;
-      growingPeriodCount = 0;
+      growthNanos = 0;
     }
   }
 
   /**
    * Takes a sample if a period has elapsed, and returns whether it exceeds every earlier one.
    *
-   * @throws SQLException with state 54000 if that happened too often since the last quick drain
+   * @throws SQLException with state 54000 if it has grown for nine periods since the last quick
+   *     drain
    */
   synchronized boolean sampleBacklog(BacklogCounter counter)
       throws SQLException, InterruptedException {
-    long periodCount = (nanoClock.getAsLong() - lastSampleNanos) / PERIOD_NANOS;
-    if (periodCount == 0) {
+    if (nanoClock.getAsLong() - lastSampleNanos < PERIOD_NANOS) {
       return false;
     }
     long writeCount = counter.countWrites();
@@ -72,8 +73,10 @@ final class BacklogTrend {
     }
     boolean isFirst = maxWriteCount == 0;
     maxWriteCount = writeCount;
-    growingPeriodCount += isFirst ? 1 : Math.min(periodCount, MAX_PERIODS_PER_SAMPLE);
-    if (growingPeriodCount > MAX_GROWING_PERIOD_COUNT) {
+    growthNanos +=
+        isFirst ? PERIOD_NANOS : Math.min(lastSampleNanos - lastMaximumNanos, MAX_GAP_NANOS);
+    lastMaximumNanos = lastSampleNanos;
+    if (growthNanos >= MAX_GROWTH_NANOS) {
       throw new DivergenceException(writeCount);
     }
     return !isFirst;

@@ -65,6 +65,27 @@ final class StaleSnapshots {
       ORDER BY xact_start
       """;
 
+  /**
+   * A migration's transaction keeps its locks until the change ends, so a stale snapshot whose
+   * statement waits for one is deadlocked. The gateways' deadlock detection acts earlier.
+   */
+  private static final String CANCEL_DEADLOCKED_STATEMENTS =
+      """
+      WITH migration AS (
+        SELECT virtualtransaction, coalesce(pid, 0) AS pid FROM pg_locks WHERE granted AND transactionid IN (
+          SELECT transaction FROM pg_prepared_xacts WHERE starts_with(gid, 'lockstep:2:change:')
+          UNION ALL SELECT backend_xid FROM pg_stat_activity WHERE application_name = ?)),
+      deadlocked AS MATERIALIZED (
+        SELECT DISTINCT waiter.pid FROM pg_locks waiter JOIN pg_stat_activity USING (pid), pg_locks held
+          JOIN migration USING (virtualtransaction)
+        WHERE waiter.pid = ANY (?) AND NOT waiter.granted AND waiter.waitstart < now() - interval '5 s'
+          AND migration.pid = ANY (pg_blocking_pids(waiter.pid))
+          AND (waiter.locktype, waiter.relation, waiter.transactionid::text, waiter.objid)
+            IS NOT DISTINCT FROM (held.locktype, held.relation, held.transactionid::text, held.objid)
+          AND (current_setting('is_superuser')::boolean OR NOT (SELECT rolsuper FROM pg_roles WHERE oid = usesysid)))
+      SELECT pid FROM deadlocked WHERE pg_cancel_backend(pid)
+      """;
+
   private static final String QUERY_BLOCKERS =
       """
       WITH oldest_writer AS (SELECT pg_snapshot_xmin(pg_current_snapshot())::xid WHERE ?)
@@ -208,7 +229,27 @@ final class StaleSnapshots {
             layout.getLiveTable());
       }
     }
+    if (!holders.isEmpty() && holders.getFirst().pinnedHorizon() != null) {
+      cancelDeadlockedStatements(connection, holders);
+    }
     return holders;
+  }
+
+  private void cancelDeadlockedStatements(Connection connection, List<Holder> holders)
+      throws SQLException {
+    for (int pid :
+        Jdbc.queryList(
+            connection,
+            CANCEL_DEADLOCKED_STATEMENTS,
+            row -> row.getInt(1),
+            SubmittingTransaction.APPLICATION_NAME,
+            holders.stream().mapToInt(Holder::pid).toArray())) {
+      LOG.warn(
+          "cancelled the statement of backend {}, which waits for a migration of {} with a snapshot"
+              + " that predates the copy",
+          pid,
+          layout.getLiveTable());
+    }
   }
 
   private List<Holder> findHolders(Connection connection) throws SQLException {

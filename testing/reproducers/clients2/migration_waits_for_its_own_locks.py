@@ -1,0 +1,113 @@
+#!/usr/bin/python3
+"""Migrations whose prepared transaction keeps a lock for which their change waits, directly or through a query.
+
+Expected (WP2, SQ5, SQ10): each ends, and only one that replaces or drops what its change newly uses gets 0A000.
+Before the fixes all waited until they were cancelled.
+
+--adopted copies an adopted table beside a query that waits for the migration, on a gateway and then on a server.
+"""
+
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import psycopg
+from trial_support import AdoptedCluster, Cluster, create_table, exit_with_verdict, log_message
+
+TIMEOUT_SECONDS = 90
+REPLACE_TRIGGER = "CREATE OR REPLACE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'"
+# (statements, the SQLSTATE of the migration)
+OWN_LOCK_CASES = [
+    (["ALTER TABLE events ALTER amount TYPE bigint", REPLACE_TRIGGER], None),
+    ([REPLACE_TRIGGER, "ALTER TABLE events ADD rank int", "CREATE INDEX ON events (rank)"], None),
+    (["ALTER TABLE events ALTER amount TYPE numeric, ADD state mood", "DROP TYPE mood"], "0A000"),
+]
+
+
+class BlockedError(Exception):
+    pass
+
+
+def start_statements(executor, connection, statements):
+    """Returns a future of the first error's SQLSTATE, or of None."""
+
+    def execute_statements():
+        try:
+            for statement in statements:
+                connection.execute(statement)
+        except psycopg.Error as error:
+            log_message(f"{statement}: {error.sqlstate} {error}")
+            return error.sqlstate
+        return None
+
+    return executor.submit(execute_statements)
+
+
+def check_outcome(cluster, future, expected_states, description):
+    if wait([future], TIMEOUT_SECONDS).not_done:
+        cluster.log_statement("SELECT state, phase, waiting_for FROM lockstep.changes WHERE state = 'RUNNING'")
+        raise BlockedError(f"{description} is still running after {TIMEOUT_SECONDS} s")
+    if future.result() not in expected_states:
+        raise BlockedError(f"{description} ended with {future.result()}, expected one of {expected_states}")
+    log_message(f"{description}: {future.result() or 'succeeded'}")
+
+
+def run_beside_query(cluster, executor, reader, query, ddl, query_states):
+    """Starts query while the migration has locked table carriers."""
+    connection = cluster.open_connection()
+    connection.execute("BEGIN; LOCK TABLE carriers; INSERT INTO carriers VALUES (1)")
+    read = start_statements(executor, reader, [query])
+    time.sleep(1)
+    if read.done():
+        raise RuntimeError(f"{query} did not wait for the migration")
+    check_outcome(cluster, start_statements(executor, connection, [ddl, "COMMIT"]), [None], ddl)
+    check_outcome(cluster, read, query_states, query)
+
+
+def run_owned_cases(executor):
+    with Cluster(shards=2) as cluster:
+        connection = cluster.open_connection()
+        create_table(connection, "events", "id int, amount int")
+        for statement in [
+            "CREATE TABLE carriers (id int)",
+            "CREATE TYPE mood AS ENUM ('calm')",
+            REPLACE_TRIGGER,
+            "CREATE TRIGGER keep_row BEFORE INSERT ON events FOR EACH ROW EXECUTE FUNCTION keep_row()",
+        ]:
+            connection.execute(statement)
+        for statements, state in OWN_LOCK_CASES:
+            migration = start_statements(executor, connection, ["BEGIN", *statements, "COMMIT"])
+            check_outcome(cluster, migration, [state], "; ".join(statements))
+        # The refused migration has neither dropped the type nor added the column.
+        connection.execute("ALTER TABLE events ADD state mood")
+        query = "SELECT count(*) FROM events JOIN carriers USING (id)"
+        ddl = "ALTER TABLE events ADD priority int"
+        run_beside_query(cluster, executor, cluster.open_connection(), query, ddl, [None, "40001"])
+
+
+def run_adopted_cases(executor):
+    with AdoptedCluster(shards=1) as cluster:
+        cluster.open_connection(cluster.get_primary_url(0)).execute(
+            """SET ROLE table_owner; CREATE TABLE carriers (id int); GRANT ALL ON carriers TO PUBLIC;
+            CREATE TABLE events (day int, id int, amount int, PRIMARY KEY (day, id)) PARTITION BY RANGE (day);
+            CREATE TABLE events_0 PARTITION OF events FOR VALUES FROM (0) TO (1)"""
+        )
+        cluster.adopt_table("events")
+        for url, column_type, query_states in [
+            (cluster.gateway_url, "bigint", [None]),
+            (cluster.get_primary_url(0, "app"), "numeric", ["57014"]),
+        ]:
+            ddl = f"ALTER TABLE events ALTER amount TYPE {column_type}"
+            run_beside_query(cluster, executor, cluster.open_connection(url), "TABLE carriers", ddl, query_states)
+
+
+def run_trial():
+    with ThreadPoolExecutor(2) as executor:
+        try:
+            (run_adopted_cases if "--adopted" in sys.argv else run_owned_cases)(executor)
+        except BlockedError as error:
+            return str(error)
+    return None
+
+
+exit_with_verdict(run_trial)
