@@ -6,5 +6,5 @@
   lock on a routine that it replaces, or a type that it drops, until the change ends.
 - **Fix:** Only the objects that the live table does not use yet are locked. If a migration has locked one of them, the change fails
   with 0A000 and names it.
-- **Test:** The case clients3-6.
+- **Test:** The case clients3-5.
 - **Cost:** That refusal, also if the lock is another migration's.

@@ -9,7 +9,9 @@
   workers. If its shorter methods fail, Prepare makes one attempt that blocks the writers for up to 5 s. It also acquires a replay
   fence again that another agent has taken.
 - **Test:** Those two, `ReplayBoundsTest.prepareSucceedsAlthoughEveryLockedReplayTimesOut`,
-  `UnloggedInsertTest.prepareAcquiresAReplayFenceThatAnotherAgentHasTaken`, `BacklogTrendTest`, and both cases.
+  `UnloggedInsertTest.prepareAcquiresAReplayFenceThatAnotherAgentHasTaken`, `BacklogTrendTest`, and both cases. known-17 now uses a slow
+  index instead of a loader, whose result depended on the speed of the machine.
+- **Wrong guess:** Whole periods between two samples. A round of millions of entries is sampled only after its sort, and then shrinks.
 - **Rejected:** A timer, which fails a change whose server has only stalled. Counting each rise, which fails a shrinking backlog with
   bursts. A backfill for changed keys: a missing row hides a collision.
 - **Cost:** That stall, once per vote, beside such a loader. One count of the log per 6 s of a slow replay.
