@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """The runbook's restore of a stopped cluster's copy fails if a shard was removed after the copy.
 
+Expected: `cluster up` refuses data directories that precede the cluster file, and the whole directory restores.
 --add adds a shard instead. --control: the membership does not change.
 """
 
@@ -25,19 +26,16 @@ def run_trial():
         cluster.run_command("cluster", "down", check=True)
         shutil.rmtree(cluster.directory / "data")
         subprocess.run(["cp", "-a", copy_directory / "data", cluster.directory / "data"], check=True)
-        startup = cluster.start_command("cluster", "up")
-        try:
-            startup.communicate(timeout=40)
-        except subprocess.TimeoutExpired:
-            startup.kill()
-        log_message("cluster up: exit", startup.returncode)
-        if startup.returncode == 2:
-            return False, "cluster up refuses the cluster file of a later membership"
+        startup = cluster.run_command("cluster", "up")
+        log_message("cluster up: exit", startup.returncode, startup.stderr[-300:])
+        if not IS_CONTROL and "restore the whole directory" not in startup.stderr:
+            return True, f"cluster up exits with {startup.returncode} and does not name the newer cluster file"
+        cluster.run_command("cluster", "down", check=True)
+        shutil.rmtree(cluster.directory)
+        subprocess.run(["cp", "-a", copy_directory, cluster.directory], check=True)
+        cluster.run_command("cluster", "up", check=True)
         rows = cluster.log_statement("SELECT count(*) FROM events")
-        return (
-            startup.returncode != 0 or rows != [(400,)],
-            f"cluster up: exit {startup.returncode}; count(*) of 400 rows gives {rows}",
-        )
+        return rows != [(400,)], f"count(*) of 400 rows gives {rows}"
 
 
 report_verdict(run_trial)

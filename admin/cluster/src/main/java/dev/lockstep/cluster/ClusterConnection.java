@@ -52,6 +52,12 @@ public record ClusterConnection(
         new MetadataClient(config, rpcClient));
   }
 
+  /** Returns a view of this connection whose metadata calls wait for {@code timeout}. */
+  public ClusterConnection withMetadataTimeout(Duration timeout) {
+    return new ClusterConnection(
+        directory, credentials, rpcClient, new MetadataClient(config(), rpcClient, timeout));
+  }
+
   /** Returns the cluster configuration with the current address of every node. */
   public ClusterConfig config() {
     return rpcClient.getCluster();

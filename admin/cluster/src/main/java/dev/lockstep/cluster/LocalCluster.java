@@ -47,7 +47,21 @@ public record LocalCluster(ClusterConnection connection) {
                             answeringCount.get(), nodes.size(), servingCount.get(), shardCount)))) {
       progress.start();
       startNodes(nodes, answeringCount::incrementAndGet);
+      checkMembership();
       waitUntilServing(servingCount::incrementAndGet);
+    }
+  }
+
+  /** The nodes of a cluster file that is newer than the data directories would never serve. */
+  private void checkMembership() {
+    long fileVersion = connection.config().membership().version();
+    if (fileVersion > 0
+        && connection.metadata().query(new Query.GetSummary(), STARTUP_TIMEOUT).membershipVersion()
+            < fileVersion) {
+      throw new IllegalStateException(
+          "the cluster file has added or removed shards that the metadata does not know: run"
+              + " cluster down, and restore the whole directory of the copy, with its"
+              + " cluster.json");
     }
   }
 

@@ -6,6 +6,7 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
+import dev.lockstep.postgres.table.PageChecksums;
 import dev.lockstep.postgres.table.TableInspector;
 import dev.lockstep.postgres.table.TableInspector.Contents;
 import java.sql.Connection;
@@ -106,6 +107,7 @@ final class StandbyComparison {
 
   private boolean comparePartition(String subject, Connection standby, String partition)
       throws SQLException, InterruptedException {
+    PageChecksums.checkRelation(standby, partition);
     Contents expected = primaryContents.get(partition);
     for (int scanCount = 1; ; scanCount++) {
       Contents actual = TableInspector.readContents(standby, partition);

@@ -1,6 +1,10 @@
 package dev.lockstep.cluster;
 
 import dev.lockstep.common.Parallel;
+import dev.lockstep.common.Polling;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.DropRecord;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
@@ -9,6 +13,7 @@ import dev.lockstep.postgres.change.PartitionNamespaces;
 import dev.lockstep.postgres.change.plan.ChangePlanner;
 import dev.lockstep.postgres.change.plan.TableDependencies;
 import dev.lockstep.postgres.definition.RelationDescription;
+import dev.lockstep.postgres.table.PageChecksums;
 import dev.lockstep.postgres.table.TableDdl;
 import dev.lockstep.postgres.table.TableInspector;
 import dev.lockstep.postgres.table.TableInspector.Contents;
@@ -18,6 +23,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks one table by reading every shard's PostgreSQL directly. Used once. */
 public final class TableVerifier {
@@ -39,6 +46,7 @@ public final class TableVerifier {
    *     be compared because clients wrote to them
    * @param problems the differences and corruptions that were found
    * @param unreadStandbys the standbys that were unavailable, each with the reason
+   * @param runningChangeId a change that prevented the comparison of definitions
    */
   public record Verification(
       String table,
@@ -49,10 +57,28 @@ public final class TableVerifier {
       int matchingStandbyCount,
       int busyPartitionCount,
       List<String> problems,
-      List<String> unreadStandbys) {
+      List<String> unreadStandbys,
+      @Nullable String runningChangeId) {
     /** Returns whether every replica was read and no problem was found. */
     public boolean hasPassed() {
-      return problems.isEmpty() && unreadStandbys.isEmpty();
+      return problems.isEmpty() && unreadStandbys.isEmpty() && runningChangeId == null;
+    }
+
+    /** Keeps only the problems that a running change cannot cause. */
+    Verification withRunningChange(String changeId) {
+      return new Verification(
+          table,
+          schemaVersion,
+          partitionCount,
+          rowCount,
+          checksum,
+          matchingStandbyCount,
+          busyPartitionCount,
+          problems.stream()
+              .filter(problem -> problem.contains(PageChecksums.FAILURE_PREFIX))
+              .toList(),
+          unreadStandbys,
+          changeId);
     }
   }
 
@@ -65,6 +91,9 @@ public final class TableVerifier {
 
   /** The cleanup follows the report of a decision. */
   private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(20);
+
+  /** A shard creates a partition after the catalog has it. */
+  private static final Duration CREATION_TIMEOUT = Duration.ofSeconds(5);
 
   private final ClusterConnection cluster;
   private final Table table;
@@ -96,7 +125,8 @@ public final class TableVerifier {
         standbys.stream().mapToInt(StandbyComparison.Result::matchingCount).sum(),
         standbys.stream().mapToInt(StandbyComparison.Result::busyPartitionCount).sum(),
         problems.stream().distinct().sorted().toList(),
-        standbys.stream().flatMap(result -> result.unreadStandbys().stream()).toList());
+        standbys.stream().flatMap(result -> result.unreadStandbys().stream()).toList(),
+        null);
   }
 
   private void compareDefinitions(List<ShardResult> shards) {
@@ -163,19 +193,19 @@ public final class TableVerifier {
               .formatted(subject, storedVersion, table.schemaVersion()));
     }
     compareLists(subject, List.of(), findOrphanedObjects(primary));
+    List<String> expectedNames = listPartitionNames(table, shardId);
+    var _ =
+        Polling.waitUntil(
+            CREATION_TIMEOUT,
+            Duration.ofMillis(250),
+            () -> readPartitionNames(primary).containsAll(expectedNames));
     List<RelationDescription> relations = TableInspector.readDescriptions(primary, location);
     if (relations.isEmpty()) {
       throw new SQLException("partitioned table " + location.getTable() + " does not exist");
     }
     List<String> partitionNames =
         relations.stream().skip(1).map(RelationDescription::name).toList();
-    compareLists(
-        subject + ", partitions",
-        Stream.concat(table.partitions().stream(), table.listDefaultPartitions().stream())
-            .filter(partition -> partition.shardId() == shardId)
-            .map(Partition::name)
-            .toList(),
-        partitionNames);
+    comparePartitions(shardId, expectedNames, partitionNames);
     compareLists(
         subject + ", committed schema",
         describeSchema(table.schema()),
@@ -185,6 +215,7 @@ public final class TableVerifier {
         PartitionNamespaces.readNamespaces(primary, location.namespace(), table.name());
     for (String name : partitionNames) {
       String partition = namespaces.qualifyRelation(name);
+      PageChecksums.checkRelation(primary, partition);
       contents.put(partition, TableInspector.readContents(primary, partition));
     }
     return new ShardResult(
@@ -195,6 +226,47 @@ public final class TableVerifier {
         table.isAdopted()
             ? StandbyComparison.Result.NONE
             : new StandbyComparison(cluster, shardId, primary, contents).compareStandbys());
+  }
+
+  private static List<String> listPartitionNames(Table table, int shardId) {
+    return Stream.concat(table.partitions().stream(), table.listDefaultPartitions().stream())
+        .filter(partition -> partition.shardId() == shardId)
+        .map(Partition::name)
+        .toList();
+  }
+
+  private Set<String> readPartitionNames(Connection primary) throws SQLException {
+    return Set.copyOf(
+        Jdbc.queryList(
+            primary,
+            "SELECT relname FROM pg_inherits JOIN pg_class ON oid = inhrelid WHERE inhparent ="
+                + " to_regclass(?)",
+            row -> row.getString(1),
+            location.getTable()));
+  }
+
+  /** A partition that was created or dropped since the catalog was read may exist or not. */
+  private void comparePartitions(
+      int shardId, List<String> expectedNames, List<String> actualNames) {
+    List<String> expected = new ArrayList<>(expectedNames);
+    List<String> actual = new ArrayList<>(actualNames);
+    if (!Set.copyOf(expected).equals(Set.copyOf(actual))) {
+      Catalog catalog = cluster.metadata().query(new Query.GetCatalog());
+      Set<String> laterNames =
+          Set.copyOf(listPartitionNames(catalog.findTable(table.tableId()).orElse(table), shardId));
+      Set<String> optionalNames = new HashSet<>(laterNames);
+      expectedNames.forEach(optionalNames::remove);
+      expectedNames.stream().filter(name -> !laterNames.contains(name)).forEach(optionalNames::add);
+      for (DropRecord drop : catalog.listPendingDrops()) {
+        Partition dropped = drop.partition();
+        if (dropped != null && drop.tableId() == table.tableId() && drop.concernsShard(shardId)) {
+          optionalNames.add(dropped.name());
+        }
+      }
+      expected.removeAll(optionalNames);
+      actual.removeAll(optionalNames);
+    }
+    compareLists("shard " + shardId + ", partitions", expected, actual);
   }
 
   private List<String> findOrphanedObjects(Connection connection) throws SQLException {
