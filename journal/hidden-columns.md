@@ -42,7 +42,7 @@ the table instead of one.
 An enum column or a trigram index copied the table, because the type or operator class could be dropped between the vote
 and the swap. Adding the column early would protect a type, but not the function of a default or an operator class.
 The build now commits an empty parent with the new definition, which PostgreSQL and the agent's dependency guard treat
-like the live table. A DDL transaction that ran before that table existed is caught only if it commits before the vote.
+like the live table. The vote waits for a DDL transaction that ran before that table existed.
 
 ## Measurements
 

@@ -239,6 +239,36 @@ class SwapRehearsalTest extends CutoverTestBase {
     assertThat(outcome.get()).isEqualTo("42704");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TYPE %s RENAME TO %<s_renamed",
+        "ALTER TYPE %s RENAME VALUE 'calm' TO 'quiet'",
+        "SAVEPOINT nested; ALTER FUNCTION get_%s VOLATILE; RELEASE nested"
+      })
+  void inPlaceVoteWaitsForOpenDdlOnANewDependency(String ddl) throws Exception {
+    String type = "state_" + table.getTableId();
+    table.executeIn(
+        "public",
+        "CREATE TYPE %s AS ENUM ('calm'); CREATE FUNCTION get_%<s() RETURNS int IMMUTABLE RETURN 1"
+            .formatted(type));
+    Connection migration = table.openSession(POSTGRES.getAgentLogin());
+    ChangeExecution change =
+        table
+            .setStrategy(Strategy.IN_PLACE)
+            .buildChange(
+                "ALTER TABLE t ADD s %s[] DEFAULT '{calm}', ADD x int DEFAULT get_%<s()"
+                    .formatted(type));
+    Jdbc.execute(migration, "BEGIN; " + ddl.formatted(type));
+
+    assertThatThrownBy(() -> change.prepare(NO_HOOK))
+        .hasFieldOrPropertyWithValue("SQLState", "55P03")
+        .hasMessageContaining(type);
+
+    Jdbc.execute(migration, "ROLLBACK");
+    table.commitAndCompare(change);
+  }
+
   /** Returns the SQLSTATE of the failure, or "ready". */
   private String buildChange(ChangePlan plan) throws Exception {
     while (true) {

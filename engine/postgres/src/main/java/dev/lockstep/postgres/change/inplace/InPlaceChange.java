@@ -118,6 +118,7 @@ public final class InPlaceChange implements ChangeExecution {
     locks.runUnlocked(
         hook,
         connection -> {
+          dependencies.checkNoOpenDdl(connection);
           InPlacePlan plan = build.verifyPlan(connection);
           vote.writeStatements(connection, plan.swapStatements());
           votedPlan = plan;
