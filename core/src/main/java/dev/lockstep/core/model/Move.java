@@ -1,5 +1,6 @@
 package dev.lockstep.core.model;
 
+import dev.lockstep.core.OptionalField;
 import java.util.List;
 import java.util.Map;
 
@@ -11,6 +12,7 @@ import java.util.Map;
  * @param indexNames the names of its indexes, by the name of the parent's index
  * @param newPartitionId its id on the target, which the submission allocates
  * @param cancelled whether the partition was dropped during the change
+ * @param columnSettings those that a new partition would not receive
  */
 public record Move(
     Partition partition,
@@ -18,11 +20,12 @@ public record Move(
     Map<String, String> indexNames,
     int targetShardId,
     long newPartitionId,
-    boolean cancelled) {
+    boolean cancelled,
+    @OptionalField List<ColumnSetting> columnSettings) {
   /** Creates a move for a submission. */
   public Move(
       Partition partition, KeyType keyType, Map<String, String> indexNames, int targetShardId) {
-    this(partition, keyType, indexNames, targetShardId, 0, false);
+    this(partition, keyType, indexNames, targetShardId, 0, false, List.of());
   }
 
   /**
@@ -48,10 +51,17 @@ public record Move(
   }
 
   public Move withNewPartitionId(long partitionId) {
-    return new Move(partition, keyType, indexNames, targetShardId, partitionId, cancelled);
+    return new Move(
+        partition, keyType, indexNames, targetShardId, partitionId, cancelled, columnSettings);
   }
 
   public Move withCancellation() {
-    return new Move(partition, keyType, indexNames, targetShardId, newPartitionId, true);
+    return new Move(
+        partition, keyType, indexNames, targetShardId, newPartitionId, true, columnSettings);
+  }
+
+  public Move withColumnSettings(List<ColumnSetting> settings) {
+    return new Move(
+        partition, keyType, indexNames, targetShardId, newPartitionId, cancelled, settings);
   }
 }

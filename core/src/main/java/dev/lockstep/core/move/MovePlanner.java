@@ -133,7 +133,7 @@ public final class MovePlanner {
             load.writesPerSecond(),
             load.bytes() * (isBusy ? BUSY_PARTITION_WORK_RATIO : 1));
         moveCounts.merge(target.shardId(), isBusy ? MAX_MOVES_PER_SOURCE : 1, Integer::sum);
-        moves.add(new Move(partition, table.keyType(), load.indexNames(), target.shardId()));
+        moves.add(load.createMove(partition, table.keyType(), target.shardId()));
       }
     }
     return moves;

@@ -85,12 +85,12 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
     try {
       checkOwned(table);
       checkReleases();
-      Map<String, String> indexNames =
+      Move move =
           loads.stream()
               .filter(load -> load.partitionId() == partition.partitionId())
-              .map(PartitionLoad::indexNames)
+              .map(load -> load.createMove(partition, table.keyType(), targetShardId))
               .findFirst()
-              .orElse(Map.of());
+              .orElse(new Move(partition, table.keyType(), Map.of(), targetShardId));
       ChangePlan plan =
           new ChangePlan(
               List.of(),
@@ -99,7 +99,7 @@ record MovePreflight(RpcClient rpc, ShardClient shards) {
               "only the partition is copied",
               Map.of(),
               table.schema(),
-              List.of(new Move(partition, table.keyType(), indexNames, targetShardId)));
+              List.of(move));
       checkSources(table, plan);
       return plan;
     } catch (IOException | RpcException obstacle) {

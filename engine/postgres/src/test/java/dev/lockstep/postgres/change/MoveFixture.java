@@ -129,7 +129,9 @@ final class MoveFixture implements PeerServers, AutoCloseable {
                 partition.name())
             .stream()
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-    Move move = new Move(partition, KeyType.INTEGER, indexNames, 1, partition.partitionId(), false);
+    Move move =
+        new Move(
+            partition, KeyType.INTEGER, indexNames, 1, partition.partitionId(), false, List.of());
     plan =
         (ddl.isEmpty() ? ChangePlan.EMPTY : table.setStrategy(strategy).planChange(ddl, Map.of()))
             .withMoves(List.of(move));

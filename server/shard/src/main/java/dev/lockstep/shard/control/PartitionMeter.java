@@ -1,5 +1,6 @@
 package dev.lockstep.shard.control;
 
+import dev.lockstep.core.model.ColumnSetting;
 import dev.lockstep.core.move.PartitionLoad;
 import dev.lockstep.postgres.ConnectionSource;
 import dev.lockstep.postgres.Jdbc;
@@ -24,14 +25,24 @@ final class PartitionMeter {
         ARRAY(SELECT unnest(ARRAY[parent.relname, child.relname]::text[])
           FROM pg_index JOIN pg_inherits ON inhrelid = indexrelid
             JOIN pg_class parent ON parent.oid = inhparent JOIN pg_class child ON child.oid = inhrelid
-          WHERE indrelid = relation) AS index_names
+          WHERE indrelid = relation) AS index_names,
+        ARRAY(SELECT unnest(ARRAY[a.attname::text, coalesce(a.attstattarget, -1)::text,
+            CASE a.attcompression WHEN 'p' THEN 'pglz' WHEN 'l' THEN 'lz4' ELSE 'default' END])
+          FROM pg_attribute a JOIN pg_inherits ON inhrelid = a.attrelid
+            JOIN pg_attribute parent ON (parent.attrelid, parent.attname) = (inhparent, a.attname)
+          WHERE a.attrelid = relation AND a.attnum > 0 AND NOT a.attisdropped
+            AND (a.attstattarget >= 0 OR a.attcompression <> parent.attcompression)) AS column_settings
       FROM lockstep.managed_partition JOIN lockstep.managed_table USING (table_id),
         to_regclass(format('%I.%I', coalesce(adopted_namespace, 'lockstep_t' || table_id), partition_name)) relation
       WHERE relation IS NOT NULL
       """;
 
   private record Sample(
-      long partitionId, long bytes, long writeCount, List<String> indexNamePairs) {}
+      long partitionId,
+      long bytes,
+      long writeCount,
+      List<String> indexNamePairs,
+      List<ColumnSetting> columnSettings) {}
 
   private PartitionMeter() {}
 
@@ -57,7 +68,8 @@ final class PartitionMeter {
                           / seconds,
                       sample.indexNamePairs().stream()
                           .gather(Gatherers.windowFixed(2))
-                          .collect(Collectors.toMap(List::getFirst, List::getLast))))
+                          .collect(Collectors.toMap(List::getFirst, List::getLast)),
+                      sample.columnSettings()))
           .toList();
     }
   }
@@ -71,6 +83,13 @@ final class PartitionMeter {
                 row.getLong(1),
                 row.getLong(2),
                 row.getLong(3),
-                VerbatimSql.getStrings(row, "index_names")));
+                VerbatimSql.getStrings(row, "index_names"),
+                VerbatimSql.getStrings(row, "column_settings").stream()
+                    .gather(Gatherers.windowFixed(3))
+                    .map(
+                        fields ->
+                            new ColumnSetting(
+                                fields.get(0), Integer.parseInt(fields.get(1)), fields.get(2)))
+                    .toList()));
   }
 }

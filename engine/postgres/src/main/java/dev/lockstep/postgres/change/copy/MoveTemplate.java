@@ -4,6 +4,7 @@ import static dev.lockstep.core.Sql.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.model.ChangePlan;
+import dev.lockstep.core.model.ColumnSetting;
 import dev.lockstep.core.model.Move;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
@@ -73,6 +74,9 @@ public record MoveTemplate(
     for (Move move : moves) {
       new TableDdl(layout.shadowNamespace(), layout.tableName())
           .createPartition(connection, move.partition(), move.keyType());
+      for (ColumnSetting setting : move.columnSettings()) {
+        applyColumnSetting(connection, layout.qualifyShadow(move.partition().name()), setting);
+      }
     }
     // A generated name can be the required name of another index, so all are freed first.
     List<String> renames = new ArrayList<>();
@@ -89,6 +93,15 @@ public record MoveTemplate(
     }
     VerbatimSql.executeAll(connection, renames);
     return live;
+  }
+
+  private static void applyColumnSetting(Connection connection, String table, ColumnSetting setting)
+      throws SQLException {
+    String prefix = "ALTER TABLE " + table + " ALTER " + quoteIdentifier(setting.column());
+    Jdbc.execute(connection, prefix + " SET COMPRESSION " + quoteIdentifier(setting.compression()));
+    if (setting.statisticsTarget() >= 0) {
+      Jdbc.execute(connection, prefix + " SET STATISTICS " + setting.statisticsTarget());
+    }
   }
 
   private static String buildRename(TableLayout layout, String indexName, String newName) {
