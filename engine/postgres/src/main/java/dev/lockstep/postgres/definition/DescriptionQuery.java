@@ -81,7 +81,8 @@ final class DescriptionQuery {
 
   /**
    * An inherited constraint has the validity of the parent's: a partition that is created under a
-   * NOT VALID constraint receives a validated one.
+   * NOT VALID constraint receives a validated one. The constraints that PostgreSQL derives for the
+   * partitions of a referenced table are omitted.
    */
   private static final String CONSTRAINTS =
       """
@@ -94,6 +95,7 @@ final class DescriptionQuery {
           conperiod,conkey,conbin,conexclop,confrelid,confkey,confupdtype,confdeltype,confmatchtype,
           confdelsetcols,conpfeqop,conppeqop,conffeqop}'::text[] || jsonb_build_object('comment', %s)
       FROM pg_constraint k WHERE conrelid = c.oid AND contype <> 'n' AND conname !~ temporary_name
+        AND NOT EXISTS (SELECT FROM pg_constraint p WHERE p.oid = k.conparentid AND p.conrelid = k.conrelid)
       """
           .formatted(buildComment("k", "0"));
 

@@ -60,6 +60,10 @@ class DirectDependentTest {
         OUTGOING_KEY + INCOMING_KEY + "CREATE TABLE p3 PARTITION OF t FOR VALUES FROM (3) TO (4)",
         "ALTER TABLE p1 ADD FOREIGN KEY (id) REFERENCES codes NOT VALID",
         "ALTER TABLE t ADD FOREIGN KEY (day, id) REFERENCES t",
+        """
+        CREATE TABLE days (day int PRIMARY KEY) PARTITION BY LIST (day); CREATE TABLE days_0 PARTITION OF days DEFAULT;
+        INSERT INTO days VALUES (0), (1), (2); ALTER TABLE t ADD FOREIGN KEY (day) REFERENCES days
+        """,
         "ALTER TABLE t ADD code int DEFAULT 1 REFERENCES codes; CREATE POLICY coded ON t USING"
             + " (code = 1)",
         """
