@@ -14,7 +14,9 @@ import dev.lockstep.cluster.adoption.Adoption;
 import dev.lockstep.cluster.adoption.Convergence;
 import dev.lockstep.cluster.adoption.FleetCheck;
 import dev.lockstep.common.ClusterConfig;
+import dev.lockstep.common.NodeConfig;
 import dev.lockstep.core.model.ChangeState;
+import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.external.Fleet;
 import dev.lockstep.postgres.table.TableDdl;
 import dev.lockstep.sql.QualifiedName;
@@ -28,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -158,18 +161,31 @@ public final class AdoptCommand implements Callable<Integer> {
           cluster.getDirectory(), layout.withBasePort(basePort), fleet);
     }
     try (ClusterConnection connection = cluster.openConnection()) {
-      fleet.writeStored(connection.credentials().getDirectory());
-      if (connection.config().nodes().stream()
-          .allMatch(node -> node.host().equals(ClusterLayout.LOOPBACK))) {
-        LocalCluster local = new LocalCluster(connection);
-        local.startNodes(local.getNodes());
+      TableSchema schema =
+          convergence.scripts().isEmpty() ? check.surveys().getFirst().schema() : TableSchema.EMPTY;
+      if (clusterExists) {
+        // A stopped agent must not start with the logins that are about to be replaced.
+        startLocalNodes(connection, node -> node.shardIds().isEmpty());
+        new Adoption(connection).checkDefinition(check, schema);
       }
+      fleet.writeStored(connection.credentials().getDirectory());
+      startLocalNodes(connection, _ -> true);
       if (!convergence.scripts().isEmpty()) {
         return convergence.adoptTable(
             connection, check, (output.isEnabled() ? System.err : System.out)::println);
       }
-      new Adoption(connection).adoptTable(check, check.surveys().getFirst().schema());
+      new Adoption(connection).adoptTable(check, schema);
       return null;
+    }
+  }
+
+  private static void startLocalNodes(ClusterConnection connection, Predicate<NodeConfig> filter)
+      throws IOException, InterruptedException {
+    if (connection.config().nodes().stream()
+        .allMatch(node -> node.host().equals(ClusterLayout.LOOPBACK))) {
+      LocalCluster local = new LocalCluster(connection);
+      local.startNodes(
+          local.getNodes().stream().filter(node -> filter.test(node.config())).toList());
     }
   }
 

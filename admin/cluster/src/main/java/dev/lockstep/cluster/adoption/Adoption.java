@@ -65,6 +65,14 @@ public record Adoption(ClusterConnection cluster) {
     syncShards(shards);
   }
 
+  /** Throws if the checked table is adopted with another definition than {@code schema}. */
+  public void checkDefinition(FleetCheck check, TableSchema schema) {
+    TableSurvey reference = check.surveys().getFirst();
+    readCatalog()
+        .findTable(reference.definition().name())
+        .ifPresent(table -> checkSameDefinition(table, reference, schema));
+  }
+
   /**
    * Returns a problem for each new URL of {@code fleet} that does not lead to the database, or a
    * complete copy of the database, that has the shard's part of the adopted tables.

@@ -88,6 +88,20 @@ public record Attachment(String clusterId, int shardId) {
             + " marked)");
   }
 
+  /** Marks {@code monitor} as the session with which an attached agent polls the server. */
+  public static void markMonitor(Connection monitor) throws SQLException {
+    Jdbc.execute(monitor, "SET application_name = 'lockstep_attached_agent'");
+  }
+
+  /** Returns whether another attached agent polls the database. */
+  public static boolean hasOtherAgent(Connection monitor) throws SQLException {
+    return isTrue(
+        monitor,
+        "EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'lockstep_attached_agent'"
+            + " AND datname = current_database() AND usename = session_user AND pid <>"
+            + " pg_backend_pid() AND state_change > clock_timestamp() - interval '5 s')");
+  }
+
   public static boolean hasCommitDecisions(Connection connection) throws SQLException {
     return isTrue(
         connection, "EXISTS (SELECT FROM lockstep_transaction.decision_v1 WHERE committed)");

@@ -93,6 +93,8 @@ public final class ExternalShard implements AutoCloseable {
         return;
       } else if (monitor == null) {
         attachServer();
+      } else if (isReplaced(monitor)) {
+        throw createReplacedFailure();
       } else if (hasNewLogins()) {
         detachServer();
         attachServer();
@@ -112,6 +114,24 @@ public final class ExternalShard implements AutoCloseable {
     }
   }
 
+  /**
+   * The metadata refuses the revoked certificate of a replaced host, and so cannot stop its work.
+   */
+  private boolean isReplaced(Connection connection) throws SQLException {
+    try {
+      if (Attachment.hasOtherAgent(connection)) {
+        var _ = isCatalogEmpty();
+      }
+      return false;
+    } catch (MetadataUnavailableException unavailable) {
+      return true;
+    }
+  }
+
+  private static IOException createReplacedFailure() {
+    return new IOException("another agent is attached, and the metadata does not answer this one");
+  }
+
   private boolean hasNewLogins() {
     try {
       return !readFleet().servers().get(attachment.shardId()).equals(attachedServer);
@@ -127,7 +147,9 @@ public final class ExternalShard implements AutoCloseable {
     PostgresLogin primary = server.findPrimary();
     Connection connection = primary.openConnection(Map.of("socketTimeout", "10"));
     monitor = connection;
-    if (!attachment.isInstalled(connection)) {
+    if (isReplaced(connection)) {
+      throw createReplacedFailure();
+    } else if (!attachment.isInstalled(connection)) {
       List<Table> tables = metadata.query(new Query.GetCatalog()).tables();
       if (tables.isEmpty()) {
         detachServer();
@@ -151,6 +173,7 @@ public final class ExternalShard implements AutoCloseable {
       LOG.warn(
           "shard={} returned to catalog version {}", attachment.shardId(), olderCatalog.version());
     }
+    Attachment.markMonitor(connection);
     services =
         lifecycle.start(
             new PrimaryContext(

@@ -23,7 +23,8 @@ record Watermark(PartitionTables partition) {
       """
       SELECT pg_current_xact_id()::text::bigint - max(age(transactionid)) FILTER (WHERE mode = 'ExclusiveLock')
       FROM pg_locks WHERE pid IS DISTINCT FROM pg_backend_pid() GROUP BY virtualtransaction
-      HAVING bool_or(relation = ?::regclass) AND bool_or(locktype = 'transactionid' AND mode = 'ExclusiveLock')
+      HAVING bool_or(relation = ?::regclass AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
+        AND bool_or(locktype = 'transactionid' AND mode = 'ExclusiveLock')
       """;
 
   /** Creates the sequence, which is dropped with the log. */
