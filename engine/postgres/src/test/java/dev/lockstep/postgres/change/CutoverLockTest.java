@@ -321,7 +321,10 @@ class CutoverLockTest extends CutoverTestBase {
     Future<Boolean> slowVacuum =
         startTask(
             () -> {
-              Jdbc.execute(vacuum, "VACUUM " + table.getLayout().qualifyShadow("p0"));
+              // The copy is frozen, so a plain VACUUM skips its pages and can end before the swap.
+              Jdbc.execute(
+                  vacuum,
+                  "VACUUM (DISABLE_PAGE_SKIPPING) " + table.getLayout().qualifyShadow("p0"));
               return true;
             });
     waitUntil(
