@@ -36,8 +36,8 @@ A job that splits the DEFAULT partition deletes rows from it and attaches them a
 those rows until its log is replayed, so the same ATTACH fails there. Waiting for the replay does not cover a partition that is
 detached for its bulk copy, whose CHECK constraint has the old ranges. The agent therefore drops that copy first and starts it again last.
 
-A partition's schema is read from `pg_class` when it is needed (`PartitionNamespaces`). Storing it in the checkpoints would let a
-running build follow `SET SCHEMA`, at the price of a format version; today that build fails with 42P01 and the change aborts. The
+A partition's schema is read from `pg_class` when it is needed (`PartitionNamespaces`). A running build is reloaded
+after `SET SCHEMA`. The
 shadow keeps one namespace, so names must be unique across the table's schemas.
 
 ## Convergence

@@ -38,8 +38,10 @@ public final class WriterLocks {
    * @param mode a lock mode in the syntax of LOCK TABLE
    * @param hook runs first
    * @param beforeLock runs under SHARE UPDATE EXCLUSIVE, while writers continue; its statements are
-   *     rolled back if the mode excludes readers
+   *     rolled back unless {@code upgradesLock}
    * @param underLock runs while writers wait
+   * @param upgradesLock whether the earlier locks are kept. That deadlocks with a blocker that goes
+   *     on to run DDL on the table.
    */
   public record LockedTransaction(
       String table,
@@ -47,7 +49,19 @@ public final class WriterLocks {
       Durability durability,
       TransactionHook hook,
       Action beforeLock,
-      Action underLock) {
+      Action underLock,
+      boolean upgradesLock) {
+    /** Upgrades the lock unless {@code mode} excludes readers. */
+    public LockedTransaction(
+        String table,
+        String mode,
+        Durability durability,
+        TransactionHook hook,
+        Action beforeLock,
+        Action underLock) {
+      this(table, mode, durability, hook, beforeLock, underLock, !mode.equals("ACCESS EXCLUSIVE"));
+    }
+
     boolean excludesReaders() {
       return mode.equals("ACCESS EXCLUSIVE");
     }
@@ -160,7 +174,8 @@ public final class WriterLocks {
                 gate.abortRestartableReads();
               }
             },
-            transaction.underLock());
+            transaction.underLock(),
+            transaction.upgradesLock());
     try {
       observer.runUntilCommitted(() -> runTransaction(gated, policy));
     } finally {
@@ -253,13 +268,12 @@ public final class WriterLocks {
         transaction.durability(),
         transaction.hook(),
         connection -> {
-          if (transaction.excludesReaders()) {
+          if (!transaction.upgradesLock()) {
             Jdbc.execute(connection, "SAVEPOINT unlocked");
           }
           lockDefinition(connection, transaction.table());
           transaction.beforeLock().run(connection);
-          if (transaction.excludesReaders()) {
-            // An upgrade would deadlock with any reader that goes on to run DDL on the table.
+          if (!transaction.upgradesLock()) {
             Jdbc.execute(connection, "ROLLBACK TO unlocked; RELEASE unlocked");
           }
           lockedSection.run(connection);

@@ -241,6 +241,40 @@ class DirectDdlTest {
     table.retrySwapAndCompare(change);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyAcceptsARowThatOnlyADroppedCheckRejects(boolean isReady) throws Exception {
+    String addition = "ALTER TABLE t ADD CONSTRAINT positive CHECK (id > 0)";
+    table.executeOnBoth(addition);
+    ChangeExecution change = isReady ? table.buildChange(DDL) : table.beginChange(DDL);
+
+    table.executeOnBoth("ALTER TABLE t DROP CONSTRAINT positive; INSERT INTO t VALUES (0, -1)");
+    change.startBuild();
+
+    String query =
+        "SELECT count(*) FROM " + table.getLayout().qualifyShadow("p0") + " WHERE id < 0";
+    TableFixture.waitUntil(
+        () -> table.queryNumber(query) > 0 || change.getProgress().failure() != null);
+    TableFixture.waitUntilReady(change);
+    table.executeOnBoth("DELETE FROM t WHERE id < 0; " + addition);
+    TableFixture.waitUntil(() -> table.queryNumber(query) == 0);
+    change.drainSnapshots(NO_HOOK);
+    change.prepare(NO_HOOK);
+    table.retrySwapAndCompare(change);
+  }
+
+  @Test
+  void renamedKeyColumnFailsTheCopyBeforeItsVote() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+
+    table.executeOnBoth("ALTER TABLE t RENAME id TO event_id");
+
+    assertThat(TableFixture.waitForFailure(change).sqlState()).isEqualTo("0A000");
+    change.abort(NO_HOOK);
+    table.executeOnBoth("UPDATE t SET n = 1");
+    table.abortAndCompare(change);
+  }
+
   @Test
   void secondCopySurvivesARestartAndFurtherDdl() throws Exception {
     ChangeExecution change = table.buildChange(DDL);

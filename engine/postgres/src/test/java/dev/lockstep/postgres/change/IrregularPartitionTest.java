@@ -7,7 +7,9 @@ import static org.awaitility.Awaitility.await;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.ChangeControls;
 import dev.lockstep.core.model.Strategy;
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;
+import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes an adopted table that has a DEFAULT partition and a partition in another schema. */
 class IrregularPartitionTest {
@@ -87,16 +90,46 @@ class IrregularPartitionTest {
   @Test
   void runningCopyFollowsASplitOfTheDefaultPartition() throws Exception {
     ChangeExecution change = table.startThrottledChange(DDL, 500);
+    executeOnBoth(SPLIT_AND_DROP);
+
+    drainAndCommit(change);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyFollowsAPartitionToAnotherSchema(boolean isReady) throws Exception {
+    ChangeExecution change =
+        isReady ? table.buildChange(DDL) : table.startThrottledChange(DDL, 500);
+
+    executeOnBoth(
+        "ALTER TABLE p1 SET SCHEMA {archive}; ALTER TABLE other SET SCHEMA {archive};" + WRITES);
+
+    drainAndCommit(change);
+  }
+
+  @Test
+  void captureThatWaitsForAWriterDoesNotDeadlockItsSplit() throws Exception {
     table.executeIn(table.getControlNamespace(), SPLIT_AND_DROP);
-    // The script locks the parent after a partition, so it can deadlock with any other session.
-    await()
-        .atMost(TableFixture.TIMEOUT)
-        .pollInSameThread()
-        .ignoreExceptionsMatching(
-            failure ->
-                failure instanceof SQLException error
-                    && SqlState.DEADLOCK_DETECTED.equals(error.getSQLState()))
-        .untilAsserted(() -> table.executeIn(table.getLiveNamespace(), SPLIT_AND_DROP));
+    Connection job = table.openSession(POSTGRES.getAgentLogin());
+    Jdbc.execute(
+        job,
+        "SET search_path = "
+            + table.getLiveNamespace()
+            + "; BEGIN; LOCK other IN ROW EXCLUSIVE MODE");
+    ChangeExecution change = table.beginChange(DDL);
+    change.startBuild();
+
+    Jdbc.execute(
+        job,
+        """
+        DO $$ BEGIN
+          WHILE NOT EXISTS (SELECT FROM pg_locks WHERE relation = 'other'::regclass AND NOT granted) LOOP
+          END LOOP;
+          LOCK other;
+        END $$; %s; COMMIT
+        """
+            .formatted(SPLIT_AND_DROP));
+
     drainAndCommit(change);
   }
 
@@ -134,7 +167,12 @@ class IrregularPartitionTest {
     await()
         .atMost(TableFixture.TIMEOUT)
         .pollInSameThread()
-        .ignoreExceptionsInstanceOf(SQLException.class)
+        .failFast(() -> assertThat(change.getProgress().failure()).isNull())
+        .ignoreExceptionsMatching(
+            failure ->
+                failure instanceof SQLException error
+                    && (SqlFailures.isTransient(error)
+                        || SqlState.NOT_IN_PREREQUISITE_STATE.equals(error.getSQLState())))
         .untilAsserted(
             () -> {
               TableFixture.waitUntilReady(change);

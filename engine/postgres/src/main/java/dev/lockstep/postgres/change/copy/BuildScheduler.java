@@ -30,6 +30,7 @@ final class BuildScheduler {
   private final BuildContext context;
   private final BuildFailures failures;
   private final SuspendedPartitions suspended;
+  private final RemovedChecks removedChecks;
   private final UpdateRate updateRate;
   private final ReplayScheduler replay;
   private final FinalMaintenance finalMaintenance;
@@ -49,10 +50,12 @@ final class BuildScheduler {
       BuildContext context,
       BuildFailures failures,
       SuspendedPartitions suspended,
+      RemovedChecks removedChecks,
       List<Partition> catalogPartitions) {
     this.context = context;
     this.failures = failures;
     this.suspended = suspended;
+    this.removedChecks = removedChecks;
     this.updateRate = new UpdateRate(context.connections());
     this.admission = new BuildAdmission(context, updateRate, catalogPartitions, threads.keySet());
     this.replay = new ReplayScheduler(context, suspended, builds.values());
@@ -65,6 +68,10 @@ final class BuildScheduler {
 
   ReplayScheduler getReplayScheduler() {
     return replay;
+  }
+
+  List<PartitionTables> listPartitions() {
+    return builds.values().stream().map(PartitionBuild::getTables).toList();
   }
 
   boolean isReady() {
@@ -98,7 +105,9 @@ final class BuildScheduler {
     failures.runWithRetries(
         () -> {
           while (failures.getPermanentFailure() == null) {
-            runExclusively(new DirectPartitionDdl(context).addRetry(this::runRound));
+            runExclusively(
+                new DirectPartitionDdl(context)
+                    .addRetry(this::listPartitions, removedChecks.addRetry(this::runRound)));
             var _ = phaseChanges.tryAcquire(replay.getNanosUntilNextRound(), TimeUnit.NANOSECONDS);
             phaseChanges.drainPermits();
           }
@@ -249,7 +258,9 @@ final class BuildScheduler {
         () -> {
           try {
             new DirectPartitionDdl(context)
-                .addRetry(() -> build.buildPartition(phaseChanges::release))
+                .addRetry(
+                    () -> List.of(build.getTables()),
+                    removedChecks.addRetry(() -> build.buildPartition(phaseChanges::release)))
                 .run();
           } catch (SQLException failure) {
             if (!suspended.trySuspend(context, build.getTables(), failure)) {

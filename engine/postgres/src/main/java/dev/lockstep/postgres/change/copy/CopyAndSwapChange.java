@@ -280,6 +280,7 @@ public final class CopyAndSwapChange implements ChangeExecution {
     }
     current.runExclusively(
         () -> {
+          new DirectPartitionDdl(current.getContext()).reloadMovedPartitions(current);
           new PrepareStep(current, hierarchy, build.getFailures()).prepareChange(hook);
           mirrored = true;
           // The build thread is idle here, so the interrupt closes no connection that the swap
@@ -508,6 +509,8 @@ public final class CopyAndSwapChange implements ChangeExecution {
             new AtomicReference<>()),
         failures,
         new SuspendedPartitions(new PartitionScanner(layout, intent.plan(), connections, throttle)),
+        new RemovedChecks(
+            new ShadowReconciler(layout, intent.plan(), environment, connections, hierarchy)),
         intent.partitions());
   }
 }

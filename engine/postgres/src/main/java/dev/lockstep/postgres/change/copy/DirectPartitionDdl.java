@@ -4,6 +4,7 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.PartitionPhase;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
+import dev.lockstep.postgres.change.PartitionNamespaces;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.TableLayout;
 import dev.lockstep.postgres.change.WriterLocks;
@@ -14,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +79,7 @@ record DirectPartitionDdl(BuildContext context) {
 
   /** Drops the builds of removed partitions from {@code scheduler}, and adds those of new ones. */
   void followPartitions(BuildScheduler scheduler) throws SQLException, InterruptedException {
+    reloadMovedPartitions(scheduler);
     Difference difference = findDifference();
     if (!difference.isEmpty()) {
       difference =
@@ -101,15 +104,64 @@ record DirectPartitionDdl(BuildContext context) {
     }
   }
 
-  /** Returns {@code work}, whose failures are retryable while partition DDL is not followed yet. */
-  BuildFailures.ResumableWork addRetry(BuildFailures.ResumableWork work) {
+  /**
+   * Resumes the build of each partition that has moved to another namespace, under its new name.
+   */
+  void reloadMovedPartitions(BuildScheduler scheduler) throws SQLException, InterruptedException {
+    for (PartitionTables partition : findMovedPartitions(scheduler.listPartitions())) {
+      scheduler.modifyPartition(partition.name(), () -> {});
+    }
+  }
+
+  private List<PartitionTables> findMovedPartitions(List<PartitionTables> partitions)
+      throws SQLException, InterruptedException {
+    if (!context.layout().sharesNamespace()) {
+      return List.of();
+    }
+    PartitionNamespaces namespaces =
+        context
+            .connections()
+            .callWithConnection(
+                connection -> PartitionNamespaces.readNamespaces(connection, context.layout()));
+    return partitions.stream()
+        .filter(
+            partition ->
+                !partition.liveNamespace().equals(namespaces.getNamespace(partition.name())))
+        .toList();
+  }
+
+  /** Throws 0A000 after direct DDL on a column, which can make the capture fail every write. */
+  private void checkColumns() throws SQLException, InterruptedException {
+    TableLayout layout = context.layout();
+    if (layout.sharesNamespace()
+        && !context
+            .connections()
+            .callWithConnection(
+                connection ->
+                    Fingerprints.hasSameColumns(
+                        connection,
+                        layout,
+                        context.checkpoints().readDefinition(connection).fingerprint()))) {
+      throw SqlFailures.createRefusal(
+          "a session outside Lockstep modified these tables during the change: "
+              + layout.tableName());
+    }
+  }
+
+  /**
+   * Returns {@code work} on {@code partitions}, whose failures are retryable while partition DDL is
+   * not followed yet. It first checks the table's columns.
+   */
+  BuildFailures.ResumableWork addRetry(
+      Supplier<List<PartitionTables>> partitions, BuildFailures.ResumableWork work) {
     return () -> {
+      checkColumns();
       try {
         work.run();
       } catch (SQLException failure) {
         throw SqlFailures.isTransient(failure)
                 || failure instanceof Checkpoints.UnexpectedStageException
-                || findDifference().isEmpty()
+                || (findDifference().isEmpty() && findMovedPartitions(partitions.get()).isEmpty())
             ? failure
             : createRetryableFailure(context.layout(), failure);
       }

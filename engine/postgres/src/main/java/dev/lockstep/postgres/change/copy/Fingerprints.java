@@ -29,7 +29,7 @@ final class Fingerprints {
         SELECT s FROM pg_depend JOIN pg_sequence s ON seqrelid = objid
         WHERE refclassid = c.tableoid AND refobjid = c.oid AND classid = refclassid AND deptype = 'i'
         ORDER BY objid))
-      FROM pg_class c WHERE oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(?::regclass)))
+      FROM pg_class c
       """;
 
   /** Covers every catalog row from which a fingerprint is computed, and the set of dependents. */
@@ -87,7 +87,9 @@ final class Fingerprints {
       for (Map.Entry<String, String> signature :
           Jdbc.queryList(
               connection,
-              QUERY_ROW_SIGNATURES,
+              QUERY_ROW_SIGNATURES
+                  + "WHERE oid = ANY (ARRAY(SELECT relid::oid FROM"
+                  + " pg_partition_tree(?::regclass)))",
               row -> Map.entry(row.getString(1), row.getString(2)),
               table)) {
         fingerprints.computeIfPresent(
@@ -115,6 +117,21 @@ final class Fingerprints {
             layout,
             _ -> HierarchyDefinition.readHierarchy(connection, layout).computeFingerprints())
         : readFingerprints(connection, HierarchyDefinition.readHierarchy(connection, layout));
+  }
+
+  /**
+   * Returns whether the live parent still has the columns of {@code storedFingerprint}, or that
+   * does not describe them. It takes no lock.
+   */
+  static boolean hasSameColumns(Connection connection, TableLayout layout, String storedFingerprint)
+      throws SQLException {
+    String digest = getRowDigest(storedFingerprint);
+    return digest.isEmpty()
+        || Jdbc.queryOne(
+            connection,
+            QUERY_ROW_SIGNATURES + "WHERE oid = ?::regclass",
+            row -> digest.equals(":" + HierarchyDefinition.computeDigest(row.getString(2))),
+            layout.getLiveTable());
   }
 
   /** Returns the last part with its ":", or "". As a fingerprint it equals no table's. */

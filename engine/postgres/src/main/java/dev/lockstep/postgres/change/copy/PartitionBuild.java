@@ -157,6 +157,9 @@ final class PartitionBuild {
   private void startCapture() throws SQLException, InterruptedException {
     context.throttle().awaitRowBudget(0);
     double rowsPerBlock = context.connections().callWithConnection(this::sampleRowsPerBlock);
+    CaptureTriggers triggers = context.connections().callWithConnection(context::getTriggers);
+    // A direct client's job can write to the partition, and then run DDL on it.
+    boolean upgradesLock = !context.layout().sharesNamespace();
     context
         .locks()
         .runTransaction(
@@ -164,16 +167,22 @@ final class PartitionBuild {
                 partition.getLiveTable(),
                 "SHARE ROW EXCLUSIVE",
                 Durability.ASYNCHRONOUS,
-                connection ->
-                    context
-                        .checkpoints()
-                        .advancePhase(
-                            connection, partition, PartitionPhase.PENDING, PartitionPhase.COPYING),
                 connection -> {
+                  context
+                      .checkpoints()
+                      .advancePhase(
+                          connection, partition, PartitionPhase.PENDING, PartitionPhase.COPYING);
                   context.checkpoints().lockStage(connection, Set.of(Checkpoints.Stage.BUILDING));
-                  context.getTriggers(connection).createLog(connection, partition);
                 },
                 connection -> {
+                  if (upgradesLock) {
+                    triggers.createLog(connection, partition);
+                  }
+                },
+                connection -> {
+                  if (!upgradesLock) {
+                    triggers.createLog(connection, partition);
+                  }
                   VerbatimSql.executeAll(
                       connection, CaptureTriggers.buildTriggerStatements(partition));
                   long blockCount =
@@ -182,7 +191,8 @@ final class PartitionBuild {
                       .checkpoints()
                       .recordSize(
                           connection, partition, blockCount, Math.round(blockCount * rowsPerBlock));
-                }),
+                },
+                upgradesLock),
             LockPolicy.WAIT);
   }
 

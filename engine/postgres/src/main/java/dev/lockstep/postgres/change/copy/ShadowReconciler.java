@@ -121,19 +121,27 @@ record ShadowReconciler(
         || !CaptureTriggers.findModifiedCaptures(connection, layout).isEmpty()) {
       return Optional.empty();
     }
-    // Under the copy's own names, equal definitions deparse to equal text. No table is locked.
+    ChangeDefinition definition = substituteEmptyShadow(connection, live, fingerprints);
+    Target target = new Target(fingerprints, definition, readSchema(connection));
+    connection.rollback();
+    RowMapping mapping = new Checkpoints(layout).readDefinition(connection).mapping();
+    return mapping.equals(definition.mapping()) ? Optional.of(target) : Optional.empty();
+  }
+
+  /**
+   * Creates the shadow that Begin would create for {@code live}, under the copy's own names, where
+   * equal definitions deparse to equal text. No table is locked. The caller must roll back.
+   */
+  ChangeDefinition substituteEmptyShadow(
+      Connection connection, HierarchyDefinition live, Map<String, String> fingerprints)
+      throws SQLException {
     Jdbc.execute(
         connection,
         "ALTER SCHEMA %s RENAME TO %s"
             .formatted(
                 Sql.quoteIdentifier(layout.shadowNamespace()),
                 Sql.quoteIdentifier(layout.retiredNamespace())));
-    ChangeDefinition definition =
-        hierarchy.buildEmptyShadow(connection, live, fingerprints, plan, environment);
-    Target target = new Target(fingerprints, definition, readSchema(connection));
-    connection.rollback();
-    RowMapping mapping = new Checkpoints(layout).readDefinition(connection).mapping();
-    return mapping.equals(definition.mapping()) ? Optional.of(target) : Optional.empty();
+    return hierarchy.buildEmptyShadow(connection, live, fingerprints, plan, environment);
   }
 
   private boolean applyTarget(Target target) throws SQLException, InterruptedException {

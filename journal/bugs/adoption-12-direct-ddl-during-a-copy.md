@@ -1,0 +1,14 @@
+# adoption-12: direct DDL during a copy did not have its documented result
+
+- **Found by:** A model tester of adoption; `SET SCHEMA` by a review of the journal.
+- **Symptom:** A renamed key column failed every write until the vote. A row that only a dropped CHECK rejected, or `SET SCHEMA` of a
+  partition, aborted the change. A sequence that was renamed after the vote blocked the swap.
+- **Cause:** Definitions were compared only at the vote, and builds and swap statements kept the names that they had read.
+- **Fix:** Each round compares the parent's columns, so the change aborts within about a second, and reloads the builds of partitions
+  in another schema. After a 23514, `RemovedChecks` drops the constraints that a new clone lacks, and marks the table as modified so
+  that the vote reconciles it. A swap statement that finds no sequence starts a second copy.
+- **Remains:** A row that only a dropped unique index rejects still aborts the change, without effect.
+- **Test:** `DirectDdlTest.renamedKeyColumnFailsTheCopyBeforeItsVote` and `copyAcceptsARowThatOnlyADroppedCheckRejects`,
+  `IrregularPartitionTest.copyFollowsAPartitionToAnotherSchema`, `SwapRehearsalTest.swapFollowsASequenceThatIsRenamedAfterTheVote`, and
+  the case adoption-12.
+- **Cost:** Three catalog queries in each round of an adopted table's copy.
