@@ -241,7 +241,8 @@ final class WriteBatch {
       return handleFailure(responses.results().size(), responses.failure());
     }
     try {
-      lease.runCommit(() -> connection.runScript("COMMIT"));
+      // A constraint's function may have changed the setting.
+      lease.runCommit(() -> connection.runScript("SET synchronous_commit = on;COMMIT"));
       answerWrites(responses.results());
     } catch (PostgresException rolledBack) {
       answerWrites(writeCount, REQUIRES_SESSION);

@@ -48,6 +48,27 @@ class WriteBatchingTest {
   }
 
   @Test
+  void restoresSynchronousCommitAfterAConstraintHasChangedIt() throws Exception {
+    SHARD.executeDirectly(
+        "ALTER TABLE live.items ADD CHECK (CASE WHEN id = 100 THEN set_config('synchronous_commit',"
+            + " 'off', false) = 'off' END)");
+    String sql = INSERT + " RETURNING pg_backend_pid() || current_setting('synchronous_commit')";
+
+    String firstResult = SHARD.executeWrite(APPEND, sql, 100, 1);
+
+    assertThat(firstResult).endsWith("off");
+    String pid = firstResult.replace("off", "");
+    // The pool can select another backend while the first batch ends.
+    String laterResult =
+        IntStream.range(101, 1000)
+            .mapToObj(id -> SHARD.executeWrite(APPEND, sql, id, 1))
+            .filter(result -> result.matches(pid + "o.*"))
+            .findFirst()
+            .orElseThrow();
+    assertThat(laterResult).isEqualTo(pid + "on");
+  }
+
+  @Test
   void givesEachClientItsOwnError() throws Exception {
     List<String> results =
         runConcurrently(
