@@ -2,7 +2,13 @@ package dev.lockstep.shard.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lockstep.postgres.server.PostgresLogin;
+import dev.lockstep.postgres.server.PostgresRole;
 import dev.lockstep.postgres.server.PostgresServer;
+import dev.lockstep.postgres.server.ProcessActivity;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
@@ -39,7 +45,7 @@ final class ConnectionProbe {
       attempt =
           CompletableFuture.supplyAsync(
               () -> findServerError(server, CONNECT_TIMEOUT), Thread::startVirtualThread);
-      hangDetector = new HangDetector(server::readPostmasterActivity, HANG_TIMEOUT);
+      hangDetector = new HangDetector(this::samplePostmaster, HANG_TIMEOUT);
     }
     if (attempt == null) {
       return Optional.empty();
@@ -54,6 +60,21 @@ final class ConnectionProbe {
     nextAttemptNanos =
         System.nanoTime() + (error.isPresent() ? RETRY_INTERVAL : PROBE_INTERVAL).toNanos();
     return failureCount >= MAX_CONSECUTIVE_FAILURES ? error : Optional.empty();
+  }
+
+  /** A healthy postmaster is idle while a login waits, so each sample gives it a connection. */
+  private ProcessActivity samplePostmaster() {
+    PostgresLogin login = server.getLogin(PostgresRole.AGENT);
+    Thread.startVirtualThread(
+        () -> {
+          try (Socket socket = new Socket()) {
+            socket.connect(
+                new InetSocketAddress(login.host(), login.port()), (int) RETRY_INTERVAL.toMillis());
+          } catch (IOException _) {
+            // Only the postmaster's activity is evaluated.
+          }
+        });
+    return server.readPostmasterActivity();
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +46,21 @@ class ConnectionProbeTest {
       assertThat(findServerError(Duration.ofSeconds(1))).isEmpty();
     } finally {
       signalPostmaster("CONT");
+    }
+  }
+
+  @Test
+  void ignoresALoginThatWaitsBesideAnIdlePostmaster() throws Exception {
+    POSTGRES.getServer().start(Map.of("autovacuum", "off"));
+    try (Connection blocker = POSTGRES.getAdminLogin().openConnection()) {
+      Jdbc.execute(blocker, "BEGIN; LOCK pg_db_role_setting");
+      ConnectionProbe probe = new ConnectionProbe(POSTGRES.getServer());
+
+      // The probe connects after 10 s, and reports an idle postmaster after another 10 s.
+      for (int pollCount = 0; pollCount < 240; pollCount++) {
+        assertThat(probe.pollRestartReason()).isEmpty();
+        Thread.sleep(100);
+      }
     }
   }
 
