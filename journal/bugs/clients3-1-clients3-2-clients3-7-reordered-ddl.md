@@ -26,3 +26,9 @@ those functions from the comparison of shards did not help, probably because the
 **Test.** `clients2/migration_reorders_ddl.py`. Without the fix, nine of its eleven refused migrations commit and two hang.
 
 **Cost.** A few catalog queries for each statement of a transaction that has both kinds of DDL.
+
+## engine3-5, found in this fix by a model tester of the engine
+
+Harmless migrations got `0A000`: `DROP TYPE IF EXISTS` of an absent type, `OWNER TO`, and `DO` blocks with `PERFORM` or `EXECUTE`. The rule now
+asks whether the object exists, ignores owners, and looks for table commands in dynamic SQL. A queued block can still write through a
+function that it calls. The same script has the cases.

@@ -24,3 +24,12 @@ differ between shards by design; the changelog says what to repeat.
 `operator2/accepted_copy_leaks_revoked_table.py`, `SharedObjectsTest`.
 
 **Cost.** `add-shards` requires an upgraded source shard.
+
+## Found by a model tester of this fix
+
+| Id | Symptom and cause | Fix |
+|---|---|---|
+| restore3-1 | A `REVOKE` of two routines, one of which only shard 0 has, applied on shard 0 only. The other shards' `42883` counted as "an object of shard 0", and the comparison that follows has no privileges. Older than the fix. | The other shards run the statement once for each object. |
+| restore3-2 | After `add-shards` to one shard, replacing an SQL function on an unpartitioned table got `0A000`, because the new shard now had the function. | If the old body fails its check on the other shards too, they accept the new one unchecked. Skipping the check always would let a working trigger function be replaced by one that fails. |
+
+`routines2/added_shard_lacks_overload.py` has both cases.

@@ -47,6 +47,13 @@ COMMITTED_CASES = {
         2,
     ),
     "unused_replacement": ([REPLACEMENT, VERSION, "ALTER TABLE @ ALTER amount TYPE bigint"], QUERY_AMOUNT, -1),
+    "absent_type": (["CREATE TABLE @_plain (id int)", "DROP TYPE IF EXISTS @_level", *NEW_COLUMN], QUERY_LEVEL, "low"),
+    "later_owner": ([*NEW_COLUMN, "ALTER TYPE @_level OWNER TO CURRENT_USER"], QUERY_LEVEL, "low"),
+    "dynamic_block": (
+        [f"DO $$BEGIN PERFORM FROM pg_type; EXECUTE $sql${NEW_COLUMN[0]}$sql$; END$$", NEW_COLUMN[1]],
+        QUERY_LEVEL,
+        "low",
+    ),
     "conditional_type": (
         [f"DO $$BEGIN {NEW_COLUMN[0]}; EXCEPTION WHEN duplicate_object THEN NULL; END$$", NEW_COLUMN[1], VERSION],
         QUERY_LEVEL,

@@ -8,10 +8,26 @@ import psycopg
 from trial_support import IS_CONTROL, Cluster, create_table, exit_with_verdict
 
 
+MINIMUM = "FUNCTION get_minimum() RETURNS int LANGUAGE sql AS"
+
+
+def check_routines_of_shard_zero(cluster):
+    """restore3-1, restore3-2: returns a description of a bug with routines that read an unpartitioned table."""
+    reply = cluster.log_statement(f"CREATE OR REPLACE {MINIMUM} 'SELECT min(price) - 1 FROM prices'")
+    if cluster.log_statement("SELECT get_minimum()") != [(49,)]:
+        return f"replacing a copied routine gave {reply}"
+    cluster.log_statement("CREATE FUNCTION get_maximum() RETURNS int LANGUAGE sql AS 'SELECT max(price) FROM prices'")
+    cluster.log_statement("REVOKE EXECUTE ON FUNCTION get_maximum, get_price(int) FROM PUBLIC, application")
+    url = cluster.get_login_url("application")
+    replies = [cluster.log_statement(f"SELECT get_price(id) FROM orders WHERE day = {day}", url) for day in range(2)]
+    return None if all("42501" in reply for reply in replies) else f"a revoked routine returned {replies}"
+
+
 def run_trial():
     with Cluster(shards=1) as cluster:
         with cluster.open_connection() as connection:
             connection.execute("CREATE TABLE prices (price int); INSERT INTO prices VALUES (50)")
+            connection.execute(f"CREATE {MINIMUM} 'SELECT min(price) FROM prices'")
             connection.execute("CREATE FUNCTION get_price(numeric) RETURNS int LANGUAGE sql RETURN 5")
             body = (
                 "LANGUAGE plpgsql AS 'BEGIN RETURN 50; END'"
@@ -38,6 +54,8 @@ def run_trial():
         totals = cluster.log_statement("SELECT total FROM orders ORDER BY day")
         if totals != [(50,), (50,)]:
             return f"one UPDATE stored {totals}"
+        if description := check_routines_of_shard_zero(cluster):
+            return description
         if cluster.run_command("verify").returncode:
             return "verify fails for equal routines"
         cluster.log_statement("ALTER FUNCTION get_price(int) STRICT", cluster.get_primary_url(1))

@@ -10,9 +10,9 @@ public record ObjectModification(String name, Kind kind) {
   public enum Kind {
     /** A statement that uses a new type or collation before it exists fails. */
     CREATION,
-    /** No statement of the transaction can use the new value of an enum. */
-    NEW_VALUE,
-    /** A routine gets a body, or a name gets another overload. */
+    /** A new owner, or an enum's new value, which no statement of the transaction can use. */
+    NEUTRAL,
+    /** A routine gets a body or attribute, or a name gets another overload. */
     DEFINITION,
     /** The object is dropped, or altered in another way. */
     ALTERATION
@@ -48,6 +48,22 @@ public record ObjectModification(String name, Kind kind) {
     return code;
   }
 
+  /** {@code command} starts with the kind of object. */
+  private static Kind classifyCommand(Token verb, TokenRange command) {
+    boolean isRoutine = command.get(0).isAnyWord(ROUTINE_KINDS);
+    if (verb.isWord("create")) {
+      return isRoutine ? Kind.DEFINITION : Kind.CREATION;
+    } else if (verb.isWord("drop")
+        || command.containsKeywords("rename")
+        || command.containsKeywords("set", "schema")) {
+      return Kind.ALTERATION;
+    } else if (command.containsKeywords("add", "value")
+        || command.containsKeywords("owner", "to")) {
+      return Kind.NEUTRAL;
+    }
+    return isRoutine ? Kind.DEFINITION : Kind.ALTERATION;
+  }
+
   private static void addModifications(TokenRange code, List<ObjectModification> modifications) {
     boolean creates = code.get(0).isWord("create");
     if (!creates && !code.get(0).isWord("alter") && !code.get(0).isWord("drop")) {
@@ -67,10 +83,7 @@ public record ObjectModification(String name, Kind kind) {
           .forEach(
               type -> modifications.add(new ObjectModification(type.value(), Kind.ALTERATION)));
     } else if (command.get(0).isAnyWord(ROUTINE_KINDS) || command.get(0).isAnyWord(OTHER_KINDS)) {
-      Kind kind =
-          creates
-              ? (command.get(0).isAnyWord(ROUTINE_KINDS) ? Kind.DEFINITION : Kind.CREATION)
-              : (names.containsKeywords("add", "value") ? Kind.NEW_VALUE : Kind.ALTERATION);
+      Kind kind = classifyCommand(code.get(0), command);
       List<TokenRange> targets =
           new ArrayList<>(code.get(0).isWord("drop") ? names.splitAtCommas() : List.of(names));
       if (!creates && names.containsKeywords("rename", "to")) {

@@ -67,6 +67,26 @@ public record SharedObjectStatement(String sql, @Nullable String commandTag, boo
     return false;
   }
 
+  /** Returns one statement for each object of a GRANT or REVOKE, and none for other statements. */
+  public List<String> splitByObject() {
+    TokenRange tokens = TokenRange.tokenize(sql);
+    boolean isGrant = tokens.get(0).isWord("grant");
+    if (!isGrant && !tokens.get(0).isWord("revoke")) {
+      return List.of();
+    }
+    int start = tokens.findKeywords("on") + 2;
+    int end = tokens.findKeywords(isGrant ? "to" : "from");
+    return tokens.slice(start, end).splitAtCommas().stream()
+        .map(
+            object ->
+                String.join(
+                    " ",
+                    tokens.slice(0, start).getText(),
+                    object.getText(),
+                    tokens.sliceFrom(end).getText()))
+        .toList();
+  }
+
   public boolean isRoleStatement() {
     return commandTag != null;
   }

@@ -1,14 +1,19 @@
 package dev.lockstep.gateway.schema;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.ObjectModification;
 import dev.lockstep.sql.ObjectModification.Kind;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.Token;
+import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.Words;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 record DdlOrder(Session session) {
   private static final Set<String> TABLE_COMMANDS =
-      Words.parseSet("call delete execute insert merge perform table truncate update");
+      Words.parseSet("call delete insert merge table truncate update");
 
   /** Returns whether the queued {@code statement} may need uncommitted DDL on a shared object. */
   boolean dependsOnExecutedDdl(Statement statement) {
@@ -55,9 +60,7 @@ record DdlOrder(Session session) {
   /** Throws 0A000 unless {@code ddl} can run at COMMIT in a transaction of its own. */
   void checkQueueable(Statement.Utility ddl) {
     if (ddl.tokens().get(0).isWord("do")
-        && ObjectModification.listCode(ddl.tokens()).stream()
-            .anyMatch(
-                code -> code.containsIndex(index -> code.get(index).isAnyWord(TABLE_COMMANDS)))) {
+        && ObjectModification.listCode(ddl.tokens()).stream().anyMatch(DdlOrder::mayUseTables)) {
       throw SqlException.createUnsupported(
           "a DO block that may use tables cannot wait for COMMIT with DDL on a sharded table",
           "Run the block in another transaction.");
@@ -66,7 +69,7 @@ record DdlOrder(Session session) {
             .anyMatch(
                 modification ->
                     modification.kind() == Kind.ALTERATION
-                        && !isCreatedByQueue(modification.name()))) {
+                        && isCommittedObject(modification.name()))) {
       throw SqlException.createUnsupported(
           "DDL that waits for COMMIT with DDL on a sharded table cannot alter or drop a type or"
               + " routine, because it would not see the transaction's DDL on other relations",
@@ -74,10 +77,23 @@ record DdlOrder(Session session) {
     }
   }
 
-  private boolean isCreatedByQueue(String name) {
-    List<ObjectModification> queued = listQueuedModifications();
-    return queued.contains(new ObjectModification(name, Kind.CREATION))
-        || queued.contains(new ObjectModification(name, Kind.DEFINITION));
+  private static boolean mayUseTables(TokenRange code) {
+    boolean isDynamic = code.containsIndex(index -> code.get(index).isWord("execute"));
+    return code.asList().stream()
+        .filter(
+            token ->
+                token.kind() == Token.Kind.WORD || (isDynamic && token.kind() == Token.Kind.STRING))
+        .flatMap(token -> Stream.of(token.value().toLowerCase(Locale.ROOT).split("\\W+", -1)))
+        .anyMatch(TABLE_COMMANDS::contains);
+  }
+
+  private boolean isCommittedObject(String name) {
+    String query =
+        """
+        SELECT 1 FROM (SELECT oid, typname FROM pg_catalog.pg_type UNION ALL SELECT oid, proname FROM pg_catalog.pg_proc
+          UNION ALL SELECT oid, collname FROM pg_catalog.pg_collation) object WHERE oid >= 16384 AND typname =
+        """;
+    return !session.evaluateQuery(query + Sql.quoteLiteral(name), List.of(), true).isEmpty();
   }
 
   private @Nullable String findUsedName(
@@ -90,7 +106,7 @@ record DdlOrder(Session session) {
                 modification ->
                     switch (modification.kind()) {
                       case CREATION -> includesCreations;
-                      case NEW_VALUE -> false;
+                      case NEUTRAL -> false;
                       // A trigger calls the body that its function has when it fires.
                       case DEFINITION -> !(statement instanceof Statement.TriggerDdl);
                       case ALTERATION -> true;

@@ -76,9 +76,16 @@ record SharedObjectDdl(List<ShardSession> shards, Versions versions, MetadataCli
         throw error;
       }
       cause = "on the other shards, " + error.getMessage();
+      for (String part : statement.splitByObject()) {
+        PostgresException partError = executeOnOtherShards(part);
+        if (partError != null && !SharedDefinitions.isMissingDependency(partError.getSqlState())) {
+          throw partError;
+        }
+      }
     }
     for (String definition : subtractDefinitions(1, 0, SharedDefinitions.OBJECT_QUERY)) {
-      if (!earlierDifferences.contains(definition)) {
+      if (!earlierDifferences.contains(definition)
+          && (statement.isBlock() || !replaceUncheckedRoutine(definition, statement))) {
         throw SqlException.createUnsupported(
             "the statement would modify an object of all shards on one shard only (%s): %s"
                 .formatted(cause, definition.lines().findFirst().orElseThrow()),
@@ -90,6 +97,22 @@ record SharedObjectDdl(List<ShardSession> shards, Versions versions, MetadataCli
       copyMissingTypes();
     }
     return commandTag;
+  }
+
+  /**
+   * A restore or add-shards gives all shards the SQL routines that read a table of shard 0. Returns
+   * whether {@code definition} is one, and {@code statement} has replaced it on the other shards.
+   * After false, the transactions must roll back.
+   */
+  private boolean replaceUncheckedRoutine(String definition, SharedObjectStatement statement) {
+    PostgresException error = executeOnOtherShards(definition);
+    if (error == null || !SharedDefinitions.isMissingDependency(error.getSqlState())) {
+      return false;
+    }
+    broadcastSql(shards, "SET LOCAL check_function_bodies = off");
+    boolean replaced = executeOnOtherShards(statement.sql()) == null;
+    broadcastSql(shards, "SET LOCAL check_function_bodies = on");
+    return replaced;
   }
 
   /**
