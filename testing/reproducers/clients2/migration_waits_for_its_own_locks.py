@@ -7,6 +7,7 @@ Before the fixes all waited until they were cancelled.
 --adopted copies an adopted table beside a query that waits for the migration, on a gateway and then on a server.
 """
 
+import contextlib
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -24,7 +25,7 @@ OWN_LOCK_CASES = [
 ]
 
 
-class BlockedError(Exception):
+class WrongOutcomeError(Exception):
     pass
 
 
@@ -46,9 +47,9 @@ def start_statements(executor, connection, statements):
 def check_outcome(cluster, future, expected_states, description):
     if wait([future], TIMEOUT_SECONDS).not_done:
         cluster.log_statement("SELECT state, phase, waiting_for FROM lockstep.changes WHERE state = 'RUNNING'")
-        raise BlockedError(f"{description} is still running after {TIMEOUT_SECONDS} s")
+        raise WrongOutcomeError(f"{description} is still running after {TIMEOUT_SECONDS} s")
     if future.result() not in expected_states:
-        raise BlockedError(f"{description} ended with {future.result()}, expected one of {expected_states}")
+        raise WrongOutcomeError(f"{description} ended with {future.result()}, expected one of {expected_states}")
     log_message(f"{description}: {future.result() or 'succeeded'}")
 
 
@@ -62,6 +63,30 @@ def run_beside_query(cluster, executor, reader, query, ddl, query_states):
         raise RuntimeError(f"{query} did not wait for the migration")
     check_outcome(cluster, start_statements(executor, connection, [ddl, "COMMIT"]), [None], ddl)
     check_outcome(cluster, read, query_states, query)
+
+
+def check_replaced_function(connection):
+    """A constraint is validated, and an index rebuilt, with the body that the migration has defined."""
+    function = "CREATE OR REPLACE FUNCTION get_fee(numeric) RETURNS numeric IMMUTABLE LANGUAGE sql AS 'SELECT $1 * {}'"
+    for statement in [
+        function.format(1),
+        "INSERT INTO events (day, id, amount) VALUES (0, 1, 1)",
+        "CREATE INDEX ON events (get_fee(amount))",
+        "BEGIN",
+        function.format(10),
+        "ALTER TABLE events ALTER amount TYPE int",
+        "COMMIT",
+        "SET enable_seqscan = off",
+    ]:
+        connection.execute(statement)
+    if connection.execute("SELECT id FROM events WHERE get_fee(amount) = 10").fetchall() != [(1,)]:
+        raise WrongOutcomeError("the index has the values of the replaced function")
+    connection.execute("ALTER TABLE events ADD CONSTRAINT small CHECK (get_fee(amount) < 50) NOT VALID")
+    with contextlib.suppress(psycopg.errors.CheckViolation):
+        with connection.transaction():
+            connection.execute(function.format(100))
+            connection.execute("ALTER TABLE events VALIDATE CONSTRAINT small")
+        raise WrongOutcomeError("the constraint was validated with the replaced function")
 
 
 def run_owned_cases(executor):
@@ -78,11 +103,13 @@ def run_owned_cases(executor):
         for statements, state in OWN_LOCK_CASES:
             migration = start_statements(executor, connection, ["BEGIN", *statements, "COMMIT"])
             check_outcome(cluster, migration, [state], "; ".join(statements))
+            connection.rollback()
         # The refused migration has neither dropped the type nor added the column.
         connection.execute("ALTER TABLE events ADD state mood")
         query = "SELECT count(*) FROM events JOIN carriers USING (id)"
         ddl = "ALTER TABLE events ADD priority int"
         run_beside_query(cluster, executor, cluster.open_connection(), query, ddl, [None, "40001"])
+        check_replaced_function(connection)
 
 
 def run_adopted_cases(executor):
@@ -105,7 +132,7 @@ def run_trial():
     with ThreadPoolExecutor(2) as executor:
         try:
             (run_adopted_cases if "--adopted" in sys.argv else run_owned_cases)(executor)
-        except BlockedError as error:
+        except WrongOutcomeError as error:
             return str(error)
     return None
 

@@ -12,8 +12,11 @@ import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The names of the types and routines that a statement may use, also through other objects. Any
@@ -40,17 +43,29 @@ final class UsedObjects {
             ('pg_constraint'::regclass, 'pg_class'::regclass)))
       ), reached(oid) AS (
         SELECT oid FROM object WHERE name = ANY ({names}::name[])
+        UNION SELECT refobjid FROM pg_catalog.pg_class c JOIN LATERAL (
+            SELECT oid FROM pg_catalog.pg_constraint WHERE conrelid = c.oid
+            UNION ALL SELECT indexrelid FROM pg_catalog.pg_index WHERE indrelid = c.oid) rule(oid) ON true
+          JOIN pg_catalog.pg_depend ON objid = rule.oid
+          WHERE relname = ANY ({checked tables}::name[]) AND refobjid >= 16384
+            AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
         UNION SELECT target_oid FROM reached JOIN dependency USING (oid)
       )
       SELECT string_agg(concat(quote_ident(name), ';', prosrc), chr(10) || ';')
       FROM reached JOIN object USING (oid) LEFT JOIN pg_catalog.pg_proc USING (oid)
       """;
 
+  private static final Pattern PARAMETER = Pattern.compile("[{][a-z ]+[}]");
+
   /** In DDL, these precede the name of a table, column, constraint or index. */
   private static final Set<String> NAME_PREFIXES =
       Words.parseSet("add alter column constraint drop exists index on rename table to trigger");
 
+  /** With these, ALTER TABLE can evaluate the table's constraints and indexes on its rows. */
+  private static final Set<String> ROW_CHECK_WORDS = Words.parseSet("validate type expression");
+
   private final Set<String> names = new HashSet<>();
+  private final Set<String> checkedTables = new HashSet<>();
   private boolean hasDynamicSql;
 
   /** Also follows the definitions of {@code queuedDdl}, which no catalog shows yet. */
@@ -67,6 +82,14 @@ final class UsedObjects {
       if (usesRows || index == 0 || !tokens.get(index - 1).isAnyWord(NAME_PREFIXES)) {
         addName(tokens.get(index));
       }
+    }
+    if (!usesRows
+        && tokens.matchesWords(0, "alter", "table")
+        && tokens.asList().stream().anyMatch(token -> token.isAnyWord(ROW_CHECK_WORDS))) {
+      tokens.asList().stream()
+          .filter(Token::isIdentifier)
+          .map(Token::value)
+          .forEach(checkedTables::add);
     }
     code.stream().skip(1).forEach(this::addBody);
     // Creating a trigger calls nothing.
@@ -99,10 +122,18 @@ final class UsedObjects {
 
   /** Reads shard 0's catalog, with the client's uncommitted DDL if there is any. */
   private String readReferences(Session session, boolean includesRelations) {
+    Map<String, String> values =
+        Map.of(
+            "{includes relations}", String.valueOf(includesRelations),
+            "{names}", Sql.quoteLiteral(Sql.formatArray(List.copyOf(names))),
+            "{checked tables}", Sql.quoteLiteral(Sql.formatArray(List.copyOf(checkedTables))));
     String query =
-        QUERY_REFERENCES
-            .replace("{includes relations}", String.valueOf(includesRelations))
-            .replace("{names}", Sql.quoteLiteral(Sql.formatArray(List.copyOf(names))));
+        PARAMETER
+            .matcher(QUERY_REFERENCES)
+            .replaceAll(
+                parameter ->
+                    Matcher.quoteReplacement(
+                        Objects.requireNonNull(values.get(parameter.group()))));
     for (ShardSession shard : session.getTransaction().getParticipants().getWrittenSessions()) {
       if (shard.getShardId() == Session.HOME_SHARD_ID) {
         Response response = shard.executeSql(query);

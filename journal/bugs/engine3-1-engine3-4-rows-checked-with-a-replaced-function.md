@@ -1,0 +1,10 @@
+# engine3-1, engine3-4: a migration checked rows with the function that it had replaced
+
+- **Found by:** A model tester of the engine.
+- **Symptom:** After `CREATE OR REPLACE FUNCTION` in the same transaction, `VALIDATE CONSTRAINT` accepted violating rows, and a type
+  change rebuilt an index with the old body.
+- **Cause:** Only the functions that the statement named were replaced before its change.
+- **Fix:** An `ALTER TABLE` that validates, retypes or sets an expression also uses the functions of the table's constraints and indexes.
+- **Test:** The case clients3-5.
+- **Cost:** As for a function that the statement names: the replacement commits before the change, and is refused after it.
+- **Remaining:** The rewrite for a new volatile or generated column, and objects that only a partition has, are not covered.
