@@ -3,6 +3,7 @@ package dev.lockstep.sql.merge;
 import dev.lockstep.core.Sql;
 import dev.lockstep.sql.query.Calls;
 import dev.lockstep.sql.query.Expressions;
+import dev.lockstep.sql.query.QueryBlock;
 import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -71,21 +73,15 @@ record DomainColumns(ResolvedQuery query, PlanningSession session) {
 
   /** Returns a function that maps the fragment's rows to a relation with the domains. */
   private UnaryOperator<String> planCasts(ReadPlan.Fragment fragment) {
-    List<String> columns =
+    List<String> names =
         session.describeQuery(fragment.emptyQuery()).stream()
-            .map(column -> Sql.quoteIdentifier(column.name()))
+            .map(PlanningSession.Column::name)
             .toList();
-    String callNames =
-        Stream.concat(
-                Stream.of("NULL"),
-                query.syntax().tree().findNodes(NodeKind.CALL, NodeKind.FIELD).stream()
-                    .map(call -> Sql.quoteLiteral(call.getName())))
-            .distinct()
-            .collect(Collectors.joining(", "));
+
     List<@Nullable String> domains =
         session.evaluateRow(
-            columns.stream()
-                .map(column -> renderDomainQuery(column, callNames))
+            names.stream()
+                .map(name -> renderDomainQuery(Sql.quoteIdentifier(name), renderCallNames(name)))
                 .collect(
                     Collectors.joining(
                         ", ",
@@ -97,11 +93,33 @@ record DomainColumns(ResolvedQuery query, PlanningSession session) {
       return UnaryOperator.identity();
     }
     StringJoiner outputs = new StringJoiner(", ", "(SELECT ", " FROM ");
-    for (int index = 0; index < columns.size(); index++) {
+    for (int index = 0; index < names.size(); index++) {
       String domain = domains.get(index);
-      outputs.add(columns.get(index) + (domain == null ? "" : "::" + domain));
+      outputs.add(Sql.quoteIdentifier(names.get(index)) + (domain == null ? "" : "::" + domain));
     }
     String prefix = outputs.toString();
-    return source -> prefix + source + " AS f)";
+    // OFFSET keeps the casts below an outer join, whose NULLs a domain can reject.
+    return source -> prefix + source + " AS f OFFSET 0)";
+  }
+
+  /** Returns the quoted names of the functions that can receive {@code column} of a fragment. */
+  private String renderCallNames(String column) {
+    Node tree = query.syntax().tree();
+    boolean mayHaveAlias =
+        column.startsWith("lockstep_")
+            || tree.containsNode(node -> !node.equals(tree) && QueryBlock.isStatement(node))
+            || query.sources().stream().anyMatch(source -> source.reference().columnsRenamed());
+    Predicate<Node> readsColumn =
+        node ->
+            (node.hasKind(NodeKind.COLUMN) && node.getName().equals(column))
+                || query.sources().stream()
+                    .anyMatch(source -> ColumnReferences.mayReadWholeRow(node, source));
+    return Stream.concat(
+            Stream.of("NULL"),
+            tree.findNodes(NodeKind.CALL, NodeKind.FIELD).stream()
+                .filter(call -> mayHaveAlias || call.containsNode(readsColumn))
+                .map(call -> Sql.quoteLiteral(call.getName())))
+        .distinct()
+        .collect(Collectors.joining(", "));
   }
 }

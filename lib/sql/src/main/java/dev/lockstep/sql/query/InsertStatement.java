@@ -90,18 +90,26 @@ public record InsertStatement(Node node, Node query, List<List<Node>> rows) {
     return clause == null ? "" : clause.getName();
   }
 
-  /**
-   * Returns the outputs of the query that can give the column at {@code index} of {@code count}. A
-   * set operation has none, because it resolves the types of its constants itself.
-   */
-  public List<Node> findOutputs(int index, int count) {
+  /** Returns the query without its parentheses and the clauses outside them. */
+  public Node getQueryBlock() {
     Node block = query;
     while (block.hasKind(NodeKind.NESTED_QUERY)) {
       block =
           block.getChildren().stream().filter(QueryBlock::isStatement).findFirst().orElseThrow();
     }
+    return block;
+  }
+
+  /**
+   * Returns the outputs of the query that can give the column at {@code index} of {@code count}. A
+   * set operation has none, because it resolves the types of its constants itself.
+   */
+  public List<Node> findOutputs(int index, int count) {
+
     List<Node> outputs =
-        block.getClauseItems(NodeKind.OUTPUTS).stream().map(output -> output.getChild(0)).toList();
+        getQueryBlock().getClauseItems(NodeKind.OUTPUTS).stream()
+            .map(output -> output.getChild(0))
+            .toList();
     List<NodeKind> kinds = outputs.stream().map(Node::getKind).toList();
     int firstWildcard = kinds.indexOf(NodeKind.WILDCARD);
     int lastWildcard = kinds.lastIndexOf(NodeKind.WILDCARD);

@@ -88,7 +88,7 @@ final class ClockResolver implements RouteResolver {
   private static void appendDefaults(
       InsertTarget target, Map<String, String> defaults, SqlEditor editor) {
     InsertStatement insert = target.insert();
-    Node outputs = insert.query().findChild(NodeKind.OUTPUTS);
+    Node outputs = insert.getQueryBlock().findChild(NodeKind.OUTPUTS);
     boolean hasColumnList = !insert.getColumnList().isEmpty();
     if (!hasColumnList
         && (outputs == null

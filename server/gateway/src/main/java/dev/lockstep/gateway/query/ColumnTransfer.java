@@ -31,9 +31,9 @@ record ColumnTransfer(int typeOid, boolean binary, String castSuffix) {
   private static final int TEXT_OID = 25;
   private static final ColumnTransfer UNTYPED_TEXT = new ColumnTransfer(0, false, "");
 
-  /** An interval whose meaning does not depend on the fields of its type. */
-  private static final Pattern EXPLICIT_INTERVAL =
-      Pattern.compile("(?i)(\\s*[-+]?[\\d.]+\\s*[a-z]+){1,20}");
+  private static final Pattern TRAILING_NUMBER =
+      Pattern.compile("(?i)(^|[\\s@])[-+]?[\\d.]+\\s*(ago\\s*)?$");
+  private static final Pattern TWO_PART_TIME = Pattern.compile("(?<![:\\d])\\d+:\\d+(?![:.\\d])");
 
   /** Selects the type's name, whether it has a cast, and whether its text can lose information. */
   private static final String TYPE_QUERY =
@@ -73,8 +73,8 @@ record ColumnTransfer(int typeOid, boolean binary, String castSuffix) {
     boolean mayBeConstant = false;
     for (Node output : outputs) {
       if (output.hasKind(NodeKind.STRING)
-          && columnType.matches("interval [a-z ]+(\\(\\d\\))?")
-          && !EXPLICIT_INTERVAL.matcher(Expressions.getValue(output)).matches()) {
+          && dependsOnFields(Expressions.getValue(output), columnType)) {
+
         throw SqlException.createUnsupported(
             "INSERT ... SELECT cannot assign the constant %s to column \"%s\" of type %s"
                 .formatted(output, column, columnType),
@@ -88,6 +88,13 @@ record ColumnTransfer(int typeOid, boolean binary, String castSuffix) {
     return mayBeConstant || target.isStringColumn(column)
         ? UNTYPED_TEXT
         : new ColumnTransfer(TEXT_OID, true, "");
+  }
+
+  /** The fields of an interval type give a constant its last unit, but not a parameter. */
+  private static boolean dependsOnFields(String constant, String type) {
+    return (type.matches("interval [a-z ]*(year|month|day|hour|minute)")
+            && TRAILING_NUMBER.matcher(constant).find())
+        || (type.startsWith("interval minute to second") && TWO_PART_TIME.matcher(constant).find());
   }
 
   private static ColumnTransfer planObjectName(InsertTarget target, String column) {
