@@ -349,12 +349,17 @@ class CutoverLockTest extends CutoverTestBase {
     table.assertEqualToControl();
   }
 
-  @Test
-  void maintenanceLockOnShadowAndLogBlocksNeitherStepsNorClients() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void maintenanceLockOnShadowAndLogBlocksNeitherStepsNorClients(boolean reportsAge)
+      throws Exception {
     ChangeExecution change = table.buildChange(DDL);
-    Connection maintenance = table.openSession(POSTGRES.getAdminLogin());
-    // The cleanup requests no lock behind a transaction older than 500 ms. This one reports no age.
-    Jdbc.execute(maintenance, "SET track_activities = off");
+    Connection maintenance =
+        table.openSession(reportsAge ? POSTGRES.getAgentLogin() : POSTGRES.getAdminLogin());
+    // The cleanup requests no lock behind a transaction that is known to be older than 500 ms.
+    if (!reportsAge) {
+      Jdbc.execute(maintenance, "SET track_activities = off");
+    }
     maintenance.setAutoCommit(false);
     Jdbc.execute(
         maintenance,
@@ -374,10 +379,13 @@ class CutoverLockTest extends CutoverTestBase {
               change.cleanUp();
               return true;
             });
-    waitUntil(() -> table.queryNumber("SELECT count(*) FROM pg_locks WHERE NOT granted") > 0);
+    waitUntil(
+        () ->
+            (reportsAge && cleanup.isDone())
+                || table.queryNumber("SELECT count(*) FROM pg_locks WHERE NOT granted") > 0);
     Jdbc.execute(table.openClient(), "SET lock_timeout = '1ms'; UPDATE t SET n = n + 1");
     assertThatThrownBy(cleanup::get).cause().hasFieldOrPropertyWithValue("SQLState", "55P03");
-    maintenance.close();
+    maintenance.commit();
     table.cleanUpChange(change);
     assertThat(table.queryNumber("SELECT sum(n) FROM t")).isEqualTo(600);
   }
