@@ -8,5 +8,5 @@
   blocked completes. The rehearsal redirects sequences and `regclass` constants, and so also refuses to drop the column of such a sequence.
 - **Rejected:** Deparsing before the stored statements. They drop auxiliary columns, which positional aliases would count.
 - **Test:** `SwapRehearsalTest.copyPreservesADependentObjectWithAmbiguousNamesOrSequences` and
-  `viewOfTheSequenceOfADroppedColumnFailsBegin`, and the case swap2-6.
+  `dependentOfTheSequenceOfADroppedColumnFailsBegin`, and the case swap2-6.
 - **Cost:** One catalog query in the swap of a table with dependent objects.

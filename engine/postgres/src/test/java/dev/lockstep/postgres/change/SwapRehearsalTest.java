@@ -152,15 +152,46 @@ class SwapRehearsalTest extends CutoverTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {SERIAL_COLUMN, IDENTITY_COLUMN})
-  void viewOfTheSequenceOfADroppedColumnFailsBegin(String addition) throws Exception {
+  @ValueSource(
+      strings = {
+        SERIAL_COLUMN + "; CREATE VIEW numbered AS SELECT day, nextval('t_number_seq') FROM t",
+        SERIAL_COLUMN + "; CREATE VIEW numbered AS SELECT nextval('t_number_seq')",
+        SERIAL_COLUMN + "; CREATE TABLE numbered (id int DEFAULT nextval('t_number_seq'))",
+        IDENTITY_COLUMN + "; CREATE VIEW numbered AS SELECT day, nextval('t_number_seq') FROM t"
+      })
+  void dependentOfTheSequenceOfADroppedColumnFailsBegin(String script) throws Exception {
     TableFixture adopted = table.registerResource(TableFixture.createAdoptedTable(POSTGRES, 30));
-    adopted.executeOnBoth(
-        addition + "; CREATE VIEW numbered AS SELECT day, nextval('t_number_seq') FROM t");
+    adopted.executeOnBoth(script);
 
     assertThatThrownBy(() -> adopted.beginChange(WIDENING + ", DROP number"))
         .hasFieldOrPropertyWithValue("SQLState", "0A000")
-        .hasMessageContaining("t_number_seq");
+        .hasMessageContaining("numbered");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"VIEW numbered AS SELECT", "FUNCTION numbered() RETURNS bigint RETURN"})
+  void objectThatWouldKeepTheRetiredIdentitySequenceFailsBegin(String object) throws Exception {
+    TableFixture adopted = table.registerResource(TableFixture.createAdoptedTable(POSTGRES, 30));
+    adopted.executeOnBoth(IDENTITY_COLUMN + "; CREATE " + object + " nextval('t_number_seq')");
+
+    assertThatThrownBy(() -> adopted.beginChange(WIDENING))
+        .hasFieldOrPropertyWithValue("SQLState", "0A000")
+        .hasMessageContaining("numbered");
+  }
+
+  @Test
+  void serialColumnIsDroppedBeforeTheCleanupOfAnEarlierCopy() throws Exception {
+    TableFixture adopted = table.registerResource(TableFixture.createAdoptedTable(POSTGRES, 30));
+    adopted.executeOnBoth(SERIAL_COLUMN);
+    ChangeExecution earlier = adopted.buildChange("ALTER TABLE t ALTER n TYPE int");
+    earlier.prepare(NO_HOOK);
+    adopted.retrySwap(earlier, SwapGate.NONE);
+
+    ChangeExecution change = adopted.buildChange("ALTER TABLE t DROP number");
+    change.prepare(NO_HOOK);
+    earlier.cleanUp();
+
+    adopted.retrySwapAndCompare(change);
   }
 
   @ParameterizedTest

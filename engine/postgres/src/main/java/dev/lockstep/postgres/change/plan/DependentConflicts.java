@@ -19,6 +19,8 @@ import java.util.Set;
 final class DependentConflicts {
   /**
    * PostgreSQL drops a foreign key with its referencing column, and rebuilds statistics in place.
+   * It drops a sequence with its column; the defaults of the table and of its copies are handled by
+   * the change.
    */
   private static final String QUERY =
       """
@@ -41,6 +43,14 @@ final class DependentConflicts {
         UNION SELECT classid, objid, 0 FROM pg_depend
         WHERE refclassid = 'pg_constraint'::regclass AND deptype = 'n' AND refobjid = ANY (ARRAY(
           SELECT oid FROM pg_constraint WHERE contype = 'p' AND conindid IN (TABLE dropped_index)))
+        UNION SELECT d.classid, d.objid, 0
+        FROM change, pg_depend owned JOIN pg_sequence ON seqrelid = owned.objid
+          JOIN pg_attribute ON (attrelid, attnum) = (owned.refobjid, owned.refobjsubid)
+          JOIN pg_depend d ON (d.refclassid, d.refobjid, d.deptype) = (owned.classid, seqrelid, 'n')
+        WHERE owned.classid = 'pg_class'::regclass AND owned.refclassid = owned.classid
+          AND owned.refobjid = ANY (ARRAY(TABLE member)) AND attname = ANY (dropped) AND NOT EXISTS (
+            SELECT FROM pg_attrdef a JOIN pg_class c ON c.oid = adrelid WHERE (a.tableoid, a.oid) = (d.classid, d.objid)
+              AND (adrelid IN (TABLE member) OR relnamespace::regnamespace::text ~ '^lockstep_(t[0-9]+|plan)_'))
         UNION SELECT k.tableoid, oid, 0 FROM change, pg_constraint k
         WHERE contype IN ('f', 't') AND conparentid = 0
           AND (conindid IN (TABLE dropped_index) OR conrelid IN (TABLE member) AND conname = ANY (constraints))

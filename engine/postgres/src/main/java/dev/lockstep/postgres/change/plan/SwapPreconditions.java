@@ -44,13 +44,14 @@ public final class SwapPreconditions {
           AND refobjid = ANY (ARRAY[m.reltype, (SELECT typarray FROM pg_type WHERE oid = m.reltype)])
         OFFSET 0) d
       UNION
-      SELECT format('%s, which uses the identity sequence', pg_describe_object(d.classid, d.objid, 0))
+      SELECT concat(pg_describe_object(d.classid, d.objid, 0),
+        CASE d.classid WHEN 'pg_attrdef'::regclass THEN ', which uses the identity sequence' END)
       FROM member m, LATERAL (
         SELECT * FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = m.oid
           AND classid = refclassid AND deptype = 'i' OFFSET 0) owned
         JOIN pg_depend d ON (d.refclassid, d.refobjid, d.deptype) = (owned.classid, owned.objid, 'n')
-      WHERE d.classid = 'pg_attrdef'::regclass
-        AND (SELECT adrelid FROM pg_attrdef WHERE oid = d.objid) NOT IN (SELECT oid FROM member)
+      WHERE d.classid <> 'pg_attrdef'::regclass
+        OR (SELECT adrelid FROM pg_attrdef WHERE oid = d.objid) NOT IN (SELECT oid FROM member)
       UNION
       SELECT format(CASE WHEN relrowsecurity THEN 'row-level security on table %I'
                          WHEN relpersistence <> 'p' THEN 'unlogged table %I'
