@@ -59,6 +59,16 @@ CASES = [
         ],
         "INSERT 0 4",
     ),
+    (
+        "constraint of a partition",
+        [
+            "BEGIN",
+            "SET CONSTRAINTS events_1_day_code_key DEFERRED",
+            "SELECT FROM orders",
+            "INSERT INTO events (day, id, code) VALUES (1, 3, 7), (1, 4, 7)",
+        ],
+        "INSERT 0 2",
+    ),
     ("unknown constraint", ["BEGIN", "SET CONSTRAINTS missing DEFERRED"], "42704"),
     (
         "open cursor",

@@ -130,7 +130,7 @@ record StatementContext(Session session, Versions versions) implements QueryCont
   @Override
   public void awaitDrop(Table table, Partition partition) {
     // As in PostgreSQL, a transaction for which the drop may be waiting precedes it.
-    if (!session.getTransaction().hasUsedTable(table.tableId()) || !hasBegun(partition.shardId())) {
+    if (!session.getTransaction().hasUsedTable(table.tableId())) {
       StatementCache statements = session.getServices().statements();
       statements
           .getPendingDrops()

@@ -14,6 +14,7 @@ import dev.lockstep.sql.TokenRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,10 @@ final class MigrationReceipts {
 
   /** A repetition of any other ALTER TABLE fails or modifies no value. */
   private static final Set<String> MODIFYING_WORDS = Set.of("using", "drop", "rename");
+
+  /** After DROP, these remove no column. */
+  private static final Set<String> PROPERTY_WORDS =
+      Set.of("not", "default", "constraint", "identity", "expression");
 
   private final Session session;
   private final List<String> changeIds = new ArrayList<>();
@@ -79,6 +84,11 @@ final class MigrationReceipts {
   private static boolean canModifyValues(String statement) {
     TokenRange tokens = TokenRange.tokenize(statement);
     return tokens.matchesWords(0, "alter", "table")
-        && tokens.asList().stream().anyMatch(token -> token.isAnyWord(MODIFYING_WORDS));
+        && IntStream.range(0, tokens.size())
+            .anyMatch(
+                index ->
+                    tokens.get(index).isAnyWord(MODIFYING_WORDS)
+                        && !(tokens.get(index).isWord("drop")
+                            && tokens.get(index + 1).isAnyWord(PROPERTY_WORDS)));
   }
 }

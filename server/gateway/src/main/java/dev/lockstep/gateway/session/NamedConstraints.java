@@ -13,7 +13,7 @@ import java.util.Optional;
  * A SET CONSTRAINTS statement with names. Only the home shard has the constraints of unpartitioned
  * tables. The methods use sessions of their own, because the statement must take no snapshot.
  */
-record NamedConstraints(String sql, List<TokenRange> names, String mode) {
+record NamedConstraints(List<TokenRange> names, String mode) {
   /** The start of every SET CONSTRAINTS among the control statements of a transaction. */
   static final String PREFIX = "SET CONSTRAINTS ";
 
@@ -28,38 +28,60 @@ record NamedConstraints(String sql, List<TokenRange> names, String mode) {
         ? Optional.empty()
         : Optional.of(
             new NamedConstraints(
-                sql,
-                tokens.slice(2, modeIndex).splitAtCommas(),
-                tokens.sliceFrom(modeIndex).getText()));
+                tokens.slice(2, modeIndex).splitAtCommas(), tokens.sliceFrom(modeIndex).getText()));
   }
 
   /** Throws the error of the statement on the home shard, which the transaction has not used. */
   void validateNames(Session session) {
-    try (ShardSession shard = session.openShardSession(Session.HOME_SHARD_ID)) {
-      shard.executeSql("BEGIN");
-      shard.executeSql(sql).awaitCompletion();
-      shard.endTransaction(TransactionAction.ROLLBACK, "").awaitCompletion();
+    try {
+      restrictToShard(session, Session.HOME_SHARD_ID).ifPresent(sql -> runOnHome(session, sql));
     } catch (LinkException unavailable) {
       // The transaction may need only the other shards.
     }
   }
 
-  /** Returns the statement with the names that a shard has, or empty if it has none. */
-  Optional<String> restrictToShard(Session session, int shardId) {
-    if (shardId == Session.HOME_SHARD_ID) {
-      return Optional.of(sql);
+  private static void runOnHome(Session session, String sql) {
+    try (ShardSession shard = session.openShardSession(Session.HOME_SHARD_ID)) {
+      shard.executeSql("BEGIN");
+      shard.executeSql(sql).awaitCompletion();
+      shard.endTransaction(TransactionAction.ROLLBACK, "").awaitCompletion();
     }
-    List<String> existingNames = new ArrayList<>();
-    try (ShardSession shard = session.openShardSession(shardId)) {
-      for (TokenRange name : names) {
-        if (!shard.executeSql(buildQuery(name)).awaitCompletion().equals("SELECT 0")) {
-          existingNames.add(name.getText());
-        }
+  }
+
+  /**
+   * Returns the statement with the names that a shard has, or empty if it has none. The home shard
+   * also gets those that no shard has, which are invalid unless the transaction has created them.
+   */
+  Optional<String> restrictToShard(Session session, int shardId) {
+    List<String> shardNames = new ArrayList<>();
+    for (TokenRange name : names) {
+      if (hasConstraint(session, shardId, name)
+          || (shardId == Session.HOME_SHARD_ID && !isOnOtherShard(session, name))) {
+        shardNames.add(name.getText());
       }
     }
-    return existingNames.isEmpty()
+    return shardNames.isEmpty()
         ? Optional.empty()
-        : Optional.of(PREFIX + String.join(", ", existingNames) + " " + mode);
+        : Optional.of(PREFIX + String.join(", ", shardNames) + " " + mode);
+  }
+
+  private static boolean isOnOtherShard(Session session, TokenRange name) {
+    for (int shardId : session.getServices().shards().listShardIds()) {
+      try {
+        if (shardId != Session.HOME_SHARD_ID && hasConstraint(session, shardId, name)) {
+          return true;
+        }
+      } catch (LinkException unavailable) {
+        // The home shard refuses the name unless it has it.
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasConstraint(Session session, int shardId, TokenRange name) {
+    try (ShardSession shard = session.openShardSession(shardId)) {
+      return !shard.executeSql(buildQuery(name)).awaitCompletion().equals("SELECT 0");
+    }
   }
 
   private static String buildQuery(TokenRange name) {
