@@ -7,9 +7,9 @@ later time zone, and `set_config('transaction_read_only', …)` applied to one s
 
 **Fix.** Changed settings also precede FETCH and COMMIT. `set_config` of a transaction mode is refused like SET.
 
-`SET CONSTRAINTS name` was replayed on every shard, and got 42704 where the constraint does not exist. Each shard but the first now
+`SET CONSTRAINTS name` was replayed on every shard, and got 42704 where the constraint does not exist. Each shard now
 gets only the names that it has (`NamedConstraints`). A DO block that ignores the error would have taken the transaction's snapshot.
 
-**Cost.** One query for each name and shard. Shard 0 must have each name, so that of one partition's constraint can get 42704.
+**Cost.** One query for each name and shard.
 
 **Test.** `clients2/transaction_state_misses_shards.py`.

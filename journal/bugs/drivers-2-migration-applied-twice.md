@@ -23,7 +23,7 @@ and the metadata timeout of 10 s if the quorum is lost in between.
 **Found by** a model tester of that fix. A migration that ends with partition DDL loses its version row if the gateway dies during
 the change, and a new connection knew every earlier change. So the next run repeated the `USING`.
 
-**Fix.** A gateway records the end of a transaction with writes and an `ALTER TABLE` that has `USING`, `DROP` or `RENAME`
+**Fix.** A gateway records the end of a transaction with writes and an `ALTER TABLE` that has `USING`, `DROP COLUMN` or `RENAME`
 (`MigrationReceipts`). While the table's last change lacks that record, such a transaction with the same statements gets 55006.
 Statements on unpartitioned tables also wait for a prepared catalog request that has lost its gateway.
 

@@ -17,7 +17,7 @@ of no rows still got 23514 (commit2-4). That refusal now reads the metadata firs
 
 Scans of the parent still returned the rows, and an UPDATE with a computed key could reach the partition. A statement whose
 condition or new key can match the dropped bounds now waits in the gateway until that shard has applied the drop (`PendingDrops`),
-as it would in PostgreSQL. A transaction that already uses the table there precedes the drop, and continues.
+as it would in PostgreSQL. A transaction that already uses the table precedes the drop, and continues.
 
 **Test.** `history/blocked_drop_keeps_serving_rows.py`, `history/recreated_partition_blocks_its_shard.py`, `CatalogHandlerTest`.
 
