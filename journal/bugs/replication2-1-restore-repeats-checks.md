@@ -4,7 +4,7 @@
 
 | Id | The backup had | Cause | Fix |
 |---|---|---|---|
-| replication2-1 | A constraint, index or materialized view whose routine uses unqualified names | `pg_restore` empties the search path. | Its script passes through a filter into `psql`. Entries that call routines get the path `public`; the others keep the empty one, so no definition resolves another overload. |
+| replication2-1, restore3-3 | A constraint, generated column, index or materialized view whose routine uses unqualified names | `pg_restore` empties the search path. | Its script passes through a filter into `psql`. Entries that call routines get the path `public`; the others keep the empty one, so no definition resolves another overload. |
 | replication2-4 | A trigger on an extension's granted function | Such grants were not saved. | They are saved, and those that triggers need are derived. |
 | operator-16 | A name that a newer PostgreSQL must quote | The text was run and compared as printed. | The 13 names that became keywords after release 15 are quoted in statements, and unquoted for the comparison. |
 | operator-5†, operator-7† | A sharded table's trigger that names a later unpartitioned table; a statement that is printed with over 65,536 characters | The restore repeated checks for new definitions. | It marks its changes with `lockstep.restores_backup`. The plan records that, because every shard plans a change with dependencies again. |
@@ -13,6 +13,8 @@
 
 **A leak.** Every routine is SECURITY DEFINER on a shard, so a restored one counted as declared so, and a later `REVOKE` on its table did
 not suspend its grant. The manifest now has the flags. For an older backup, a grant counts as explicit only if the routine exceeds `application`.
+
+**Failed first.** Only the entries that read rows got the path, but `CREATE TABLE` also evaluates constant calls (restore3-3).
 
 **Rejected.** `--quote-all-identifiers` does not help existing backups. `SET search_path` on each routine cannot cover an extension's.
 

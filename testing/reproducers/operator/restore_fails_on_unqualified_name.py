@@ -17,6 +17,10 @@ CHECK_STATEMENTS = [
     f" AS 'BEGIN RETURN {SCHEMA}normalize_code(code) = code; END'",
     "CREATE TABLE depots (code text CHECK (is_valid_code(code)))",
     "INSERT INTO depots VALUES ('AMS')",
+    # CREATE TABLE evaluates these constants.
+    "CREATE DOMAIN depot_code AS text CHECK (is_valid_code(VALUE))",
+    "CREATE TABLE routes (codes depot_code[] DEFAULT '{AMS}',"
+    " is_valid boolean GENERATED ALWAYS AS (is_valid_code('AMS')) STORED)",
 ]
 VIEW_STATEMENTS = [
     "CREATE TABLE depots (code text)",

@@ -29,11 +29,11 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
               + " CONSTRAINT|FUNCTION|PROCEDURE|CAST|COLLATION) .*");
 
   /**
-   * The entries that call routines on rows, whose bodies resolve names as for a client. Other
-   * definitions keep the empty search path for which they were printed.
+   * The entries that call routines on rows or constants, including TABLE DATA. Those resolve names
+   * as for a client. Other definitions keep the empty search path for which they were printed.
    */
   private static final Pattern EVALUATING_ENTRY =
-      Pattern.compile("\\d+; \\d+ \\d+ (TABLE DATA|INDEX|CONSTRAINT) .*");
+      Pattern.compile("\\d+; \\d+ \\d+ (TABLE|DEFAULT|INDEX|CONSTRAINT) .*");
 
   private static final Pattern TRIGGER_ENTRY = Pattern.compile("\\d+; \\d+ \\d+ TRIGGER .*");
   private static final Pattern REFRESH_ENTRY =
