@@ -1,12 +1,6 @@
 package dev.lockstep.sql;
 
-import static java.util.Objects.requireNonNull;
 
-import dev.lockstep.sql.key.EvaluationContext;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-import java.util.List;
-import java.util.Locale;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
@@ -21,27 +15,7 @@ public final class RelativeTime {
 
   private static final int LOWER_CASE_BIT = 0x20;
 
-  private static final List<String> KEYWORDS = List.of("now", "yesterday", "today", "tomorrow");
-
-  /** The values of {@link #KEYWORDS} in the session's time zone, valid under every DateStyle. */
-  private static final String VALUE_QUERY =
-      """
-      SELECT pg_catalog.translate(pg_catalog.json_array_elements_text(pg_catalog.json_build_array(
-        t, t::pg_catalog.date - 1, t::pg_catalog.date, t::pg_catalog.date + 1)), 'T', ' ')
-      FROM (SELECT $1::pg_catalog.timestamptz) AS start (t)
-      """;
-
   private RelativeTime() {}
-
-  /** Returns the text that {@code keyword} stands for in a transaction with {@code startTime}. */
-  public static String evaluateKeyword(
-      String keyword, Instant startTime, EvaluationContext context) {
-    Parameter parameter = Parameter.ofText(startTime.truncatedTo(ChronoUnit.MICROS).toString());
-    return requireNonNull(
-        context
-            .evaluateQuery(VALUE_QUERY, List.of(parameter), false)
-            .get(KEYWORDS.indexOf(keyword.toLowerCase(Locale.ROOT))));
-  }
 
   /** Returns whether {@code text}, read as a date or time, could depend on the clock. */
   public static boolean containsKeyword(String text) {

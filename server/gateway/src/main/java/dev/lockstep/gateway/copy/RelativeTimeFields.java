@@ -7,6 +7,7 @@ import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.RelativeTime;
+import dev.lockstep.sql.key.RelativeTimeValues;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -89,6 +90,7 @@ final class RelativeTimeFields {
   }
 
   private String evaluateKeyword(String keyword) {
-    return RelativeTime.evaluateKeyword(keyword, session.getTransaction().getStartTime(), session);
+    return RelativeTimeValues.evaluateKeyword(
+        keyword, session.getTransaction().getStartTime(), session);
   }
 }

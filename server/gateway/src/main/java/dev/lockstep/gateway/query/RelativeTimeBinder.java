@@ -11,6 +11,7 @@ import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.key.RelativeTimeValues;
 import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.route.ShardStatement;
 import dev.lockstep.sql.tree.Node;
@@ -161,7 +162,8 @@ public final class RelativeTimeBinder {
 
   private String evaluateKeyword(String keyword) {
     return valuesByKeyword.computeIfAbsent(
-        keyword, _ -> RelativeTime.evaluateKeyword(keyword, context.getTransactionTime(), context));
+        keyword,
+        _ -> RelativeTimeValues.evaluateKeyword(keyword, context.getTransactionTime(), context));
   }
 
   /** Runs the input functions of all constants and parameters, but not the statement. */

@@ -120,7 +120,12 @@ class ResizeTest {
       String waiterQuery =
           "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND objid = 1937007984 AND NOT"
               + " granted";
-      OperatorFixture.POLLING.until(() -> command.isDone() || !queryGateway(waiterQuery).isEmpty());
+      try (Connection source = fixture.cluster().connectToShard(1)) {
+        OperatorFixture.POLLING.until(
+            () ->
+                command.isDone()
+                    || !Jdbc.queryList(source, waiterQuery, row -> row.getInt(1)).isEmpty());
+      }
 
       assertThatThrownBy(() -> Jdbc.execute(client, "CREATE ROLE auditor"))
           .hasMessageContaining("add-shards has not finished");
