@@ -9,8 +9,8 @@
   workers. If its shorter methods fail, Prepare makes one attempt that blocks the writers for up to 5 s. It also acquires a replay
   fence again that another agent has taken.
 - **Test:** Those two, `ReplayBoundsTest.prepareSucceedsAlthoughEveryLockedReplayTimesOut`,
-  `UnloggedInsertTest.prepareAcquiresAReplayFenceThatAnotherAgentHasTaken`, `BacklogTrendTest`, and both cases. known-17 now uses a slow
-  index instead of a loader, whose result depended on the speed of the machine.
+  `UnloggedInsertTest.prepareAcquiresAReplayFenceThatAnotherAgentHasTaken`, `BacklogTrendTest`, and both cases. The case of known-17 uses a slow
+  index. Its original script, with a loader, stays open as known-17b: at a load average of 172 the change failed only after 154 s.
 - **Wrong guess:** Whole periods between two samples. A round of millions of entries is sampled only after its sort, and then shrinks.
 - **Rejected:** A timer, which fails a change whose server has only stalled. Counting each rise, which fails a shrinking backlog with
   bursts. A backfill for changed keys: a missing row hides a collision.

@@ -28,7 +28,7 @@ def run_trial():
         subprocess.run(["cp", "-a", copy_directory / "data", cluster.directory / "data"], check=True)
         startup = cluster.run_command("cluster", "up")
         log_message("cluster up: exit", startup.returncode, startup.stderr[-300:])
-        if not IS_CONTROL and "restore the whole directory" not in startup.stderr:
+        if not IS_CONTROL and (startup.returncode != 2 or "restore the whole directory" not in startup.stderr):
             return True, f"cluster up exits with {startup.returncode} and does not name the newer cluster file"
         cluster.run_command("cluster", "down", check=True)
         shutil.rmtree(cluster.directory)

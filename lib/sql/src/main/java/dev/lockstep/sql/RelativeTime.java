@@ -1,6 +1,5 @@
 package dev.lockstep.sql;
 
-
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Polls {@code lockstep.changes}, and whether a majority of the metadata replicas is up. */
 final class StatusMonitor {
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
   private static final HttpClient HTTP_CLIENT = HttpClient.newHttpClient();
 
   private final Cluster cluster;

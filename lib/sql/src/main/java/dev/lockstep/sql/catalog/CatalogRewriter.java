@@ -80,7 +80,10 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
             .filter(Objects::nonNull)
             .map(NameCondition::readRelationName)
             .toList();
-    return new CatalogRewriter(catalog, names.excludeUnshardedNames(texts, context))
+    return new CatalogRewriter(
+            catalog,
+            names.excludeUnshardedNames(
+                texts, (query, values) -> context.evaluateQuery(query, values, true)))
         .rewriteTokens(clientTokens, clientParameters, context);
   }
 

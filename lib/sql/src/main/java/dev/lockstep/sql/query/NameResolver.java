@@ -12,7 +12,6 @@ import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
-import dev.lockstep.sql.key.EvaluationContext;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -145,7 +145,9 @@ public final class NameResolver {
   }
 
   /** Returns a resolver whose {@link #findOwningPartition} is exact for {@code names}. */
-  public NameResolver excludeUnshardedNames(List<String> names, EvaluationContext context) {
+  public NameResolver excludeUnshardedNames(
+      List<String> names,
+      BiFunction<String, List<Parameter>, List<@Nullable String>> queryHomeShard) {
     List<String> candidates =
         names.stream()
             .filter(name -> INDEX_NAME.matcher(name).matches() && !relations.containsKey(name))
@@ -162,7 +164,7 @@ public final class NameResolver {
           AND c.relnamespace::pg_catalog.regnamespace::pg_catalog.text !~ '^lockstep_'
         """;
     List<Parameter> parameters = List.of(Parameter.ofText(Sql.formatArray(candidates)));
-    return new NameResolver(this, new HashSet<>(context.evaluateQuery(sql, parameters, true)));
+    return new NameResolver(this, new HashSet<>(queryHomeShard.apply(sql, parameters)));
   }
 
   /** Returns the partition called {@code name}, or the one whose index has that generated name. */

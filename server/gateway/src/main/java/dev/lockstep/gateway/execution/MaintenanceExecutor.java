@@ -147,7 +147,10 @@ record MaintenanceExecutor(Session session) {
   private @Nullable ManagedRelation findRelation(QualifiedName name) {
     Catalog catalog = getCatalog();
     NameResolver names =
-        new NameResolver(catalog).excludeUnshardedNames(List.of(name.name()), session);
+        new NameResolver(catalog)
+            .excludeUnshardedNames(
+                List.of(name.name()),
+                (sql, parameters) -> session.evaluateQuery(sql, parameters, true));
     Partition partition = names.findOwningPartition(name.name());
     String ownerName =
         catalog

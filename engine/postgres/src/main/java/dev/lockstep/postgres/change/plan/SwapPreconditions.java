@@ -49,6 +49,7 @@ public final class SwapPreconditions {
       FROM member m, LATERAL (
         SELECT * FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = m.oid
           AND classid = refclassid AND deptype = 'i' OFFSET 0) owned
+        JOIN pg_sequence ON seqrelid = owned.objid
         JOIN pg_depend d ON (d.refclassid, d.refobjid, d.deptype) = (owned.classid, owned.objid, 'n')
       WHERE d.classid <> 'pg_attrdef'::regclass
         OR (SELECT adrelid FROM pg_attrdef WHERE oid = d.objid) NOT IN (SELECT oid FROM member)

@@ -15,6 +15,7 @@ class BacklogTrendTest {
   void backlogThatKeepsGrowingFailsTheChange() throws Exception {
     for (int second = 1; second < 54; second++) {
       sampleAfter(1, second * 1_000L);
+      trend.recordDrain(Duration.ofSeconds(10));
     }
     assertThatThrownBy(() -> sampleAfter(1, 54_000))
         .hasFieldOrPropertyWithValue("SQLState", "54000");
