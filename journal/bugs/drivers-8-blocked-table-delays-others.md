@@ -11,3 +11,6 @@ swap.
 **Cost.** Each held statement is repeated every 50 ms.
 
 **Test.** `drivers/blocked_table_stops_other_tables.py`.
+
+**Remainder.** At a load average near 90, one read took 2.9 s against the limit of 2 s, so the case is still listed as racing. The repetitions
+of the held statements may be the cause.
