@@ -7,3 +7,6 @@
 - **Test:** `SwapRehearsalTest.dependentOfTheSequenceOfADroppedColumnFailsBegin` and
   `objectThatWouldKeepTheRetiredIdentitySequenceFailsBegin`.
 - **Cost:** None.
+
+**Regression.** The first form of this fix refused to copy a partitioned table with a `CHECK` constraint. It took every relation that depends
+internally on the table for an identity sequence, and a partitioned table depends on its own key. `BackupTest` and three reproducers found it.

@@ -15,3 +15,5 @@
 - **Rejected:** A timer, which fails a change whose server has only stalled. Counting each rise, which fails a shrinking backlog with
   bursts. A backfill for changed keys: a missing row hides a collision.
 - **Cost:** That stall, once per vote, beside such a loader. One count of the log per 6 s of a slow replay.
+- **Remainder:** At a load average near 90 the two cases ended after 126 and 104 s, against their limit of 130 s. They are listed as racing for that
+  limit, and fail if the change does not end with 54000.

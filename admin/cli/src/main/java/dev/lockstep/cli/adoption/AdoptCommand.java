@@ -15,6 +15,7 @@ import dev.lockstep.cluster.adoption.Convergence;
 import dev.lockstep.cluster.adoption.FleetCheck;
 import dev.lockstep.common.ClusterConfig;
 import dev.lockstep.common.NodeConfig;
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.postgres.external.Fleet;
@@ -163,7 +164,7 @@ public final class AdoptCommand implements Callable<Integer> {
     try (ClusterConnection connection = cluster.openConnection()) {
       TableSchema schema =
           convergence.scripts().isEmpty() ? check.surveys().getFirst().schema() : TableSchema.EMPTY;
-      if (clusterExists) {
+      if (clusterExists && mayHaveCatalog(connection)) {
         // A stopped agent must not start with the logins that are about to be replaced.
         startLocalNodes(connection, node -> node.shardIds().isEmpty());
         new Adoption(connection).checkDefinition(check, schema);
@@ -177,6 +178,15 @@ public final class AdoptCommand implements Callable<Integer> {
       new Adoption(connection).adoptTable(check, schema);
       return null;
     }
+  }
+
+  /** The metadata of a new cluster is empty, and does not answer before the agents run. */
+  private static boolean mayHaveCatalog(ClusterConnection connection) {
+    return connection.config().getNodes(NodeRole.METADATA).stream()
+        .anyMatch(
+            node ->
+                !node.host().equals(ClusterLayout.LOOPBACK)
+                    || Files.exists(connection.getLocalNode(node.name()).getDataDirectory()));
   }
 
   private static void startLocalNodes(ClusterConnection connection, Predicate<NodeConfig> filter)
