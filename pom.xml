@@ -38,6 +38,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <format.mode>--dry-run --set-exit-if-changed</format.mode>
+    <!-- Further JVM options of the nodes and commands that tests start. -->
+    <node.options />
   </properties>
 
   <dependencyManagement>
@@ -172,7 +174,7 @@
             <argLine>--add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED</argLine>
             <environmentVariables>
               <!-- Test clusters are too short-lived to benefit from the optimizing compiler. -->
-              <LOCKSTEP_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</LOCKSTEP_JAVA_OPTIONS>
+              <LOCKSTEP_JAVA_OPTIONS>-XX:TieredStopAtLevel=1 ${node.options}</LOCKSTEP_JAVA_OPTIONS>
               <!-- Tests pass non-ASCII arguments to the command line. -->
               <LC_ALL>C.UTF-8</LC_ALL>
             </environmentVariables>

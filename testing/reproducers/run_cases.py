@@ -11,6 +11,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -87,9 +88,9 @@ def read_cpu_ticks() -> tuple[int, int]:
     return ticks[3], sum(ticks)
 
 
-def wait_for_idle_cpu(marker_file: Path) -> None:
-    """Returns once MIN_IDLE_FRACTION of the processors are idle, or marker_file does not exist."""
-    while marker_file.exists():
+def wait_for_idle_cpu(is_required: Callable[[], bool]) -> None:
+    """Returns once MIN_IDLE_FRACTION of the processors are idle, or is_required returns False."""
+    while is_required():
         start_idle, start_total = read_cpu_ticks()
         time.sleep(IDLE_SAMPLE_SECONDS)
         idle, total = read_cpu_ticks()
@@ -102,7 +103,12 @@ def main() -> int:
     parser.add_argument("selectors", nargs="*", metavar="ID_OR_STATE", help="the cases to run (default: all)")
     parser.add_argument("--jobs", type=int, default=1, help=f"concurrent cases; each uses {PORTS_PER_JOB} ports")
     parser.add_argument("--case-file", type=Path, default=SCRIPT_DIRECTORY / "cases.txt")
-    parser.add_argument("--yield-while", type=Path, metavar="FILE", help="while FILE exists, use only idle processors")
+    parser.add_argument(
+        "--yield-while",
+        type=Path,
+        metavar="FILE",
+        help="start a case only on idle processors while FILE exists, or half of the jobs are in use",
+    )
     arguments = parser.parse_args()
     cases = read_cases(arguments.case_file)
     if selectors := set(arguments.selectors):
@@ -119,10 +125,10 @@ def main() -> int:
     start_lock = threading.Lock()
 
     def run_on_free_ports(case: Case) -> str:
-        if arguments.yield_while:
-            with start_lock:
-                wait_for_idle_cpu(arguments.yield_while)
-        base_port = base_ports.get()
+        with start_lock:
+            if arguments.yield_while:
+                wait_for_idle_cpu(lambda: arguments.yield_while.exists() or base_ports.qsize() <= arguments.jobs / 2)
+            base_port = base_ports.get()
         try:
             return run_case(case, base_port, log_directory)
         finally:

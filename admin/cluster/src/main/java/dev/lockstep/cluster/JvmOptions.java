@@ -36,8 +36,13 @@ public final class JvmOptions {
         Math.min(role == NodeRole.GATEWAY ? 6 : 4, Runtime.getRuntime().availableProcessors());
     options.add("-XX:ActiveProcessorCount=" + processorCount);
     options.add("-Dlockstep.hostProcessorCount=" + Runtime.getRuntime().availableProcessors());
-    options.addAll(splitWords(System.getenv().getOrDefault("LOCKSTEP_JAVA_OPTIONS", "")));
+    options.addAll(getEnvironmentOptions());
     return options;
+  }
+
+  /** Returns the options in LOCKSTEP_JAVA_OPTIONS. */
+  public static List<String> getEnvironmentOptions() {
+    return splitWords(System.getenv().getOrDefault("LOCKSTEP_JAVA_OPTIONS", ""));
   }
 
   private static List<String> readOptions(String... profiles) {

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -123,9 +124,9 @@ public final class TestCluster implements AutoCloseable {
 
   /** Returns a builder for the {@code lockstep} command on the cluster in {@code directory}. */
   public static ProcessBuilder createCliProcess(Path directory, List<String> arguments) {
-    ProcessBuilder builder =
-        JvmOptions.createProcessBuilder(
-            List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"), arguments);
+    List<String> options = new ArrayList<>(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    options.addAll(JvmOptions.getEnvironmentOptions());
+    ProcessBuilder builder = JvmOptions.createProcessBuilder(options, arguments);
     builder.environment().put("LOCKSTEP_CLUSTER", directory.toString());
     return builder;
   }
