@@ -9,4 +9,10 @@
 - **Follow-up:** That broke grants by other grantors than the owner, which `PropertyPreservationTest` showed. Such a
   statement now gets USAGE within its own transaction.
 - **Test:** `SwapSafetyTest.copyAndLogHaveTheRowSecurityOfTheirPartition`, and the case adoption-7.
-- **Cost:** One catalog query for each log. Like a grant, row security that is enabled during a copy reaches the shadow at the vote.
+- **Remainder, found by a review:** Row security that was enabled during a copy reached the shadow only at the vote, hours later.
+  `RowSecurity` now enables it on the shadow and the logs every 500 ms, also while they mirror, and the swap disables it where the live
+  table no longer has it. `SwapSafetyTest.copyAndLogFollowRowSecurityThatIsEnabledLater`.
+- **Still open:** The copy stays readable until that poll, and for longer while the agent is down or another session has locked it. Only
+  an event trigger, which needs a superuser, could act in the client's transaction. The rejected option closes the gap, but `pg_dump` sets
+  `row_security = off`, which fails under any policy. `SwapSafetyTest.copyIsHiddenAsSoonAsRowSecurityIsEnabled` is expected to fail.
+- **Cost:** One catalog query for each log, and two per second during a copy. Writers can wait 40 ms for each attempt to lock a log.

@@ -14,3 +14,6 @@
 - **Remainder, found by a review:** Functions were found only by name, so those behind an operator or cast, or in a volatile
   default, gave mixed values. Each expression is now parsed as a view, whose dependencies name them; in a function's body,
   operators and casts are found by name. `ComputedValueTest.replacedFunctionThatNoConversionNamesFailsTheChange`.
+- **Still open:** Those failed writes (`ComputedValueTest.writeSucceedsAfterAFunctionIsReplacedBetweenVoteAndSwap` is expected to fail). After
+  the vote the change cannot abort, and the new body cannot find rows that the old one converted. A fix needs private copies of every function,
+  operator and cast that a conversion reaches, also from string bodies; it was not attempted.

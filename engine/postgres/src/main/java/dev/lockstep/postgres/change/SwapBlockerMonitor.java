@@ -53,6 +53,12 @@ public final class SwapBlockerMonitor {
       LIMIT 1
       """;
 
+  private static final String QUERY_OWNED_SEQUENCES =
+      """
+      SELECT objid::regclass::text FROM pg_depend JOIN pg_sequence ON seqrelid = objid
+      WHERE classid = 'pg_class'::regclass AND refclassid = classid AND refobjid = to_regclass(?)
+      """;
+
   private record TransactionCounter(long nextId, long timeNanos) {}
 
   private final List<String> tables;
@@ -84,7 +90,21 @@ public final class SwapBlockerMonitor {
    */
   public synchronized Optional<String> findWait(
       Connection connection, String mode, boolean waitsForClients) throws SQLException {
+    return findWait(connection, mode, waitsForClients, false);
+  }
+
+  /** Like {@link #findWait}, but the only clients that count are those of the table's sequences. */
+  public synchronized Optional<String> findWaitWithSequences(Connection connection, String mode)
+      throws SQLException {
+    return findWait(connection, mode, false, true);
+  }
+
+  private Optional<String> findWait(
+      Connection connection, String mode, boolean waitsForClients, boolean includesSequences)
+      throws SQLException {
     List<LockHolder> holders = readBlockers(connection, mode);
+    List<LockHolder> sequenceUsers =
+        includesSequences ? readSequenceUsers(connection, mode, holders) : List.of();
     holders.removeIf(
         holder ->
             switch (holder.kind()) {
@@ -93,6 +113,7 @@ public final class SwapBlockerMonitor {
               case WRAPAROUND_VACUUM -> cancelsWraparoundVacuum;
               case MAINTENANCE, SUPERUSER, PREPARED -> false;
             });
+    holders.addAll(sequenceUsers);
     List<LockHolder> clients =
         holders.stream()
             .filter(
@@ -156,6 +177,25 @@ public final class SwapBlockerMonitor {
       holders.addAll(LockHolder.readBlockers(connection, table, mode));
     }
     return holders;
+  }
+
+  /**
+   * Returns the clients that use a sequence of the table but are not among {@code tableHolders}.
+   * The swap of a copy moves that sequence, and would terminate them.
+   */
+  private List<LockHolder> readSequenceUsers(
+      Connection connection, String mode, List<LockHolder> tableHolders) throws SQLException {
+    List<LockHolder> users = new ArrayList<>();
+    for (String sequence :
+        Jdbc.queryList(
+            connection, QUERY_OWNED_SEQUENCES, row -> row.getString(1), tables.getFirst())) {
+      users.addAll(LockHolder.readBlockers(connection, sequence, mode));
+    }
+    Set<String> holderIds =
+        tableHolders.stream().map(LockHolder::transactionId).collect(Collectors.toSet());
+    users.removeIf(
+        user -> user.kind() != LockHolder.Kind.CLIENT || holderIds.contains(user.transactionId()));
+    return users;
   }
 
   private String describeWait(List<LockHolder> holders) {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** DDL that direct clients run on an adopted table between the vote and the swap. */
 class DirectDdlTest {
@@ -261,6 +262,47 @@ class DirectDdlTest {
     change.drainSnapshots(NO_HOOK);
     change.prepare(NO_HOOK);
     table.retrySwapAndCompare(change);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "p0"})
+  void copyAcceptsARowThatOnlyADroppedUniqueIndexRejects(String relation) throws Exception {
+    table.executeOnBoth("CREATE UNIQUE INDEX unique_value ON " + relation + " (day, v)");
+    ChangeExecution change = table.buildChange(DDL);
+
+    table.executeOnBoth("DROP INDEX unique_value; INSERT INTO t VALUES (0, -1, '3')");
+
+    String query =
+        "SELECT count(*) FROM " + table.getLayout().qualifyShadow("p0") + " WHERE id < 0";
+    TableFixture.waitUntil(
+        () -> table.queryNumber(query) > 0 || change.getProgress().failure() != null);
+    TableFixture.waitUntilReady(change);
+    change.drainSnapshots(NO_HOOK);
+    change.prepare(NO_HOOK);
+    table.retrySwapAndCompare(change);
+  }
+
+  @Test
+  @ExpectedToFail("adoption-12: the index build of a partition uses the definitions of its start")
+  void partitionBuildOmitsAUniqueIndexThatWasDroppedAfterItsStart() throws Exception {
+    table.executeOnBoth(
+        "INSERT INTO t SELECT 0, -i, -i FROM generate_series(1, 60000) i;"
+            + " CREATE UNIQUE INDEX unique_value ON t (day, v)");
+    // The writer delays the capture, so the bulk copy reads the duplicate.
+    Connection writer = table.openTransaction("LOCK p0 IN ROW EXCLUSIVE MODE");
+    ChangeExecution change = table.startThrottledChange(DDL, 100);
+    String query =
+        "SELECT count(*) FROM pg_inherits WHERE inhrelid = '%s'::regclass"
+            .formatted(table.getLayout().qualifyShadow("p0"));
+    TableFixture.waitUntil(() -> table.queryNumber(query) == 0);
+    change.close();
+
+    writer.close();
+    table.executeOnBoth("DROP INDEX unique_value; UPDATE t SET v = '3' WHERE id = -1");
+    ChangeExecution resumed = table.reopenChange();
+    resumed.startBuild();
+
+    assertThat(TableFixture.waitForOutcome(resumed).failure()).isNull();
   }
 
   @Test

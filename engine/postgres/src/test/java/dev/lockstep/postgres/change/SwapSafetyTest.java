@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A vote, a swap and a cleanup keep every row, whatever has happened to the shadow. */
 class SwapSafetyTest extends CutoverTestBase {
@@ -224,6 +225,74 @@ class SwapSafetyTest extends CutoverTestBase {
     adopted.executeOnBoth(
         "ALTER TABLE p0 DISABLE ROW LEVEL SECURITY; ALTER TABLE p1 ENABLE ROW LEVEL SECURITY");
     adopted.swapAndCompare(resumed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyAndLogFollowRowSecurityThatIsEnabledLater(boolean isMirrored) throws Exception {
+    TableFixture adopted = table.registerResource(TableFixture.createAdoptedTable(POSTGRES, 300));
+    ChangeExecution change = adopted.buildChange(DDL);
+    if (isMirrored) {
+      change.prepare(NO_HOOK);
+    }
+    Connection reader = adopted.openSession(POSTGRES.getAdminLogin());
+    Jdbc.execute(reader, "SET ROLE pg_read_all_data");
+
+    adopted.executeOnBoth(
+        "ALTER TABLE t ENABLE ROW LEVEL SECURITY; ALTER TABLE p0 ENABLE ROW LEVEL SECURITY");
+
+    TableLayout layout = adopted.getLayout();
+    String log = layout.qualifyWork("log_" + adopted.queryNumber("SELECT 'p0'::regclass::oid"));
+    for (String name : List.of(layout.getShadowTable(), layout.qualifyShadow("p0"), log)) {
+      waitUntil(
+          () ->
+              Jdbc.queryOne(
+                  reader, "SELECT row_security_active(?::text)", row -> row.getBoolean(1), name));
+      assertThat(Jdbc.queryList(reader, "TABLE " + name, _ -> true)).as(name).isEmpty();
+    }
+    adopted.executeOnBoth(
+        "ALTER TABLE t DISABLE ROW LEVEL SECURITY; ALTER TABLE p0 DISABLE ROW LEVEL SECURITY");
+    if (!isMirrored) {
+      adopted.prepareChange(change);
+    }
+    adopted.swapAndCompare(change);
+  }
+
+  @Test
+  @ExpectedToFail("adoption-7: only a running agent enables the row security of the copy")
+  void copyIsHiddenAsSoonAsRowSecurityIsEnabled() throws Exception {
+    TableFixture adopted = table.registerResource(TableFixture.createAdoptedTable(POSTGRES, 300));
+    adopted.buildChange(DDL).close();
+    Connection reader = adopted.openSession(POSTGRES.getAdminLogin());
+    Jdbc.execute(reader, "SET ROLE pg_read_all_data");
+
+    adopted.executeOnBoth("ALTER TABLE p0 ENABLE ROW LEVEL SECURITY");
+
+    String query = "TABLE " + adopted.getLayout().qualifyShadow("p0");
+    assertThat(Jdbc.queryList(reader, query, _ -> true)).isEmpty();
+  }
+
+  @Test
+  void voteWaitsForALongTransactionThatUsesOnlyTheSerialSequence() throws Exception {
+    TableFixture adopted = table.registerResource(TableFixture.createAdoptedTable(POSTGRES, 300));
+    adopted.executeOnBoth("ALTER TABLE t ADD number serial; GRANT USAGE ON t_number_seq TO PUBLIC");
+    ChangeExecution change = adopted.buildChange(DDL);
+    waitUntil(
+        () -> {
+          change.drainSnapshots(NO_HOOK);
+          return !change.requiresDrain();
+        });
+    Connection client = adopted.openTransaction("SELECT nextval('t_number_seq')");
+
+    waitUntil(
+        () -> String.valueOf(change.getProgress().waitingFor()).contains("long transactions"));
+
+    assertThatThrownBy(() -> change.prepare(NO_HOOK))
+        .hasFieldOrPropertyWithValue("SQLState", "55P03");
+    client.commit();
+    adopted.executeIn(adopted.getControlNamespace(), "SELECT nextval('t_number_seq')");
+    adopted.prepareChange(change);
+    adopted.swapAndCompare(change);
   }
 
   @Test

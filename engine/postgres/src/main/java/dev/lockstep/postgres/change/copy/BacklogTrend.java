@@ -39,7 +39,9 @@ final class BacklogTrend {
   private long lastSampleNanos;
   private long lastMaximumNanos;
   private long maxWriteCount;
+  private long initialWriteCount;
   private long growthNanos;
+  private long uninterruptedGrowthNanos;
 
   BacklogTrend(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
@@ -51,7 +53,6 @@ final class BacklogTrend {
     if (drainTime.compareTo(QUICK_DRAIN_TIME) <= 0) {
       lastSampleNanos = nanoClock.getAsLong();
       maxWriteCount = 0;
-      growthNanos = 0;
     }
   }
 
@@ -59,7 +60,7 @@ final class BacklogTrend {
    * Takes a sample if a period has elapsed, and returns whether it exceeds every earlier one.
    *
    * @throws SQLException with state 54000 if it has grown for nine periods since the last quick
-   *     drain
+   *     drain or halving, either in every sample or to twice its size
    */
   synchronized boolean sampleBacklog(BacklogCounter counter)
       throws SQLException, InterruptedException {
@@ -67,16 +68,26 @@ final class BacklogTrend {
       return false;
     }
     long writeCount = counter.countWrites();
+    long previousSampleNanos = lastSampleNanos;
     lastSampleNanos = nanoClock.getAsLong();
-    if (writeCount <= maxWriteCount) {
+    boolean isFirst = maxWriteCount == 0 || writeCount < maxWriteCount / 2;
+    if (isFirst) {
+      initialWriteCount = writeCount;
+      growthNanos = 0;
+      uninterruptedGrowthNanos = 0;
+    } else if (writeCount <= maxWriteCount) {
+      uninterruptedGrowthNanos = 0;
       return false;
     }
-    boolean isFirst = maxWriteCount == 0;
     maxWriteCount = writeCount;
     growthNanos +=
         isFirst ? PERIOD_NANOS : Math.min(lastSampleNanos - lastMaximumNanos, MAX_GAP_NANOS);
+    uninterruptedGrowthNanos +=
+        isFirst ? PERIOD_NANOS : Math.min(lastSampleNanos - previousSampleNanos, MAX_GAP_NANOS);
     lastMaximumNanos = lastSampleNanos;
-    if (growthNanos >= MAX_GROWTH_NANOS) {
+    // A stationary backlog also reaches occasional maximums, but does not double.
+    if (uninterruptedGrowthNanos >= MAX_GROWTH_NANOS
+        || (growthNanos >= MAX_GROWTH_NANOS && writeCount >= 2 * initialWriteCount)) {
       throw new DivergenceException(writeCount);
     }
     return !isFirst;

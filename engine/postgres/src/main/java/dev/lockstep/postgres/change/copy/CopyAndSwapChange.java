@@ -88,7 +88,10 @@ public final class CopyAndSwapChange implements ChangeExecution {
         new PeriodicTask(
             "lock sampling of " + layout.workNamespace(),
             BLOCKER_SAMPLING_INTERVAL,
-            this::sampleBlockers);
+            () -> {
+              sampleBlockers();
+              new RowSecurity(layout).protectCopies(connections);
+            });
     this.dependencies =
         new DependencyTable(
             layout,
@@ -221,7 +224,11 @@ public final class CopyAndSwapChange implements ChangeExecution {
               : hosting.getSwapMethod().getLockMode();
       blockerWait =
           connections
-              .callWithConnection(connection -> blockers.findWait(connection, mode, false))
+              .callWithConnection(
+                  connection ->
+                      layout.sharesNamespace()
+                          ? blockers.findWaitWithSequences(connection, mode)
+                          : blockers.findWait(connection, mode, false))
               .orElse(null);
     }
   }

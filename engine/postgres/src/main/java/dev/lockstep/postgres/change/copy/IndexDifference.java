@@ -45,11 +45,15 @@ final class IndexDifference {
         .toList();
   }
 
+  /** Returns the obsolete indexes that are not dropped together with a parent. */
+  List<IndexDefinition> listDroppedIndexes() {
+    return obsolete.stream().filter(index -> index.parentName() == null).toList();
+  }
+
   /** Returns the statements that drop and rename indexes. Two indexes may exchange their names. */
   List<String> buildDropsAndRenames(TableLayout layout) {
     List<String> statements = new ArrayList<>();
-    obsolete.stream()
-        .filter(index -> index.parentName() == null)
+    listDroppedIndexes()
         .forEach(index -> statements.add(index.buildDropStatement(layout.shadowNamespace())));
     List<String> finalRenames = new ArrayList<>();
     newNames.forEach(

@@ -10,6 +10,8 @@ import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.change.WriterLocks;
 import dev.lockstep.postgres.change.copy.Checkpoints.ChangeDefinition;
 import dev.lockstep.postgres.change.plan.HierarchyDefinition;
+import dev.lockstep.postgres.change.plan.IndexDefinition;
+import dev.lockstep.postgres.change.plan.RowMapping;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -18,9 +20,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Drops from an unfinished copy the CHECK constraints that a direct client has dropped from the
- * adopted table, once a row violates one. The {@link ShadowReconciler} follows other DDL at the
- * vote. Thread-safe.
+ * Drops from an unfinished copy the CHECK constraints and unique indexes that a direct client has
+ * dropped from the adopted table, once a row violates one. The {@link ShadowReconciler} follows
+ * other DDL at the vote. Thread-safe.
  */
 final class RemovedChecks {
   private record Check(String dropStatement, String definition) {}
@@ -52,7 +54,8 @@ final class RemovedChecks {
         work.run();
       } catch (SQLException failure) {
         throw layout.sharesNamespace()
-                && SqlState.CHECK_VIOLATION.equals(failure.getSQLState())
+                && (SqlState.CHECK_VIOLATION.equals(failure.getSQLState())
+                    || SqlState.UNIQUE_VIOLATION.equals(failure.getSQLState()))
                 && dropChecks() > earlierCount
             ? new SQLException(
                 "a direct client dropped a constraint of \"%s\"".formatted(layout.tableName()),
@@ -104,9 +107,24 @@ final class RemovedChecks {
     }
     List<Check> checks = new ArrayList<>(readChecks(connection));
     HierarchyDefinition live = HierarchyDefinition.readHierarchy(connection, layout);
-    reconciler.substituteEmptyShadow(
-        connection, live, Fingerprints.readFingerprints(connection, live));
+    List<IndexDefinition> indexes =
+        IndexDefinition.readIndexes(connection, layout.getShadowTable());
+    RowMapping mapping = new Checkpoints(layout).readDefinition(connection).mapping();
+    ChangeDefinition expected =
+        reconciler.substituteEmptyShadow(
+            connection, live, Fingerprints.readFingerprints(connection, live));
     checks.removeAll(Set.copyOf(readChecks(connection)));
+    // With another mapping, the dropped index can be the one by which the replay finds rows.
+    if (mapping.equals(expected.mapping())) {
+      new IndexDifference(indexes, IndexDefinition.readIndexes(connection, layout.getShadowTable()))
+          .listDroppedIndexes().stream()
+              .filter(IndexDefinition::unique)
+              .forEach(
+                  index ->
+                      checks.add(
+                          new Check(
+                              index.buildDropStatement(layout.shadowNamespace()), index.method())));
+    }
     connection.rollback();
     return checks;
   }

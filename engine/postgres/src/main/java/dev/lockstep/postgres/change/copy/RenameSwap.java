@@ -45,7 +45,8 @@ public final class RenameSwap implements SwapMethod {
       dependents = DependentObject.readForShadow(connection, layout);
       keys = ForeignKey.readKeys(connection, layout);
     }
-    List<String> statements = new ArrayList<>();
+    List<String> statements =
+        new ArrayList<>(new RowSecurity(layout).readDisableStatements(connection));
     keys.forEach(key -> statements.add(key.dropStatement()));
     sequences.forEach(sequence -> statements.add(sequence.buildReleaseStatement()));
     statements.add("CREATE SCHEMA " + Sql.quoteIdentifier(layout.retiredNamespace()));

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.SQLException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BacklogTrendTest {
   private long nowNanos;
@@ -36,6 +38,23 @@ class BacklogTrendTest {
     for (int period = 1; period < 100; period++) {
       assertThat(sampleAfter(6, 1_000_000 - period * 1_000L - period % 2 * 5_000L)).isFalse();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100_000, 900_000})
+  void stationaryBacklogWithOccasionalMaximumsIsTolerated(long troughWriteCount) throws Exception {
+    for (int period = 0; period < 1_000; period++) {
+      sampleAfter(6, period % 10 == 9 ? 1_000_000 + period : troughWriteCount);
+    }
+  }
+
+  @Test
+  void backlogThatDoublesWithInterruptionsFailsTheChange() throws Exception {
+    for (int period = 1; period < 9; period++) {
+      sampleAfter(6, 10_000 + period * 2_000L - (period + 1) % 2 * 3_000L);
+    }
+    assertThatThrownBy(() -> sampleAfter(6, 28_000))
+        .hasFieldOrPropertyWithValue("SQLState", "54000");
   }
 
   private boolean sampleAfter(int seconds, long writeCount)
