@@ -15,7 +15,8 @@ public final class PageChecksums {
 
   /**
    * A page that was modified after the last checkpoint may be torn, and recovery replaces it. Any
-   * other mismatch must repeat, because a read can overlap a write.
+   * other mismatch must repeat, because a read can overlap a write. A page with a zeroed header has
+   * no checksum, and is corrupt if its buffer was modified before that checkpoint.
    */
   private static final String INSTALL_SCRIPT =
       """
@@ -24,21 +25,27 @@ public final class PageChecksums {
       BEGIN
         CREATE FUNCTION lockstep_isolation.compute_checksum(bytea, bigint) RETURNS smallint
           LANGUAGE c STRICT AS '$libdir/pageinspect', 'page_checksum_1_9';
+        CREATE FUNCTION lockstep_isolation.read_buffer(text, bigint) RETURNS bytea
+          LANGUAGE c STRICT AS '$libdir/pageinspect', 'get_raw_page_1_9';
         CREATE FUNCTION lockstep_isolation.check_pages(relation regclass) RETURNS void
         LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
         DECLARE
           page_bytes CONSTANT int := current_setting('block_size');
           segment_blocks CONSTANT bigint := (SELECT setting FROM pg_settings WHERE name = 'segment_size');
           redo_position CONSTANT numeric := (pg_control_checkpoint()).redo_lsn - '0/0';
+          heap_name text;
           heap_path text;
           file_path text;
           block bigint;
           file_offset bigint;
           page bytea;
           chunk bytea;
+          checksum int;
+          header bytea;
+          page_position numeric;
         BEGIN
-          FOR heap_path IN
-            SELECT pg_relation_filepath(heap) FROM pg_class, unnest(ARRAY[oid, reltoastrelid]) heap
+          FOR heap_name, heap_path IN
+            SELECT heap::regclass, pg_relation_filepath(heap) FROM pg_class, unnest(ARRAY[oid, reltoastrelid]) heap
             WHERE oid = relation AND heap <> 0 AND current_setting('data_checksums') = 'on'
           LOOP
             block := 0;
@@ -49,13 +56,22 @@ public final class PageChecksums {
               EXIT WHEN coalesce(length(chunk), 0) < page_bytes;
               FOR page_index IN 0 .. length(chunk) / page_bytes - 1 LOOP
                 page := substr(chunk, page_index * page_bytes + 1, page_bytes);
-                IF (lockstep_isolation.compute_checksum(page, block) & 65535) <> get_byte(page, 8) + 256 * get_byte(page, 9)
-                  AND (SELECT sum(get_byte(page, (byte + 4) % 8) * 256::numeric ^ byte) FROM generate_series(0, 7) byte)
-                    NOT BETWEEN redo_position AND redo_position + 2::numeric ^ 40
-                THEN
-                  PERFORM pg_sleep(0.2);
-                  IF page = pg_read_binary_file(file_path, file_offset + page_index * page_bytes, page_bytes, true) THEN
-                    RAISE data_corrupted USING MESSAGE = format('{prefix} in block %s of %s, in file %s', block, relation, file_path);
+                checksum := lockstep_isolation.compute_checksum(page, block) & 65535;
+                IF checksum IS DISTINCT FROM get_byte(page, 8) + 256 * get_byte(page, 9) THEN
+                  BEGIN
+                    header := CASE WHEN checksum IS NULL THEN lockstep_isolation.read_buffer(heap_name, block) ELSE page END;
+                  EXCEPTION WHEN invalid_parameter_value THEN
+                    header := NULL; -- VACUUM has truncated the file.
+                  END;
+                  page_position := (
+                    SELECT sum(get_byte(header, (byte + 4) % 8) * 256::numeric ^ byte) FROM generate_series(0, 7) byte);
+                  IF page_position NOT BETWEEN redo_position AND redo_position + 2::numeric ^ 40
+                    AND (checksum IS NOT NULL OR page_position > 0)
+                  THEN
+                    PERFORM pg_sleep(0.2);
+                    IF page = pg_read_binary_file(file_path, file_offset + page_index * page_bytes, page_bytes, true) THEN
+                      RAISE data_corrupted USING MESSAGE = format('{prefix} in block %s of %s, in file %s', block, relation, file_path);
+                    END IF;
                   END IF;
                 END IF;
                 block := block + 1;
@@ -63,7 +79,8 @@ public final class PageChecksums {
             END LOOP;
           END LOOP;
         END $$;
-        REVOKE ALL ON FUNCTION lockstep_isolation.compute_checksum, lockstep_isolation.check_pages FROM PUBLIC;
+        REVOKE ALL ON FUNCTION lockstep_isolation.compute_checksum, lockstep_isolation.read_buffer,
+          lockstep_isolation.check_pages FROM PUBLIC;
         GRANT EXECUTE ON FUNCTION lockstep_isolation.check_pages TO lockstep_agent;
       EXCEPTION WHEN undefined_file OR undefined_function THEN
         RAISE WARNING 'verify cannot check cached pages: %', SQLERRM;
