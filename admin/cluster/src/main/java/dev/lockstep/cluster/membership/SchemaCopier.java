@@ -9,6 +9,7 @@ import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.definition.DeparsedSql;
+import dev.lockstep.postgres.definition.OperatorSchemas;
 import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.state.CatalogRecords;
 import dev.lockstep.postgres.table.ClientRoles;
@@ -142,7 +143,13 @@ record SchemaCopier(ClusterConnection cluster, SequenceAllocator sequences, Cata
       CatalogRecords.insertTable(transaction, table);
       CatalogRecords.setSchemaVersion(transaction, table);
     }
-    VerbatimSql.executeAll(transaction, List.of(script));
+    String setSearchPath =
+        OperatorSchemas.SET_SEARCH_PATH.formatted(OperatorSchemas.readSearchPath(transaction));
+    VerbatimSql.executeAll(
+        transaction,
+        List.of(
+            script.replaceFirst(
+                Pattern.quote(OperatorSchemas.SET_SEARCH_PATH.formatted("")), setSearchPath)));
     stride.shiftCopiedSequences(transaction);
     for (Table table : catalog.tables()) {
       SequencePositions.applyPositions(
