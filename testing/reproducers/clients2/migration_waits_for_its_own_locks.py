@@ -4,16 +4,16 @@
 Expected (WP2, SQ5, SQ10): each ends, and only one that replaces or drops what its change newly uses gets 0A000.
 Before the fixes all waited until they were cancelled.
 
---adopted copies an adopted table beside a query that waits for the migration, on a gateway and then on a server.
+--adopted copies an adopted table beside a query of a gateway that waits for the migration. Then it does so beside
+queries on a gateway and on a server that have waited longer than the 5 s after which the copy itself cancels them.
 """
 
 import contextlib
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg
-from trial_support import AdoptedCluster, Cluster, create_table, exit_with_verdict, log_message
+from trial_support import AdoptedCluster, Cluster, create_table, exit_with_verdict, log_message, wait_until
 
 TIMEOUT_SECONDS = 90
 REPLACE_TRIGGER = "CREATE OR REPLACE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'"
@@ -53,16 +53,20 @@ def check_outcome(cluster, future, expected_states, description):
     log_message(f"{description}: {future.result() or 'succeeded'}")
 
 
-def run_beside_query(cluster, executor, reader, query, ddl, query_states):
-    """Starts query while the migration has locked table carriers."""
+def run_beside_query(cluster, executor, states_by_url, query, ddl, wait_seconds=0):
+    """Sends ddl once query has waited wait_seconds on each URL for the migration's lock of table carriers."""
+    server = cluster.open_connection(cluster.get_primary_url(0))
     connection = cluster.open_connection()
     connection.execute("BEGIN; LOCK TABLE carriers; INSERT INTO carriers VALUES (1)")
-    read = start_statements(executor, reader, [query])
-    time.sleep(1)
-    if read.done():
-        raise RuntimeError(f"{query} did not wait for the migration")
+    reads = {url: start_statements(executor, cluster.open_connection(url), [query]) for url in states_by_url}
+    waiters = (
+        "SELECT FROM pg_locks WHERE relation = 'public.carriers'::regclass AND NOT granted"
+        f" AND waitstart < now() - interval '{wait_seconds} s'"
+    )
+    wait_until(lambda: len(server.execute(waiters).fetchall()) == len(reads), TIMEOUT_SECONDS, f"the waits of {query}")
     check_outcome(cluster, start_statements(executor, connection, [ddl, "COMMIT"]), [None], ddl)
-    check_outcome(cluster, read, query_states, query)
+    for url, read in reads.items():
+        check_outcome(cluster, read, states_by_url[url], f"{query} on {url.rpartition('@')[2]}")
 
 
 def check_replaced_function(connection):
@@ -108,7 +112,7 @@ def run_owned_cases(executor):
         connection.execute("ALTER TABLE events ADD state mood")
         query = "SELECT count(*) FROM events JOIN carriers USING (id)"
         ddl = "ALTER TABLE events ADD priority int"
-        run_beside_query(cluster, executor, cluster.open_connection(), query, ddl, [None, "40001"])
+        run_beside_query(cluster, executor, {cluster.gateway_url: [None, "40001"]}, query, ddl)
         check_replaced_function(connection)
 
 
@@ -120,16 +124,16 @@ def run_adopted_cases(executor):
             CREATE TABLE events_0 PARTITION OF events FOR VALUES FROM (0) TO (1)"""
         )
         cluster.adopt_table("events")
-        for url, column_type, query_states in [
-            (cluster.gateway_url, "bigint", [None]),
-            (cluster.get_primary_url(0, "app"), "numeric", ["57014"]),
+        for column_type, states_by_url, wait_seconds in [
+            ("bigint", {cluster.gateway_url: [None]}, 0),
+            ("numeric", {cluster.gateway_url: [None], cluster.get_primary_url(0, "app"): ["57014"]}, 5),
         ]:
             ddl = f"ALTER TABLE events ALTER amount TYPE {column_type}"
-            run_beside_query(cluster, executor, cluster.open_connection(url), "TABLE carriers", ddl, query_states)
+            run_beside_query(cluster, executor, states_by_url, "TABLE carriers", ddl, wait_seconds)
 
 
 def run_trial():
-    with ThreadPoolExecutor(2) as executor:
+    with ThreadPoolExecutor(3) as executor:
         try:
             (run_adopted_cases if "--adopted" in sys.argv else run_owned_cases)(executor)
         except WrongOutcomeError as error:

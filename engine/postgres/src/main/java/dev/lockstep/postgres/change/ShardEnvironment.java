@@ -44,6 +44,14 @@ public interface ShardEnvironment extends ConnectionSource {
    */
   void restrictSequence(Connection connection, String sequence) throws SQLException;
 
+  /**
+   * Cancels the statement of backend {@code pid}, which is deadlocked with a migration, so that its
+   * gateway can repeat it. Returns false, without effect, if the backend serves no gateway.
+   */
+  default boolean cancelGatewayStatement(int pid) {
+    return false;
+  }
+
   /** Returns the largest number of backends that may do bulk work at once. */
   default int getMaxWorkerCount() {
     return getHostScheduler().getMaxWorkerCount();

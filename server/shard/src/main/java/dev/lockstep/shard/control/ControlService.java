@@ -145,7 +145,8 @@ public final class ControlService implements PrimaryLifecycle {
             scheduler,
             standbyGrants,
             new StandbyLagMonitor(),
-            createDiskSampler(primaryContext));
+            createDiskSampler(primaryContext),
+            dataServer);
     StateStore store = new StateStore(environment);
     MovePeers peers = new MovePeers(context, primaryContext, metadata);
     try {

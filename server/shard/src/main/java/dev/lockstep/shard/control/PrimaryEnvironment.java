@@ -6,6 +6,7 @@ import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.WriteLatencyMonitor;
 import dev.lockstep.postgres.table.SequenceStride;
 import dev.lockstep.postgres.table.TableDdl;
+import dev.lockstep.shard.data.DataServer;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.replica.StandbyLagMonitor;
 import java.sql.Connection;
@@ -22,7 +23,8 @@ record PrimaryEnvironment(
     HostScheduler hostScheduler,
     StandbyGrants standbyGrants,
     StandbyLagMonitor lagMonitor,
-    LongSupplier localFreeBytes)
+    LongSupplier localFreeBytes,
+    DataServer dataServer)
     implements ShardEnvironment {
   @Override
   public Connection openConnection() throws SQLException {
@@ -71,6 +73,11 @@ record PrimaryEnvironment(
     return primary.isExternal()
         ? BulkGrant.UNLIMITED
         : standbyGrants.requestGrant(primary.shardId(), demand);
+  }
+
+  @Override
+  public boolean cancelGatewayStatement(int pid) {
+    return dataServer.cancelMigrationWait(primary.shardId(), pid);
   }
 
   @Override

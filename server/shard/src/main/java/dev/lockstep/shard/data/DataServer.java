@@ -12,6 +12,7 @@ import dev.lockstep.shard.backend.ServingAuthority;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.resources.RequestMemory;
 import dev.lockstep.shard.resources.ShardResources;
+import dev.lockstep.shard.session.GatedSession;
 import dev.lockstep.shard.transaction.DecisionCollector;
 import dev.lockstep.shard.transaction.PreparedTransactionResolver;
 import dev.lockstep.wire.Message;
@@ -113,6 +114,25 @@ public final class DataServer implements AutoCloseable {
     if (service != null && !service.getResources().isClosed()) {
       service.stopCommits();
     }
+  }
+
+  /**
+   * Cancels the request of backend {@code pid}, which is deadlocked with a migration. Returns false
+   * if no session of {@code shardId} has that backend.
+   */
+  public boolean cancelMigrationWait(int shardId, int pid) {
+    DataService service = services.get(shardId);
+    GatedSession.Activity waiter =
+        service == null ? null : DeadlockDetector.getActivities(service).get(pid);
+    if (waiter == null) {
+      return false;
+    } else if (waiter.hasRunFor(DeadlockDetector.MIN_REQUEST_AGE)) {
+      // A younger request is not the one that has waited.
+      waiter
+          .session()
+          .cancelLockWait(waiter.requestStartNanos(), GatedSession.LockWait.MIGRATION_DEADLOCK);
+    }
+    return true;
   }
 
   /** Returns the recent client writes per second that this node has served for {@code shardId}. */

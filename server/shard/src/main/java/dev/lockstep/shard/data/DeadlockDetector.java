@@ -41,7 +41,7 @@ final class DeadlockDetector implements AutoCloseable {
   private static final Duration RPC_TIMEOUT = Duration.ofSeconds(2);
 
   /** Above deadlock_timeout, so that PostgreSQL breaks a local deadlock first. */
-  private static final Duration MIN_REQUEST_AGE = Duration.ofMillis(1500);
+  static final Duration MIN_REQUEST_AGE = Duration.ofMillis(1500);
 
   /** The time for which a gateway holds a statement during a failover. */
   private static final Duration IN_DOUBT_TIMEOUT = Duration.ofSeconds(30);
@@ -173,7 +173,7 @@ final class DeadlockDetector implements AutoCloseable {
   }
 
   /** Returns the sessions that hold a connection, by backend pid. */
-  private static Map<Integer, GatedSession.Activity> getActivities(DataService service) {
+  static Map<Integer, GatedSession.Activity> getActivities(DataService service) {
     Map<Integer, GatedSession.Activity> activities = new HashMap<>();
     service
         .getSessions()

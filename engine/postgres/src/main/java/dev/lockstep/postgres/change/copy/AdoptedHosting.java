@@ -34,7 +34,7 @@ public final class AdoptedHosting implements TableHosting {
     this.statements = plan.statements();
     this.hierarchy = new ShadowHierarchy(layout, new Checkpoints(layout));
     this.reconciler = new ShadowReconciler(layout, plan, environment, connections, hierarchy);
-    this.snapshots = new StaleSnapshots(layout, connections);
+    this.snapshots = new StaleSnapshots(environment, layout, connections);
   }
 
   @Override

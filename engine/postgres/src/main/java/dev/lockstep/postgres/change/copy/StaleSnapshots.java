@@ -5,6 +5,7 @@ import dev.lockstep.core.model.SubmittingTransaction;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.ChangeConnections;
 import dev.lockstep.postgres.change.ChangeConnections.Durability;
+import dev.lockstep.postgres.change.ShardEnvironment;
 import dev.lockstep.postgres.change.TableLayout;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -67,23 +68,21 @@ final class StaleSnapshots {
 
   /**
    * A migration's transaction keeps its locks until the change ends, so a stale snapshot whose
-   * statement waits for one is deadlocked. The gateways' deadlock detection acts earlier.
+   * statement waits for one is deadlocked.
    */
-  private static final String CANCEL_DEADLOCKED_STATEMENTS =
+  private static final String QUERY_DEADLOCKED_PIDS =
       """
       WITH migration AS (
         SELECT virtualtransaction, coalesce(pid, 0) AS pid FROM pg_locks WHERE granted AND transactionid IN (
           SELECT transaction FROM pg_prepared_xacts WHERE starts_with(gid, 'lockstep:2:change:')
-          UNION ALL SELECT backend_xid FROM pg_stat_activity WHERE application_name = ?)),
-      deadlocked AS MATERIALIZED (
-        SELECT DISTINCT waiter.pid FROM pg_locks waiter JOIN pg_stat_activity USING (pid), pg_locks held
-          JOIN migration USING (virtualtransaction)
-        WHERE waiter.pid = ANY (?) AND NOT waiter.granted AND waiter.waitstart < now() - interval '5 s'
-          AND migration.pid = ANY (pg_blocking_pids(waiter.pid))
-          AND (waiter.locktype, waiter.relation, waiter.transactionid::text, waiter.objid)
-            IS NOT DISTINCT FROM (held.locktype, held.relation, held.transactionid::text, held.objid)
-          AND (current_setting('is_superuser')::boolean OR NOT (SELECT rolsuper FROM pg_roles WHERE oid = usesysid)))
-      SELECT pid FROM deadlocked WHERE pg_cancel_backend(pid)
+          UNION ALL SELECT backend_xid FROM pg_stat_activity WHERE application_name = ?))
+      SELECT DISTINCT waiter.pid FROM pg_locks waiter JOIN pg_stat_activity USING (pid), pg_locks held
+        JOIN migration USING (virtualtransaction)
+      WHERE waiter.pid = ANY (?) AND NOT waiter.granted AND waiter.waitstart < now() - interval '5 s'
+        AND migration.pid = ANY (pg_blocking_pids(waiter.pid))
+        AND (waiter.locktype, waiter.relation, waiter.transactionid::text, waiter.objid)
+          IS NOT DISTINCT FROM (held.locktype, held.relation, held.transactionid::text, held.objid)
+        AND (current_setting('is_superuser')::boolean OR NOT (SELECT rolsuper FROM pg_roles WHERE oid = usesysid))
       """;
 
   private static final String QUERY_BLOCKERS =
@@ -106,6 +105,7 @@ final class StaleSnapshots {
       String transactionKey,
       @Nullable String pinnedHorizon) {}
 
+  private final ShardEnvironment environment;
   private final TableLayout layout;
   private final ChangeConnections connections;
   private final TransactionGenerations generations = new TransactionGenerations();
@@ -114,7 +114,8 @@ final class StaleSnapshots {
   private volatile boolean drained;
   private volatile @Nullable String waitReason;
 
-  StaleSnapshots(TableLayout layout, ChangeConnections connections) {
+  StaleSnapshots(ShardEnvironment environment, TableLayout layout, ChangeConnections connections) {
+    this.environment = environment;
     this.layout = layout;
     this.connections = connections;
   }
@@ -240,10 +241,13 @@ final class StaleSnapshots {
     for (int pid :
         Jdbc.queryList(
             connection,
-            CANCEL_DEADLOCKED_STATEMENTS,
+            QUERY_DEADLOCKED_PIDS,
             row -> row.getInt(1),
             SubmittingTransaction.APPLICATION_NAME,
             holders.stream().mapToInt(Holder::pid).toArray())) {
+      if (!environment.cancelGatewayStatement(pid)) {
+        Jdbc.execute(connection, "SELECT pg_cancel_backend(" + pid + ")");
+      }
       LOG.warn(
           "cancelled the statement of backend {}, which waits for a migration of {} with a snapshot"
               + " that predates the copy",
