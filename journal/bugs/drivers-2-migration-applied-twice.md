@@ -32,4 +32,15 @@ skip a deliberate repetition.
 
 **Cost.** One metadata record for each such change, whose id ends with `-tx`.
 
-**Remaining.** A silent gateway counts as lost only after 10 s; until then a read misses the version row of its partition DDL.
+## Silent gateways
+
+**Cause.** A gateway counts as lost only after 10 s. Until then a read missed the version row of partition DDL that it could see.
+
+**Fix.** While such a transaction is prepared, its shard asks the metadata once per catalog version whether the request has been
+accepted (`IsRequestAccepted`, which decides nothing). If so, a statement on unpartitioned tables waits 1 s for the gateway, and then has
+the resolver commit the writes.
+
+**Cost.** One new query. The row can be visible before a slow shard has applied the DDL. If the quorum is lost before that check,
+those statements are held.
+
+**Test.** `check_silent_gateway` in the same script.

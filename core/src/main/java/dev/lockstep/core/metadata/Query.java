@@ -78,6 +78,14 @@ public sealed interface Query<R> {
     }
   }
 
+  /** Reads whether a catalog request has been accepted. False is not final. */
+  record IsRequestAccepted(String requestId) implements Query<Boolean> {
+    @Override
+    public Class<Boolean> resultType() {
+      return Boolean.class;
+    }
+  }
+
   /** Reads the recent takeovers and failovers. */
   record GetTimeline() implements Query<ClusterTimeline> {
     @Override

@@ -51,6 +51,7 @@ final class QueryHandler {
                   .filter(change -> change.tableId() != 0)
                   .limit(Math.max(limit, 0))
                   .toList());
+      case Query.IsRequestAccepted(String requestId) -> state.recentRequests.contains(requestId);
       case Query.GetTimeline _ -> new ClusterTimeline(List.copyOf(state.timeline));
     };
   }

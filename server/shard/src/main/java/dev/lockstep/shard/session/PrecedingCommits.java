@@ -1,6 +1,7 @@
 package dev.lockstep.shard.session;
 
 import dev.lockstep.client.DdlTransactionId;
+import dev.lockstep.client.MetadataUnavailableException;
 import dev.lockstep.shard.resources.ShardResources;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.LinkException;
@@ -19,6 +20,9 @@ import java.util.regex.Pattern;
 final class PrecedingCommits {
   /** Exceeds the time in which the resolver finishes the transaction of a paused gateway. */
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** A gateway commits the writes of a catalog request once the shards have applied that. */
+  private static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(1);
 
   private static final Pattern SNAPSHOT_ISOLATION =
       Pattern.compile("repeatable|serializable", Pattern.CASE_INSENSITIVE);
@@ -63,7 +67,8 @@ final class PrecedingCommits {
       awaitWriters(
           startsTransactionSnapshot
               ? List.of()
-              : versions.tables().stream().map(Versions.TableVersion::tableId).toList());
+              : versions.tables().stream().map(Versions.TableVersion::tableId).toList(),
+          versions.catalogVersion());
     }
     startsTransactionSnapshot = false;
   }
@@ -75,11 +80,14 @@ final class PrecedingCommits {
         || SUBQUERY.matcher(template.sql()).find();
   }
 
-  private void awaitWriters(List<Long> tableIds) throws InterruptedException {
+  private void awaitWriters(List<Long> tableIds, long catalogVersion) throws InterruptedException {
     List<String> globalIds = new ArrayList<>(resources.getCommits().findPrecedingIds(tableIds));
     if (tableIds.isEmpty()) {
       // A restarted migration tool must see the version row of the partition DDL that it has sent.
-      globalIds.addAll(resources.getResolver().listAbandonedRequestIds());
+      List<String> requestIds = listVisibleRequestIds(catalogVersion);
+      if (!resources.getCommits().awaitCommits(requestIds, GATEWAY_TIMEOUT)) {
+        globalIds.addAll(requestIds);
+      }
     }
     // The gateway of a committed change would notice its outcome only at its next poll.
     globalIds.stream()
@@ -90,6 +98,17 @@ final class PrecedingCommits {
           LinkException.Kind.SNAPSHOT_LOST,
           "a cross-shard transaction has not finished its commit on shard "
               + resources.getShardId());
+    }
+  }
+
+  private List<String> listVisibleRequestIds(long catalogVersion) {
+    try {
+      return resources.getResolver().listVisibleRequestIds(catalogVersion);
+    } catch (MetadataUnavailableException failure) {
+      throw new LinkException(
+          LinkException.Kind.SNAPSHOT_LOST,
+          "shard %d cannot read the outcome of a transaction with DDL: %s"
+              .formatted(resources.getShardId(), failure.getMessage()));
     }
   }
 }

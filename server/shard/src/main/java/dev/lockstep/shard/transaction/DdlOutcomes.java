@@ -5,11 +5,14 @@ import dev.lockstep.client.ChangeClient;
 import dev.lockstep.client.DdlTransactionId;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MetadataUnavailableException;
+import dev.lockstep.core.metadata.Query;
 import dev.lockstep.rpc.NodeContext;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
@@ -18,16 +21,20 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads the outcomes of DDL in the background, so that a lost quorum delays no other resolution.
- * Not thread-safe.
+ * Only {@link #isRequestAccepted} is thread-safe.
  */
 final class DdlOutcomes {
   private static final Logger LOG = LoggerFactory.getLogger(DdlOutcomes.class);
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
 
   private final MetadataClient metadata;
   private final ChangeClient changes;
   private final Predicate<String> isChangeCommitted;
   private final Runnable outcomeListener;
   private final Map<String, FutureTask<Optional<Boolean>>> lookups = new HashMap<>();
+
+  /** By global id, the newest catalog version that is known to precede a catalog request. */
+  private final Map<String, Long> precedingVersions = new ConcurrentHashMap<>();
 
   /** {@code outcomeListener} runs when {@link #pollOutcome} has a new outcome. */
   DdlOutcomes(NodeContext node, Predicate<String> isChangeCommitted, Runnable outcomeListener) {
@@ -77,7 +84,25 @@ final class DdlOutcomes {
     }
   }
 
+  /**
+   * Returns true if {@code catalogVersion} may contain the effect of a catalog request. Decides
+   * nothing, and queries the metadata only for a new version.
+   *
+   * @throws MetadataUnavailableException without a quorum
+   */
+  boolean isRequestAccepted(DdlTransactionId transactionId, long catalogVersion) {
+    if (catalogVersion <= precedingVersions.getOrDefault(transactionId.toString(), -1L)) {
+      return false;
+    } else if (metadata.query(
+        new Query.IsRequestAccepted(transactionId.decisionId()), QUERY_TIMEOUT)) {
+      return true;
+    }
+    precedingVersions.merge(transactionId.toString(), catalogVersion, Math::max);
+    return false;
+  }
+
   void retainLookups(Set<String> globalIds) {
+    precedingVersions.keySet().retainAll(globalIds);
     lookups.keySet().retainAll(globalIds);
   }
 }

@@ -87,12 +87,19 @@ public final class PreparedTransactionResolver implements AutoCloseable {
     gatewayChecks.remove(globalId);
   }
 
-  /** Returns the transactions with a catalog request, possibly committed, that have no gateway. */
-  public List<String> listAbandonedRequestIds() {
+  /**
+   * Returns the transactions whose catalog request can be visible in {@code catalogVersion}: the
+   * accepted ones, and those that have no gateway.
+   *
+   * @throws dev.lockstep.client.MetadataUnavailableException if that is unknown
+   */
+  public List<String> listVisibleRequestIds(long catalogVersion) {
     return commits.getPreparedIds().stream()
+        .flatMap(globalId -> DdlTransactionId.parse(globalId).stream())
+        .filter(id -> !id.isChange())
         .filter(
-            globalId -> DdlTransactionId.parse(globalId).filter(id -> !id.isChange()).isPresent())
-        .filter(globalId -> !hasGateway(globalId))
+            id -> !hasGateway(id.toString()) || ddlOutcomes.isRequestAccepted(id, catalogVersion))
+        .map(DdlTransactionId::toString)
         .toList();
   }
 
