@@ -14,7 +14,9 @@ table for old snapshots, which no lock queue shows. The migration's node now als
 table, and for every snapshot during such a drain. The drain cancels a direct client's statement (57014) that has waited 5 s for the
 migration. This overestimates: a statement that uses the changing table and waits for the migration is repeated, or gets 40001.
 
-**Remaining.** With `DROP TABLE` of a partition instead of a change, both wait for 30 s, and the migration gets 40003.
+**Drops.** With `DROP TABLE` of a partition instead of a change, both waited for 30 s, and the migration got 40003. A transaction that is
+prepared for a catalog request now counts as a migration, and a table that awaits a drop as changing. Committing the writes once the drop
+is recorded was rejected on paper: it does not help if further DDL follows the drop.
 
 **Cost.** Each such cycle delays the build by about 2.5 s, possibly once per partition. One new RPC, `GetChangeWaits`.
 

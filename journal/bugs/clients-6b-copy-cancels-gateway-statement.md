@@ -1,6 +1,6 @@
 # The copy of an adopted table cancelled a gateway's query with 57014
 
-**Found by** CI: the case clients-6b failed on a saturated machine. That output is lost, but the next run under load showed 57014.
+**Found by** CI: the case clients-6b failed on a saturated machine. That output is lost, but a later run under load showed 57014.
 
 **Cause.** Two mechanisms end a statement that waits for a migration whose copy waits for its snapshot. The deadlock detector lets the
 gateway repeat it. The copy cancels it after a wait of 5 s, which is meant for direct clients, and assumed that the detector is faster.

@@ -113,6 +113,9 @@ def run_owned_cases(executor):
         query = "SELECT count(*) FROM events JOIN carriers USING (id)"
         ddl = "ALTER TABLE events ADD priority int"
         run_beside_query(cluster, executor, {cluster.gateway_url: [None, "40001"]}, query, ddl)
+        ddl = "DROP TABLE events_2; CREATE TABLE events_3 PARTITION OF events FOR VALUES FROM (3) TO (4)"
+        query = "BEGIN; SELECT FROM events; TABLE carriers; COMMIT"
+        run_beside_query(cluster, executor, {cluster.gateway_url: [None, "40001"]}, query, ddl)
         check_replaced_function(connection)
 
 
@@ -124,12 +127,17 @@ def run_adopted_cases(executor):
             CREATE TABLE events_0 PARTITION OF events FOR VALUES FROM (0) TO (1)"""
         )
         cluster.adopt_table("events")
-        for column_type, states_by_url, wait_seconds in [
-            ("bigint", {cluster.gateway_url: [None]}, 0),
-            ("numeric", {cluster.gateway_url: [None], cluster.get_primary_url(0, "app"): ["57014"]}, 5),
-        ]:
-            ddl = f"ALTER TABLE events ALTER amount TYPE {column_type}"
-            run_beside_query(cluster, executor, states_by_url, "TABLE carriers", ddl, wait_seconds)
+        states_by_url = {cluster.gateway_url: [None]}
+        run_beside_query(
+            cluster, executor, states_by_url, "TABLE carriers", "ALTER TABLE events ALTER amount TYPE bigint"
+        )
+        states_by_url[cluster.get_primary_url(0, "app")] = ["57014"]
+        # The prepared transaction of this migration is named after its last statement, a catalog request.
+        ddl = (
+            "ALTER TABLE events ALTER amount TYPE numeric;"
+            " CREATE TABLE events_1 PARTITION OF events FOR VALUES FROM (1) TO (2)"
+        )
+        run_beside_query(cluster, executor, states_by_url, "TABLE carriers", ddl, wait_seconds=5)
 
 
 def run_trial():

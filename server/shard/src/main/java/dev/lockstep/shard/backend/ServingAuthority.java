@@ -82,7 +82,7 @@ public interface ServingAuthority {
     return getTableNames();
   }
 
-  /** Returns the quoted, qualified names of the tables that have an open change. */
+  /** Returns the quoted, qualified names of the tables that have an open change or await a drop. */
   default List<String> getChangingTableNames() {
     return List.of();
   }

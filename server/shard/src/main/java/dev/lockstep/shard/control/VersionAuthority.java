@@ -3,6 +3,7 @@ package dev.lockstep.shard.control;
 import dev.lockstep.core.Namespaces;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.DropRecord;
 import dev.lockstep.core.participant.VersionGate;
 import dev.lockstep.postgres.change.TableMasks;
 import dev.lockstep.postgres.change.copy.MoveSourceChange;
@@ -162,11 +163,16 @@ record VersionAuthority(
 
   @Override
   public List<String> getChangingTableNames() {
+    List<DropRecord> drops =
+        views.findLatest().map(leased -> leased.view().pendingDrops()).orElse(List.of());
+    Catalog catalog = state.getCatalogObserver().getNewestCatalog();
     return getTables().stream()
         .filter(
             table ->
                 state.getChanges().stream()
-                    .anyMatch(change -> change.getIntent().tableId() == table.tableId()))
+                        .anyMatch(change -> change.getIntent().tableId() == table.tableId())
+                    || drops.stream().anyMatch(drop -> drop.tableId() == table.tableId())
+                    || catalog.findTable(table.tableId()).isEmpty())
         .map(table -> Sql.qualifyName(table.getNamespace(), table.name()))
         .toList();
   }

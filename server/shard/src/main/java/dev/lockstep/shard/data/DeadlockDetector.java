@@ -54,9 +54,9 @@ final class DeadlockDetector implements AutoCloseable {
 
   /**
    * A concurrent index build waits for the virtual ids of the transactions with old snapshots.
-   * Other waits of a change are polls, which no lock queue shows: for the transactions that use its
-   * table, and for all snapshots while the copy of an adopted table has a drain_start and is not
-   * drained.
+   * Other waits of a change or drop are polls, which no lock queue shows: for the transactions that
+   * use its table, and for all snapshots while the copy of an adopted table has a drain_start and
+   * is not drained.
    */
   private static final String QUERY_AWAITED_PIDS =
       """

@@ -193,9 +193,12 @@ public final class CrossShardCommits {
         timeout.minusNanos(nowNanos - startNanos));
   }
 
-  /** Returns whether a prepared transaction keeps its locks until a change is decided. */
+  /** Returns whether a prepared transaction keeps its locks until its DDL has been applied. */
   public synchronized boolean hasWaitingMigration() {
-    return commits.values().stream().anyMatch(Commit::isWaitingForChange);
+    return commits.values().stream()
+        .anyMatch(
+            commit ->
+                commit.isWaitingForChange() || (commit.ddlId != null && !commit.ddlId.isChange()));
   }
 
   /** Returns whether a prepared transaction without DDL has had no outcome for {@code age}. */

@@ -49,7 +49,7 @@ final class StaleSnapshots {
       WITH checkpoint AS (SELECT id FROM (SELECT xmin FROM %1$s UNION ALL SELECT xmin FROM %2$s) checkpoints(id)
           ORDER BY age(id) LIMIT 1),
         horizon AS (SELECT age(id) FROM checkpoint),
-        submitters(id) AS (SELECT transaction FROM pg_prepared_xacts WHERE starts_with(gid, 'lockstep:2:change:')
+        submitters(id) AS (SELECT transaction FROM pg_prepared_xacts WHERE gid ~ '^lockstep:2:(change|catalog):'
           UNION ALL SELECT backend_xid FROM pg_stat_activity WHERE application_name = '%3$s')
       SELECT pid, age(pg_snapshot_xmin(pg_current_snapshot())::xid) >= (TABLE horizon),
         pid IN (SELECT pid FROM pg_locks WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database())
@@ -74,7 +74,7 @@ final class StaleSnapshots {
       """
       WITH migration AS (
         SELECT virtualtransaction, coalesce(pid, 0) AS pid FROM pg_locks WHERE granted AND transactionid IN (
-          SELECT transaction FROM pg_prepared_xacts WHERE starts_with(gid, 'lockstep:2:change:')
+          SELECT transaction FROM pg_prepared_xacts WHERE gid ~ '^lockstep:2:(change|catalog):'
           UNION ALL SELECT backend_xid FROM pg_stat_activity WHERE application_name = ?))
       SELECT DISTINCT waiter.pid FROM pg_locks waiter JOIN pg_stat_activity USING (pid), pg_locks held
         JOIN migration USING (virtualtransaction)
