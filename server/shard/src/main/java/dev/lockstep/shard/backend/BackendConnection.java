@@ -43,9 +43,8 @@ public final class BackendConnection implements AutoCloseable {
   private final byte[] cancelKey;
 
   /** Whether the connection uses loopback without TLS, which would hide input that has arrived. */
-  private final boolean isLocal;
-
   private final BackendSettings settings = new BackendSettings();
+
   private final BackendStatementCache statements;
   private long lastSwapCount;
   private byte transactionStatus = 'I';
@@ -60,7 +59,6 @@ public final class BackendConnection implements AutoCloseable {
     this.socket = BackendStartup.openSocket(login);
     try {
       Socket transport = BackendStartup.negotiateTls(socket, login);
-      isLocal = transport.equals(socket) && socket.getInetAddress().isLoopbackAddress();
       reader = new MessageReader(transport.getInputStream());
       writer = new MessageWriter(transport.getOutputStream());
       statements = new BackendStatementCache(writer);
@@ -191,17 +189,6 @@ public final class BackendConnection implements AutoCloseable {
     }
     if (firstError != null) {
       throw firstError;
-    }
-  }
-
-  /**
-   * Throws if the idle backend has been terminated. A local backend has then already delivered its
-   * last message, so without input no round trip is required.
-   */
-  public void checkAlive() throws IOException {
-    if (!isLocal || hasAvailableInput()) {
-      sendSync();
-      awaitReady();
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.lockstep.shard.session;
 
 import dev.lockstep.core.ClientLogin;
+import dev.lockstep.core.SqlState;
 import dev.lockstep.shard.backend.Admission;
 import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.shard.backend.ConnectionLease;
@@ -50,7 +51,17 @@ public final class GatedSession implements AutoCloseable {
     /** The cycle includes a change and its prepared writes. */
     MIGRATION_DEADLOCK,
     /** The holder is a prepared transaction whose deciding shard does not answer. */
-    IN_DOUBT
+    IN_DOUBT;
+
+    /** Returns the error that replaces the 57014 of the cancelled request. */
+    PostgresException createError() {
+      return this == IN_DOUBT
+          ? new PostgresException(
+              SqlState.SERIALIZATION_FAILURE,
+              "the statement waited for a lock of a cross-shard transaction whose deciding shard is"
+                  + " unavailable")
+          : new PostgresException("40P01", "deadlock detected across shards");
+    }
   }
 
   private record CancelledWait(long requestStartNanos, LockWait reason) {}

@@ -1,6 +1,5 @@
 package dev.lockstep.shard.session;
 
-import dev.lockstep.core.SqlState;
 import dev.lockstep.shard.backend.BackendConnection;
 import dev.lockstep.shard.resources.ShardResources;
 import dev.lockstep.wire.BackendType;
@@ -8,7 +7,6 @@ import dev.lockstep.wire.FrontendType;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.MessageReader;
 import dev.lockstep.wire.MessageWriter;
-import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.StatementTemplate;
@@ -28,16 +26,6 @@ final class ResponseRelay {
 
   private static final Pattern WRITTEN_ROWS_TAG =
       Pattern.compile("(INSERT 0|UPDATE|DELETE|COPY) [1-9]\\d*");
-
-  private static final Message DEADLOCK_ERROR =
-      new PostgresException("40P01", "deadlock detected across shards")
-          .toMessage(BackendType.ERROR_RESPONSE);
-  private static final Message IN_DOUBT_ERROR =
-      new PostgresException(
-              SqlState.SERIALIZATION_FAILURE,
-              "the statement waited for a lock of a cross-shard transaction whose deciding shard is"
-                  + " unavailable")
-          .toMessage(BackendType.ERROR_RESPONSE);
 
   private final ShardResources resources;
   private final GatedSession session;
@@ -215,12 +203,7 @@ final class ResponseRelay {
           LinkException.Kind.ABORTED,
           "the statement waited for a lock of a migration whose change waited for its snapshot");
     }
-    relayMessage(
-        switch (wait) {
-          case null -> error;
-          case DEADLOCK, MIGRATION_DEADLOCK -> DEADLOCK_ERROR;
-          case IN_DOUBT -> IN_DOUBT_ERROR;
-        });
+    relayMessage(wait == null ? error : wait.createError().toMessage(BackendType.ERROR_RESPONSE));
   }
 
   /** Streams the rows that are too large to buffer, and returns the next other message. */

@@ -24,11 +24,10 @@ final class TransactionFinisher implements AutoCloseable {
   private static final String UNDEFINED_OBJECT = "42704";
 
   /**
-   * A function may have changed the setting, and an acknowledged commit must have replicated.
-   * Deferred triggers would otherwise run after the assignment.
+   * A function may have changed the setting, and an acknowledged commit must have replicated. The
+   * deferred triggers have run before this assignment.
    */
-  private static final String SYNCHRONOUS_COMMIT =
-      "SET CONSTRAINTS ALL IMMEDIATE;SET synchronous_commit = on;";
+  private static final String SYNCHRONOUS_COMMIT = "SET synchronous_commit = on;";
 
   /**
    * Most nextval calls write no WAL and rely on another transaction's record, and a commit without
@@ -122,16 +121,19 @@ final class TransactionFinisher implements AutoCloseable {
   private void commitTransaction(ConnectionLease lease, ConnectionLease.CommitCommand command)
       throws IOException {
     long startNanos = System.nanoTime();
-    // A backend that was terminated while idle is a rollback, not a commit of unknown outcome.
-    lease.getConnection().checkAlive();
     checkTransactionOpen(lease.getConnection());
     try {
+      // Deferred checks can wait for locks, and a commit cannot be cancelled. This round trip also
+      // makes a backend that was terminated while idle a rollback, not an unknown outcome.
+      session.beginRequest();
+      lease.getConnection().runScript("SET CONSTRAINTS ALL IMMEDIATE");
       lease.runCommit(command);
     } catch (PostgresException error) {
       if (lease.getConnection().isInTransaction()) {
         lease.getConnection().runScript("ROLLBACK");
       }
-      throw error;
+      GatedSession.LockWait wait = session.findCancelledWait();
+      throw wait == null ? error : wait.createError();
     }
     if (session.hasWrittenTables()) {
       resources.getLatencyMonitor().recordWrite(System.nanoTime() - startNanos);
