@@ -7,6 +7,8 @@ queued behind the DDL.
 
 **Fix.** It uses the transaction's session once that is open on the shard.
 
-**Cost.** A described statement then counts as a use of its tables, so the block cannot also alter them.
+**Cost.** A described statement then counts as a use of its tables, so the block cannot also alter them (0A000). That is open:
+`SchemaStatementTest.altersATableOnWhichAStatementWasOnlyPrepared` is expected to fail. A savepoint around each description would release
+its locks; that was not attempted.
 
 **Test.** `clients2/prepare_deadlocks_with_waiting_ddl.py`.

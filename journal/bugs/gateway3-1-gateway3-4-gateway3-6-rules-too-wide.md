@@ -9,6 +9,8 @@
 | gateway3-6 | A corrected migration with `DROP NOT NULL` always got 55006. | Every `DROP` counted as modifying values. | Only that of a column does. |
 
 **Remaining.** The wait for a drop is no edge of the deadlock detector, so a cycle through a row of another table ends with 40001 after 30 s.
+The scan waits in its gateway, which reports no waits to the shards. Letting it proceed would show dropped rows again (history-1). No fix was
+attempted; `SchemaStatementTest.endsACycleThroughAScanThatWaitsForADrop` is expected to fail.
 
 **Cost.** One more query for each constraint name.
 

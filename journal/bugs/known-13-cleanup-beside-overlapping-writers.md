@@ -7,4 +7,6 @@
 - **Fix:** After two successive sets of long write transactions have ended, `TriggerRemoval` terminates the next. It
   does so with an EXCLUSIVE lock request, which no reader blocks, so a backup is never terminated.
 - **Test:** `SwapSafetyTest.cleanupTerminatesOverlappingWritersAndNoReader`, and the case known-13.
-- **Cost:** Those clients get 40001. Overlapping long readers still delay the cleanup.
+- **Cost:** Those clients get 40001.
+- **Open:** Overlapping long readers still delay the cleanup. `DROP TRIGGER` conflicts with every reader, so it would have to block the
+  table's clients or terminate a possible backup. No fix was attempted. `CutoverLockTest.cleanupEndsBesideOverlappingReaders` is expected to fail.

@@ -4,6 +4,7 @@ import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
 import static dev.lockstep.postgres.change.TableFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.postgres.Jdbc;
@@ -24,6 +25,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** Prepare, swap, abort and cleanup against the locks and snapshots of other sessions. */
@@ -73,6 +75,24 @@ class CutoverLockTest extends CutoverTestBase {
     assertThat(table.queryValues("SELECT DISTINCT v FROM t")).containsExactly("0");
     reader.commit();
     table.cleanUpChange(change);
+  }
+
+  @Test
+  @ExpectedToFail("known-13: overlapping long readers delay the cleanup without limit")
+  void cleanupEndsBesideOverlappingReaders() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    change.abort(NO_HOOK);
+    Connection reader = table.openTransaction("SELECT count(*) FROM t");
+    Throwable failure = null;
+    // The fourth attempt would terminate writers.
+    for (int generation = 0; generation < 4; generation++) {
+      Thread.sleep(2_000);
+      failure = catchThrowable(change::cleanUp);
+      Connection successor = table.openTransaction("SELECT count(*) FROM t");
+      reader.close();
+      reader = successor;
+    }
+    assertThat(failure).isNull();
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.lockstep.postgres.change;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.core.SqlState;
@@ -11,6 +12,9 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,6 +22,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes an adopted table that has a DEFAULT partition and a partition in another schema. */
 class IrregularPartitionTest {
@@ -131,6 +136,36 @@ class IrregularPartitionTest {
             .formatted(SPLIT_AND_DROP));
 
     drainAndCommit(change);
+  }
+
+  @Test
+  @ExpectedToFail("vote-deadlock: the vote deadlocks with a direct writer that then runs DDL")
+  void voteThatWaitsForAWriterDoesNotDeadlockItsDdl() throws Exception {
+    ChangeExecution change = table.buildChange(DDL);
+    Connection job = table.openSession(POSTGRES.getAgentLogin());
+    Jdbc.execute(
+        job,
+        "SET search_path = " + table.getLiveNamespace() + "; BEGIN; LOCK t IN ROW EXCLUSIVE MODE");
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<Throwable> vote =
+          executor.submit(() -> catchThrowable(() -> change.prepare(TableFixture.NO_HOOK)));
+      // Each round releases its lock. Several are needed, because the vote's request can time out.
+      Throwable failure =
+          catchThrowable(
+              () ->
+                  Jdbc.execute(
+                      job,
+                      """
+                      DO $$ BEGIN FOR round IN 1..20 LOOP
+                        WHILE NOT EXISTS (SELECT FROM pg_locks WHERE relation = 't'::regclass AND NOT granted) LOOP
+                        END LOOP;
+                        BEGIN LOCK ONLY t; RAISE 'unlock'; EXCEPTION WHEN raise_exception THEN NULL; END;
+                      END LOOP; END $$
+                      """));
+      job.close();
+      assertThat(failure).isNull();
+      assertThat(vote.get()).isNull();
+    }
   }
 
   @Test

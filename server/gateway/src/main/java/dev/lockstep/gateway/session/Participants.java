@@ -31,6 +31,7 @@ public final class Participants {
   private static final class Participant {
     final ShardSession session;
     final int joinAttempt;
+    List<Response> replayResponses = List.of();
     int lastAttempt;
     boolean inTransaction;
     boolean written;
@@ -43,6 +44,17 @@ public final class Participants {
 
     boolean isWriter() {
       return written || session.hasTransactionId();
+    }
+
+    /** Returns whether a control statement failed when it joined, so that nothing has run since. */
+    boolean hasFailedReplay() {
+      try {
+        session.discardResponses();
+        replayResponses.forEach(Response::awaitCompletion);
+        return false;
+      } catch (PostgresException error) {
+        return true;
+      }
     }
   }
 
@@ -121,7 +133,7 @@ public final class Participants {
       participant.inTransaction = true;
       participant.session.executeSql("BEGIN");
       session.getTransaction().findInitialModes().ifPresent(participant.session::executeSql);
-      replayed.forEach(participant.session::executeSql);
+      participant.replayResponses = replayed.stream().map(participant.session::executeSql).toList();
     }
     return participant.session;
   }
@@ -290,6 +302,12 @@ public final class Participants {
   }
 
   public void broadcastSql(String sql) {
+    if (session.getTransaction().isFailed()) {
+      // Such a shard can lack the savepoint of this ROLLBACK TO. It joins again if it is needed.
+      releaseParticipants(
+          participants.values().stream().filter(Participant::hasFailedReplay).toList(),
+          TransactionAction.ROLLBACK);
+    }
     List<Response> responses = new ArrayList<>();
     for (Participant participant : participants.values()) {
       participant.session.discardResponses();

@@ -3,9 +3,11 @@ package dev.lockstep.acceptance.gateway;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.lockstep.cluster.LocalNode;
 import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.postgres.Jdbc;
@@ -22,6 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import liquibase.command.CommandScope;
 import org.flywaydb.core.Flyway;
 import org.junit.jupiter.api.Test;
@@ -30,6 +35,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.PGConnection;
 
 /** DDL through a gateway, and its effect on the sessions of another gateway. */
 @Timeout(180)
@@ -790,6 +797,95 @@ class SchemaStatementTest {
                   BEGIN; CREATE TYPE unused AS ENUM (); INSERT INTO graded_version VALUES (4);
                   CREATE TYPE level AS ENUM (); ALTER TABLE graded ADD level level; COMMIT
                   """));
+    }
+  }
+
+  @Test
+  void rollsBackToASavepointThatAJoiningShardFailedToReplay() throws Exception {
+    try (Connection connection = GATEWAY.createTable("replayed")) {
+      // No shard has joined yet, so the third statement fails at its replay, as after a timeout.
+      Jdbc.execute(
+          connection, "BEGIN READ ONLY; SAVEPOINT a; SET TRANSACTION READ WRITE; SAVEPOINT b");
+      String query = "SELECT count(*) FROM replayed WHERE id = 1";
+      assertSqlState("25001", () -> queryText(connection, query));
+      Jdbc.execute(connection, "ROLLBACK TO b; ROLLBACK TO a");
+      assertThat(queryText(connection, query)).isEqualTo("0");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("clients2-6: a statement that was only prepared counts as a use of its table")
+  void altersATableOnWhichAStatementWasOnlyPrepared() throws Exception {
+    try (Connection connection = GATEWAY.createTable("described");
+        PreparedStatement query = connection.prepareStatement("SELECT note FROM described")) {
+      Jdbc.execute(connection, GatewayFixture.getTableDdl("unrelated"));
+      Jdbc.execute(connection, "BEGIN; SELECT * FROM unrelated");
+      assertThat(query.getMetaData().getColumnCount()).isEqualTo(1);
+      assertThatCode(() -> Jdbc.execute(connection, "ALTER TABLE described ADD extra int; COMMIT"))
+          .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("gateway3-1: a cycle through a scan's wait for a DROP lasts 30 s")
+  void endsACycleThroughAScanThatWaitsForADrop() throws Exception {
+    String update = "UPDATE counter SET value = 1";
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection operator = GATEWAY.createTable("rotated");
+        Connection scanner = GATEWAY.openConnection(0);
+        Connection writer = GATEWAY.openConnection(0);
+        Connection observer = GATEWAY.openConnection(0)) {
+      // The shard of rotated_0 also gets one of these, so the scan needs that shard.
+      for (int index = 3; index < 6; index++) {
+        Jdbc.execute(
+            operator,
+            "CREATE TABLE rotated_%1$d PARTITION OF rotated FOR VALUES FROM (%1$d000) TO (%1$d999)"
+                .formatted(index));
+      }
+      Jdbc.execute(operator, "CREATE TABLE counter AS SELECT 0 AS value");
+      Jdbc.execute(scanner, "BEGIN; " + update);
+      Jdbc.execute(writer, "BEGIN; INSERT INTO rotated VALUES (1)");
+      Future<Long> drop = executor.submit(() -> Jdbc.update(operator, "DROP TABLE rotated_0"));
+      String listed = "SELECT count(*) FROM lockstep.partitions WHERE partition_name = 'rotated_0'";
+      await().atMost(Duration.ofMinutes(1)).until(() -> queryText(observer, listed).equals("0"));
+      Future<Long> write = executor.submit(() -> Jdbc.update(writer, update));
+      Future<String> scan =
+          executor.submit(() -> queryText(scanner, "SELECT count(*) FROM rotated"));
+      try {
+        await().atMost(Duration.ofSeconds(5)).until(() -> scan.isDone() || write.isDone());
+      } finally {
+        writer.unwrap(PGConnection.class).cancelQuery();
+        await().atMost(Duration.ofMinutes(1)).until(drop::isDone);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      "shared-ddl-lock: a migration keeps the lock of shared DDL until its change has ended")
+  void createsATypeWhileAnotherMigrationAwaitsItsChange() throws Exception {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection migration = GATEWAY.createTable("awaited");
+        Connection other = GATEWAY.openConnection(1)) {
+      LocalNode coordinator = GATEWAY.getCluster().getNode("coordinator-0");
+      coordinator.pause();
+      Future<Long> commit =
+          executor.submit(
+              () ->
+                  Jdbc.update(
+                      migration,
+                      "BEGIN; CREATE TYPE first_kind AS ENUM (); ALTER TABLE awaited ADD extra int;"
+                          + " COMMIT"));
+      try {
+        String count = "SELECT count(*) FROM lockstep.changes WHERE \"table\" = 'awaited'";
+        await().atMost(Duration.ofMinutes(1)).until(() -> queryText(other, count).equals("1"));
+        Jdbc.execute(other, "SET lock_timeout = '500ms'");
+        assertThatCode(() -> Jdbc.execute(other, "CREATE TYPE second_kind AS ENUM ()"))
+            .doesNotThrowAnyException();
+      } finally {
+        coordinator.resume();
+        commit.get();
+      }
     }
   }
 
