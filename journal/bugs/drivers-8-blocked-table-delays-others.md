@@ -12,5 +12,8 @@ swap.
 
 **Test.** `drivers/blocked_table_stops_other_tables.py`.
 
-**Remainder.** At a load average near 90, one read took 2.9 s against the limit of 2 s, so the case is still listed as racing. The repetitions
-of the held statements may be the cause.
+**Remainder.** At a load average near 90, one read took 2.9 s against the limit of 2 s, so the case is still listed as racing.
+
+**Failed attempt.** The repetitions of the held statements were suspected. A delay that grows with their number, towards 2,000 attempts per
+second, did not help: one read still took 6.1 s at a load average near 70, against 1.5 s in one run without it. It was removed. The gateway's queue
+for a shard's 150 sessions, which all tables share, was not examined.
