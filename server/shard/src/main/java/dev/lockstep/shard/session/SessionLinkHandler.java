@@ -227,7 +227,7 @@ public final class SessionLinkHandler {
             && template.access() == Access.WRITE
             && Lexer.readFirstToken(template.sql()).isAnyWord(ROUTINE_COMMANDS)) {
           session.markSelfCommitting();
-          asynchronousRoutine.beginStatement(connection, template.sql());
+          asynchronousRoutine.beginStatement();
         }
         if (session.getRoutines().requiresRoutineLogin(connection)) {
           connection = session.switchToRoutineLogin(settings);
