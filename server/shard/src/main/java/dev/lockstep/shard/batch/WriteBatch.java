@@ -167,14 +167,18 @@ final class WriteBatch {
     return write.locksExistingRows() || resources.getAccessGuard() != null;
   }
 
-  /** On an external server, a write that can run a routine is checked in a session. */
+  /**
+   * A write is checked in a session if it may name an undeclared table, or can run a routine on an
+   * external server.
+   */
   private void returnUncheckedWrites() throws IOException, InterruptedException {
     IndirectAccessGuard guard = resources.getAccessGuard();
-    if (guard == null) {
-      return;
-    }
+    Map<StatementTemplate, Boolean> verdicts = new HashMap<>();
     for (int index = unanswered.size() - 1; index >= 0; index--) {
-      if (!isSelfContained(guard, unanswered.get(index), guard.getLastVersion())) {
+      WriteRequest write = unanswered.get(index);
+      if (!verdicts.computeIfAbsent(
+              write.statement().template(), resources.getUndeclaredTableCheck()::isAccepted)
+          || (guard != null && !isSelfContained(guard, write, guard.getLastVersion()))) {
         returnToGateway(index);
       }
     }

@@ -1,5 +1,7 @@
 package dev.lockstep.shard.routine;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.state.StoredState;
 import dev.lockstep.shard.backend.BackendConnection;
@@ -9,6 +11,7 @@ import dev.lockstep.sql.Lexer;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.wire.PostgresException;
+import dev.lockstep.wire.link.Access;
 import dev.lockstep.wire.link.StatementTemplate;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * route by. Only a query with an identifier that names such a table is examined, and PostgreSQL's
  * own parser decides. A partition is whole on its shard, so its name needs no check. Thread-safe.
  */
-public record UndeclaredTableCheck(ConnectionPool pool, ServingAuthority authority) {
+public final class UndeclaredTableCheck {
+  private static final int MAX_CACHED_SQL_LENGTH = 1 << 20;
   private static final String QUERY_LOCKED_TABLES =
       """
       SELECT c.relname FROM pg_catalog.pg_locks l
@@ -31,6 +35,28 @@ public record UndeclaredTableCheck(ConnectionPool pool, ServingAuthority authori
       JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
       WHERE l.pid = pg_catalog.pg_backend_pid() AND (n.nspname, c.relname) IN ({tables})
       """;
+
+  private final ConnectionPool pool;
+  private final ServingAuthority authority;
+  private final Cache<StatementTemplate, Boolean> acceptedTemplates =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_SQL_LENGTH)
+          .<StatementTemplate, Boolean>weigher((template, _) -> template.sql().length())
+          .executor(Runnable::run)
+          .build();
+
+  public UndeclaredTableCheck(ConnectionPool pool, ServingAuthority authority) {
+    this.pool = pool;
+    this.authority = authority;
+  }
+
+  /**
+   * Returns whether {@code template} names no undeclared table, or has passed {@link
+   * #checkStatement}. It sends no request to PostgreSQL.
+   */
+  public boolean isAccepted(StatementTemplate template) {
+    return findCandidates(template).isEmpty() || acceptedTemplates.getIfPresent(template) != null;
+  }
 
   /**
    * Throws XX000 if {@code template} references an undeclared table.
@@ -60,6 +86,8 @@ public record UndeclaredTableCheck(ConnectionPool pool, ServingAuthority authori
           "the statement references sharded table \"%s\", but the gateway did not route it by that table"
               .formatted(tableNames.getFirst()),
           "It was not executed, because it would see only one shard.");
+    } else if (ddlConnection == null && template.access() != Access.READ) {
+      acceptedTemplates.put(template, true);
     }
   }
 
