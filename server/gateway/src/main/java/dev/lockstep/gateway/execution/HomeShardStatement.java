@@ -54,20 +54,38 @@ record HomeShardStatement(Session session, BoundStatement statement, int rowLimi
     ShardSession shardSession = getParticipants().getWriteSession(Session.HOME_SHARD_ID);
     getParticipants().markWritten(Session.HOME_SHARD_ID);
     String sql = statement.template().sql();
+    checkRoutineState(shardSession, false);
     return new ShardResult(
         shardSession,
         statement,
         rowLimit,
         () -> {
-          if (Lexer.readFirstToken(sql).isAnyWord(Set.of("do", "call"))) {
+          if (isInvocation()) {
             new RoutineStateFollower(session, shardSession).adoptState(sql);
           }
         });
   }
 
   private Result executeWithoutBlock() {
-    return SelfCommittedResult.startStatement(
-        getParticipants().getSession(Session.HOME_SHARD_ID, false), statement);
+    ShardSession shardSession = getParticipants().getSession(Session.HOME_SHARD_ID, false);
+    checkRoutineState(shardSession, true);
+    return SelfCommittedResult.startStatement(shardSession, statement);
+  }
+
+  private boolean isInvocation() {
+    return Lexer.readFirstToken(statement.template().sql()).isAnyWord(Set.of("do", "call"));
+  }
+
+  /** A single statement that runs in a block leaves only locks, which the follower finds. */
+  private void checkRoutineState(ShardSession shardSession, boolean commitsItself) {
+    if (isInvocation() && (commitsItself || !session.getTransaction().isSingleStatement())) {
+      new RoutineStateGuard(session)
+          .checkInvocation(
+              TokenRange.tokenize(statement.template().sql()),
+              shardSession,
+              statement.template().versions().catalogVersion(),
+              commitsItself);
+    }
   }
 
   private Participants getParticipants() {

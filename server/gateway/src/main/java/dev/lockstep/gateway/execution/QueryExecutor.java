@@ -42,14 +42,23 @@ final class QueryExecutor {
   private static final int PIPELINE_FLUSH_BYTES = 8 << 10;
 
   private final Session session;
+  private final RoutineStateGuard routineGuard;
   private int deferredBytes;
   private int lastDeferredShardId;
 
   /** Whether a shard has refused a write of the current statement as an autocommit read. */
   private boolean writeDetected;
 
+  /** Whether the routines of the current statement can change the state of their session. */
+  private boolean followsRoutines;
+
   QueryExecutor(Session session) {
     this.session = session;
+    this.routineGuard = new RoutineStateGuard(session);
+  }
+
+  RoutineStateGuard getRoutineGuard() {
+    return routineGuard;
   }
 
   /** Starts a query; returns null if its completion was deferred. */
@@ -134,6 +143,9 @@ final class QueryExecutor {
           .getParticipants()
           .getSnapshot()
           .checkNotMoved(query.plan().getTables());
+      if (!query.plan().getTables().isEmpty()) {
+        routineGuard.checkSettingsKnown();
+      }
     }
     StatementContext context = new StatementContext(session, query.versions());
     Route route =
@@ -166,6 +178,9 @@ final class QueryExecutor {
     } else if (query.access() == Access.APPEND && query.batchKey() != null) {
       transaction.getParticipants().markAppendOnly();
     }
+    followsRoutines =
+        routineGuard.checkQuery(
+            execution, query, getFirstShardId(route), route instanceof Route.SingleShard);
     Result result;
     try {
       result =
@@ -196,6 +211,7 @@ final class QueryExecutor {
       transaction.pinVersions(query.versions(), !query.plan().readsOnlyCatalog());
     } else if (result != null
         && result.getRowDescription() == null
+        && !(followsRoutines && query.plan().getTables().isEmpty())
         && execution.getTraits().setConfigCalls().isEmpty()) {
       // A commit inside the attempt is retried if a swap or a failover has rolled the write back.
       transaction.getParticipants().commitShards();
@@ -218,12 +234,7 @@ final class QueryExecutor {
       return null;
     }
     session.completeDeferredWrites();
-    int shardId =
-        switch (route) {
-          case Route.CrossShard read -> read.getMergeShardId();
-          case Route.InsertSelect insert -> insert.source().getMergeShardId();
-          default -> Route.getWriteStatements(route).getFirst().shardId();
-        };
+    int shardId = getFirstShardId(route);
     try {
       return new RelativeTimeBinder(
               new ShardStatement(shardId, sql, execution.parameters()), context)
@@ -236,6 +247,14 @@ final class QueryExecutor {
     } catch (PostgresException error) {
       throw error.withField(PostgresException.POSITION_FIELD, null);
     }
+  }
+
+  private static int getFirstShardId(Route route) {
+    return switch (route) {
+      case Route.CrossShard read -> read.getMergeShardId();
+      case Route.InsertSelect insert -> insert.source().getMergeShardId();
+      default -> Route.getWriteStatements(route).getFirst().shardId();
+    };
   }
 
   private static AnalyzedStatement analyzeQuery(String sql) {
@@ -302,6 +321,7 @@ final class QueryExecutor {
     } else if (execution.pipelined()
         && !traits.returnsRows()
         && !traits.callsUnknownFunction()
+        && !followsRoutines
         && participants.hasWritten(shardId)) {
       // The first write on each shard is not deferred, so that it can be retried.
       deferWrite(shardId, statement);
@@ -331,13 +351,14 @@ final class QueryExecutor {
     if (traits.takesSessionLock()) {
       session.pinShardSession(shardSession);
     }
+    boolean followsState = followsRoutines;
     return new ShardResult(
         shardSession,
         statement,
         execution.rowLimit(),
         () -> {
           new SettingExecutor(session).adoptSetConfigCalls(execution, shardSession);
-          if (traits.callsUserRoutine()) {
+          if (followsState) {
             new RoutineStateFollower(session, shardSession).adoptState("");
           }
         });

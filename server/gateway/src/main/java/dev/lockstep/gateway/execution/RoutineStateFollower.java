@@ -49,7 +49,7 @@ record RoutineStateFollower(Session session, ShardSession shardSession) {
 
   /** Must follow the statement {@code sql}. Does nothing if that has committed already. */
   void adoptState(String sql) {
-    if (!session.getTransaction().getParticipants().hasWritten(shardSession.getShardId())) {
+    if (!session.getTransaction().getParticipants().hasBegun(shardSession.getShardId())) {
       return;
     }
     Response response =

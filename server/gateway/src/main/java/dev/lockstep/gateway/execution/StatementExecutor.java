@@ -75,6 +75,11 @@ public final class StatementExecutor {
           : new SequenceExecutor(session, queries).executeSetval(execution, query.tokens());
     }
     session.getTransaction().getParticipants().completeDeferredWrites();
+    if (isTableDdl(statement)
+        || statement instanceof Statement.Utility
+        || statement instanceof Statement.RollbackToSavepoint) {
+      queries.getRoutineGuard().clearCache();
+    }
     return switch (statement) {
       case Statement.DeclareCursor declare ->
           cursors.declareCursor(declare, execution.parameters(), this);
@@ -108,7 +113,7 @@ public final class StatementExecutor {
       case Statement.Discard discard -> executeDiscard(discard);
       case Statement.CopyFrom copy -> {
         new SchemaExecutor(session).prepareForDataAccess(copy);
-        yield CopyIn.executeCopy(session, copy);
+        yield executeCopyFrom(copy);
       }
       case Statement.CopyTo copy -> {
         new SchemaExecutor(session).prepareForDataAccess(copy);
@@ -116,6 +121,19 @@ public final class StatementExecutor {
       }
       default -> new TransactionExecutor(session).executeControl(statement);
     };
+  }
+
+  private String executeCopyFrom(Statement.CopyFrom copy) {
+    boolean followsRoutines =
+        session.runWithRetry(router -> queries.getRoutineGuard().checkCopy(copy, router));
+    String commandTag = CopyIn.executeCopy(session, copy);
+    if (followsRoutines) {
+      new RoutineStateFollower(
+              session,
+              session.getTransaction().getParticipants().getSession(Session.HOME_SHARD_ID, true))
+          .adoptState("");
+    }
+    return commandTag;
   }
 
   private String executeDiscard(Statement.Discard discard) {
