@@ -32,5 +32,5 @@ An event trigger now grants it for that one command.
 
 Hiding undeclared tables by role or search path would also hide them from catalog queries and `regclass`
 constants, and cannot work on adopted servers. Instead, when an identifier equals an undeclared table's
-name, PostgreSQL parses the query and the agent reads the locks that this took. Batched writes are not
-checked, nor is a query whose probe waits 1 s for a lock.
+name, PostgreSQL parses the query and the agent reads the locks that this took. Such a write is batched only after
+its text has passed in a session. A query whose probe waits 1 s for a lock is not checked.

@@ -14,5 +14,6 @@ definition list, `_events`, `ROW((e.*))` and `xmlforest(e)` exposed the hidden c
 **Second fix.** `INSERT … SELECT *` with fewer values than columns got 42601, because the mask lists every visible column. The gateway
 now describes the query first, and lists as many. `TypeTable` hides the types of internal schemas in a query of `pg_type` alone.
 Such an INSERT into a named partition still gets 42601, and `pg_type` with GROUP BY or a system column still has those types.
+`SchemaDifferentialTest.insertsAShortWildcardIntoAPartitionWhileAColumnIsHidden` is expected to fail.
 
 **Cost.** One more Describe for `INSERT … SELECT *` without a column list.

@@ -9,6 +9,7 @@
 | gateway3-5 | `'01:30:00'` got 0A000 for an interval with fields | Only constants with named units were accepted | Only those that the fields reinterpret are refused |
 
 **Remainder.** A stored value that no longer satisfies its domain gives 23514 in a merge that may pass it to a function.
+PostgreSQL checks a domain in every cast and input. `QueryDifferentialTest.mergesAValueThatViolatesItsDomain` is expected to fail.
 
 **Cost.** None.
 

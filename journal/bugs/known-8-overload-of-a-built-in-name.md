@@ -9,8 +9,13 @@ in WHERE, and an aggregate must have the type of its `pg_catalog` form. Otherwis
 type does not prune if a user-defined operator exists for both types. Testing only for the overload's name was rejected: with
 `citext` installed, every `max` would copy its rows.
 
-**Remainder.** A volatile overload, and an aggregate overload with the built-in one's result type, still count as built in.
+A description cannot distinguish an overload with the built-in aggregate's result type, so `pg_proc` is searched for one too.
 
-**Cost.** Up to two more Describe requests when a query is first planned.
+**Remainder.** A volatile overload still counts as built in, so each shard evaluates it in an uncorrelated subquery of a write. Routing classifies calls
+before any shard is asked. Refusing by name was rejected: VOLATILE is the default, so harmless overloads such as `round(float8, int)` have it.
+`QueryDifferentialTest.evaluatesAVolatileOverloadOnce` is expected to fail.
 
-**Test.** `known/built_in_name_overload.py`, also with `--adopted`; `sql/merge_changes_values.py` for `min(citext)`.
+**Cost.** Up to two more Describe requests and one catalog query when a query is first planned.
+
+**Test.** `known/built_in_name_overload.py`, also with `--adopted`; `sql/merge_changes_values.py` for `min(citext)`;
+`QueryDifferentialTest.distinguishesAnOverloadWithTheTypeOfAnAggregate`.

@@ -11,9 +11,10 @@ link failure after the start is 40003, the warning stops admission at once, the 
 waits up to 2 s.
 
 A procedure could still turn `synchronous_commit` off, which no privilege restricts, and show committed rows that no standby had.
-While committing code runs whose text, or any routine of the database, names that setting, each statement of the shard now waits
-for a replicated write before and after it runs (`AsynchronousRoutine`). A name that the code reads from a table or a parameter is missed.
+While any committing code runs, each statement of the shard now waits for a replicated write before and after it runs
+(`AsynchronousRoutine`). A first version did so only if some source text named the setting, and missed a computed name.
 
-**Cost.** One more round trip per CALL or DO. One that can commit adds a replicated write, for which the shard's statements wait.
+**Cost.** One more round trip per CALL or DO. One that can commit adds a replicated write, and so does every other statement of its
+shard while it runs; a model tester once measured 16 instead of 5 ms for a read.
 
 **Tests.** `protocol/autocommit_call_outcomes.py`, also with `--committing`; `protocol/procedure_commit_is_visible_before_replication.py`, likewise.

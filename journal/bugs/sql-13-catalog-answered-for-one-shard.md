@@ -9,12 +9,13 @@
 | A self-join of `pg_class` omitted partitions | A name condition restricted every alias | Only an alias that is joined by OID |
 | The table `events_1_api_key` did not exist | Its name was taken for an index of `events_1` | Shard 0 is asked first |
 | `constraint_column_usage` had no rows | The view requires ownership | The rows are added for `operator` |
-| `ANALYZE` and `'events'::regclass` ignored the search path | Only queries and DDL were qualified | `SearchPathResolver` qualifies them |
+| `ANALYZE`, `'events'::regclass` and such a parameter ignored the search path | Only queries and DDL were qualified | `SearchPathResolver` qualifies them |
 | A large object was created on its row's shard, where no other statement finds it | The call ran there | Refused |
 
-**Remainder.** `pg_stats` describes shard 0. Internal schemas show in `pg_proc`, `current_schemas` and `TG_TABLE_SCHEMA`. A
-`regclass` parameter ignores the search path.
+**Remainder.** `pg_stats` describes shard 0. Internal schemas show in `pg_proc`, `current_schemas` and `TG_TABLE_SCHEMA`.
+Other views pass through JSON, which cannot fill the `anyarray` columns of `pg_stats`, and a refusal would break monitoring queries.
+`QueryDifferentialTest.listsTheStatisticsOfAllPartitions` is expected to fail.
 
 **Cost.** `reltuples` of a table needs its shards, and a name like a partition's index needs shard 0. One refusal.
 
-**Test.** `sql/catalog_omits_other_shards.py`.
+**Test.** `sql/catalog_omits_other_shards.py`, `QueryDifferentialTest.resolvesARegclassParameterByTheSearchPath`.

@@ -10,12 +10,15 @@
 | `INSERT … SELECT` into a partition stored the shard's `now()` | Only `VALUES` received the defaults | They are appended to the query |
 | `day < 4294967295::oid` pruned matching partitions | The cast to `integer` wraps | An `oid` does not prune |
 | `'now'` had several values in COPY data and in `'now'::text::timestamptz` (from the journal) | Each shard read its clock | `RelativeTimeFields` and `RelativeTimeBinder` replace it |
+| `DEFAULT now()` had several values in one COPY | Likewise | `ClockDefaults` prepends the omitted date and time columns to each row |
 
 **Failed attempt.** The first pruning query had a type error, which only disabled pruning. `DiscreteKeyDifferentialTest` found it.
 
 **Remainder.** The shard's clock still applies to a cast of a text column or binary parameter, to a composite in COPY data, to COPY
-into one partition, and to the defaults of COPY and MERGE.
+into one partition, to the defaults of MERGE, and to those of COPY with `HEADER MATCH`, the `DEFAULT` marker or another type.
+A session cannot set its transaction's start, so a value that only the shard sees cannot be replaced.
+`QueryDifferentialTest.givesACastOfAColumnTheTransactionTime` is expected to fail.
 
 **Cost.** One refusal, and a scan of each COPY row of a table with a time column.
 
-**Test.** `sql/small_key_differences.py`.
+**Test.** `sql/small_key_differences.py`, `QueryDifferentialTest.givesTheDefaultsOfACopyTheTransactionTime`.

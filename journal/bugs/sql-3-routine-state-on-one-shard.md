@@ -17,9 +17,18 @@ It then deparsed every SQL-standard body, which locks that body's tables, so any
 model tester of this fix; `swap2/routine_call_locks_unrelated_tables.py`). Only a body that calls `set_config` is deparsed now. An autocommit call
 adopts no setting, because a value over the limit of 4,096 characters failed it (swap2-5; `swap2/large_routine_setting_fails_call.py`).
 
-**Still open.** PostgreSQL does not list custom settings, so a name that a routine computes is missed. So is state from a trigger, from a
-routine in a statement that runs on another shard, and a lock from an autocommit statement that returns no rows. `sql/routine_state_remainder.py` shows it.
+**Second fix.** PostgreSQL does not list custom settings, so a computed name was missed. So was state from a trigger, from a statement on
+another shard, and a lock of a committing procedure. `RoutineEffects` now reads which routines and triggers can reach such code, by their
+source. `RoutineStateGuard` has the follower run after them, or refuses: a lock in a statement on a sharded table, a setting in one on
+several shards, a sharded table after a computed name, and a committing routine that takes a session lock and releases none.
 
-**Tests.** `sql/routine_local_setting.py`, `clients/routine_session_state.py`, `sql/advisory_lock_per_shard.py`.
+The query first carried the catalog version. The access check of adopted servers then refused it in `AdoptedRoutineTest`.
 
-**Cost.** One more round trip, with a scan of the user's routines, for each such statement. Not measured.
+**Still open.** A routine that is reached only through a view, default, constraint, policy, operator, cast, cascading foreign key, deferred trigger or
+computed routine name is not examined. `QueryDifferentialTest.followsTheSettingOfAView` is expected to fail. Examining every read of
+an unpartitioned relation would add a round trip to each.
+
+**Tests.** `sql/routine_local_setting.py`, `clients/routine_session_state.py`, `sql/advisory_lock_per_shard.py`, `sql/routine_state_remainder.py`.
+
+**Cost.** Four refusals. One catalog query for each transaction and shard that calls a routine, or writes an unpartitioned table or one with
+triggers, and a second after each statement that can change the state. Not measured.

@@ -7,7 +7,9 @@
 **Fix.** `RowTranslator` rewrites them in the rows of portals and of batched writes. Parameters need no translation: PostgreSQL
 ignores a user-defined OID inside a binary input.
 
-**Cost.** One catalog query for each type and shard, and one pass over such values. Ranges of composites and binary `COPY TO` keep
-the shard's OIDs.
+**Cost.** One catalog query for each type and shard, and one pass over such values.
+
+**Second fix.** Ranges and multiranges of composites or arrays are translated too. Binary `COPY TO` was listed as a remainder, but it
+formats the rows of a translated query.
 
 **Test.** `sql/binary_nested_type_oids.py`.

@@ -65,10 +65,15 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
 
   /** Returns the string constants of a query that denote relations. */
   public static List<Token> findRelationConstants(TokenRange tokens) {
+    return findRelationArguments(tokens, Token.Kind.STRING);
+  }
+
+  /** Returns the string constants or the placeholders of a query that denote relations. */
+  public static List<Token> findRelationArguments(TokenRange tokens, Token.Kind kind) {
     return IntStream.range(0, tokens.size())
         .filter(index -> RelationArguments.isRelationArgument(tokens, index))
         .mapToObj(tokens::get)
-        .filter(token -> token.kind() == Token.Kind.STRING)
+        .filter(token -> token.kind() == kind)
         .toList();
   }
 

@@ -38,6 +38,14 @@ record SimpleSelect(Source source, List<Node> items, List<String> names, RowLimi
           NodeKind.OFFSET,
           NodeKind.LOCKING);
 
+  /** Takes pairs of a name and a result type. A description cannot distinguish such an overload. */
+  private static final String QUERY_NO_OVERLOAD =
+      """
+      SELECT NOT EXISTS (SELECT FROM (VALUES %s) AS lockstep_call (name, type_oid)
+        JOIN pg_catalog.pg_proc p ON proname = name::pg_catalog.name JOIN pg_catalog.pg_type t ON t.oid = prorettype
+        WHERE p.oid >= 16384 AND (t.oid = type_oid::pg_catalog.oid OR typtype = 'p'))
+      """;
+
   /** An ORDER BY item. */
   record SortItem(Node node) {
     Node getKey() {
@@ -179,19 +187,32 @@ record SimpleSelect(Source source, List<Node> items, List<String> names, RowLimi
 
   /** Returns false if a call resolves to an overload, such as {@code min(citext)}. */
   private boolean callsOnlyBuiltInAggregates(PlanningSession session) {
-    List<String> pairs =
+    List<Node> calls =
         streamOverloadableCalls()
             .filter(call -> Calls.isAggregate(call) && !call.getChildren().isEmpty())
-            .map(call -> call + ", pg_catalog." + call)
             .toList();
+    if (calls.isEmpty()) {
+      return true;
+    }
     try {
+      String pairs =
+          calls.stream()
+              .map(call -> call + ", pg_catalog." + call)
+              .collect(Collectors.joining(", "));
       List<Integer> typeOids =
-          pairs.isEmpty()
-              ? List.of()
-              : Fragments.describeTypes(
-                  "SELECT " + String.join(", ", pairs) + renderEmptySource(), session);
-      return IntStream.range(0, pairs.size())
-          .allMatch(index -> typeOids.get(2 * index).equals(typeOids.get(2 * index + 1)));
+          Fragments.describeTypes("SELECT " + pairs + renderEmptySource(), session);
+      String signatures =
+          IntStream.range(0, calls.size())
+              .mapToObj(
+                  index ->
+                      "(%s, %s)"
+                          .formatted(
+                              Sql.quoteLiteral(calls.get(index).getName()),
+                              Integer.toUnsignedString(typeOids.get(2 * index))))
+              .collect(Collectors.joining(", "));
+      return IntStream.range(0, calls.size())
+              .allMatch(index -> typeOids.get(2 * index).equals(typeOids.get(2 * index + 1)))
+          && session.evaluateCondition(QUERY_NO_OVERLOAD.formatted(signatures));
     } catch (SqlException notBuiltIn) {
       return false;
     }

@@ -18,6 +18,10 @@ public final class RowTranslator {
   public enum Layout {
     ARRAY,
     RECORD,
+    RECORD_RANGE,
+    RECORD_MULTIRANGE,
+    ARRAY_RANGE,
+    ARRAY_MULTIRANGE,
     OPAQUE
   }
 
@@ -83,6 +87,21 @@ public final class RowTranslator {
       buffer.position(buffer.position() + 2 * Integer.BYTES * dimensionCount);
       while (elementLayout != Layout.OPAQUE && buffer.position() < end) {
         translateValue(buffer, elementLayout);
+      }
+    } else if (length > 0 && layout != Layout.OPAQUE) {
+      // A range has one byte of flags before its bounds, and a multirange a count before its
+      // ranges.
+      boolean isRange = layout == Layout.RECORD_RANGE || layout == Layout.ARRAY_RANGE;
+      buffer.position(buffer.position() + (isRange ? 1 : Integer.BYTES));
+      while (buffer.position() < end) {
+        translateValue(
+            buffer,
+            switch (layout) {
+              case RECORD_RANGE -> Layout.RECORD;
+              case ARRAY_RANGE -> Layout.ARRAY;
+              case RECORD_MULTIRANGE -> Layout.RECORD_RANGE;
+              default -> Layout.ARRAY_RANGE;
+            });
       }
     }
     buffer.position(end);

@@ -55,6 +55,7 @@ public final class CopyIn {
   private final Session session;
   private final Statement.CopyFrom copy;
   private final @Nullable ManagedRelation relation;
+  private final ClockDefaults clockDefaults;
   private final StatementTemplate template;
   private final Map<Integer, ShardCopy> copies = new LinkedHashMap<>();
   private final Set<Integer> shardsWithHeader = new HashSet<>();
@@ -66,10 +67,14 @@ public final class CopyIn {
     this.session = session;
     this.copy = copy;
     this.relation = router.findRelation(copy.table());
+    this.clockDefaults =
+        relation == null || relation.partition() != null
+            ? ClockDefaults.NONE
+            : ClockDefaults.evaluateDefaults(session, relation, copy);
     String sql =
         relation == null
             ? copy.sql()
-            : copy.table().replaceIn(copy.sql(), relation.getQualifiedName());
+            : copy.table().replaceIn(clockDefaults.addColumns(copy), relation.getQualifiedName());
     Versions versions =
         PlannedQuery.getVersions(
             router.getCatalog(), relation == null ? List.of() : List.of(relation.table()));
@@ -101,7 +106,7 @@ public final class CopyIn {
           partitions.isEmpty() ? Session.HOME_SHARD_ID : partitions.getLast().shardId();
       startCopy(firstShardId);
       RowRouter router = new RowRouter(session, relation.table(), copy, firstShardId);
-      splitter = router.createSplitter(shardId -> getCopy(shardId)::writeData);
+      splitter = router.createSplitter(clockDefaults, shardId -> getCopy(shardId)::writeData);
     }
     return this;
   }

@@ -59,10 +59,17 @@ final class RowRouter {
   }
 
   /** Returns a splitter that passes each row to the handler of its shard. */
-  RowSplitter createSplitter(IntFunction<RowSplitter.RowHandler> shardHandlers) {
+  RowSplitter createSplitter(
+      ClockDefaults defaults, IntFunction<RowSplitter.RowHandler> shardHandlers) {
+    RowSplitter.RowHandler output =
+        defaults.prependValues(
+            format,
+            (data, start, end) -> shardHandlers.apply(lastShardId).handleRow(data, start, end));
     RowSplitter.RowHandler handler =
-        (data, start, end) ->
-            shardHandlers.apply(findShardId(data, start, end)).handleRow(data, start, end);
+        (data, start, end) -> {
+          selectShard(data, start, end);
+          output.handleRow(data, start, end);
+        };
     return new RowSplitter(
         format,
         format instanceof LineFormat lines
@@ -70,7 +77,8 @@ final class RowRouter {
             : handler);
   }
 
-  private int findShardId(byte[] data, int start, int end) {
+  /** Assigns the shard of a row to {@link #lastShardId}. */
+  private void selectShard(byte[] data, int start, int end) {
     List<Parameter> fields = new ArrayList<>(keyIndexes.size());
     boolean repeatsKey = !lastFields.isEmpty();
     for (int keyIndex : keyIndexes) {
@@ -87,7 +95,6 @@ final class RowRouter {
               .orElse(defaultShardId);
       lastFields = fields;
     }
-    return lastShardId;
   }
 
   private Optional<RowKey> evaluateKey(List<Parameter> fields) {

@@ -81,10 +81,7 @@ record HomeShardStatement(Session session, BoundStatement statement, int rowLimi
     if (isInvocation() && (commitsItself || !session.getTransaction().isSingleStatement())) {
       new RoutineStateGuard(session)
           .checkInvocation(
-              TokenRange.tokenize(statement.template().sql()),
-              shardSession,
-              statement.template().versions().catalogVersion(),
-              commitsItself);
+              TokenRange.tokenize(statement.template().sql()), shardSession, commitsItself);
     }
   }
 

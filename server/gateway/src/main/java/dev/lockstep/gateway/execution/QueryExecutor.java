@@ -13,6 +13,7 @@ import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.Transaction;
 import dev.lockstep.sql.Analyzer;
+import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.key.BoundCodec;
 import dev.lockstep.sql.route.QueryPlan;
@@ -31,6 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,13 @@ final class QueryExecutor {
 
   /** Shards execute the start of a pipeline while the gateway routes its remainder. */
   private static final int PIPELINE_FLUSH_BYTES = 8 << 10;
+
+  /** Captures the relation's name, without its schema, in a message of PostgreSQL. */
+  private static final Pattern QUOTED_NAME = Pattern.compile("([^\".]+)\" does not exist");
+
+  private static final String FIND_SEQUENCE =
+      "SELECT oid FROM pg_catalog.pg_class WHERE relkind = 'S' AND relname = $1"
+          + " AND relnamespace::pg_catalog.regnamespace::pg_catalog.text !~ '^lockstep_'";
 
   private final Session session;
   private final RoutineStateGuard routineGuard;
@@ -202,6 +212,8 @@ final class QueryExecutor {
               || BoundCodec.LEAF_CONSTRAINT.equals(
                   error.getField(PostgresException.CONSTRAINT_FIELD)))) {
         write.checkKeyAssignment(context);
+      } else if (error.getSqlState().equals("42P01") && !query.plan().getTables().isEmpty()) {
+        checkUnshardedSequences(execution, error);
       }
       throw isVerbatim(route, execution)
           ? error
@@ -217,6 +229,21 @@ final class QueryExecutor {
       transaction.getParticipants().commitShards();
     }
     return result;
+  }
+
+  /** Throws 0A000 if a shard has reported {@code error} for a sequence that only shard 0 has. */
+  private void checkUnshardedSequences(Execution execution, PostgresException error) {
+    Matcher name = QUOTED_NAME.matcher(String.valueOf(error.getMessage()));
+    if (execution.getTraits().callsNextval()
+        && name.find()
+        && !session
+            .evaluateQuery(FIND_SEQUENCE, List.of(Parameter.ofText(name.group(1))), true)
+            .isEmpty()) {
+      throw SqlException.createUnsupported(
+          "sequence \"%s\" exists on shard 0 only, but the statement runs on another shard"
+              .formatted(name.group(1)),
+          "Call nextval in a separate statement, or use a serial or identity column.");
+    }
   }
 
   private static boolean isVerbatim(Route route, Execution execution) {

@@ -80,15 +80,11 @@ record RoutineEffects(List<Entry> entries) {
       SELECT DISTINCT name, is_table, effect FROM entry
       """;
 
-  static RoutineEffects readEffects(ShardSession shard, long catalogVersion, String blockCode) {
+  static RoutineEffects readEffects(ShardSession shard, String blockCode) {
     List<Parameter> parameters = List.of(Parameter.ofText(blockCode));
     StatementTemplate template =
         new StatementTemplate(
-            QUERY_ENTRIES,
-            BoundStatement.getTypes(parameters),
-            new Versions(catalogVersion, List.of()),
-            Access.READ,
-            true);
+            QUERY_ENTRIES, BoundStatement.getTypes(parameters), Versions.NONE, Access.READ, true);
     Response response =
         shard.executeStatement(
             new BoundStatement(template, BoundStatement.encodeBindings(parameters, Formats.TEXT)));

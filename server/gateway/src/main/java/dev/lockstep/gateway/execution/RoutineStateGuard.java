@@ -69,7 +69,7 @@ final class RoutineStateGuard {
     if (!callsRoutine && !mayFireTrigger) {
       return false;
     }
-    RoutineEffects all = getEffects(shardId, isSingleShard, query.versions().catalogVersion());
+    RoutineEffects all = getEffects(shardId, isSingleShard);
     if (all.entries().isEmpty()) {
       return false;
     }
@@ -103,8 +103,7 @@ final class RoutineStateGuard {
               .shardId();
     }
     Set<Effect> effects =
-        getEffects(shardId, false, router.getCatalog().version())
-            .findEffects(List.of(), List.of(copy.table().name()));
+        getEffects(shardId, false).findEffects(List.of(), List.of(copy.table().name()));
     if (relation != null) {
       checkShardedStatement(effects, false);
       return false;
@@ -114,15 +113,13 @@ final class RoutineStateGuard {
   }
 
   /** Must precede the DO or CALL {@code statement} on {@code shard}. */
-  void checkInvocation(
-      TokenRange statement, ShardSession shard, long catalogVersion, boolean commitsItself) {
+  void checkInvocation(TokenRange statement, ShardSession shard, boolean commitsItself) {
     List<TokenRange> code = listCode(statement);
     String body =
         code.stream().skip(1).map(TokenRange::getSource).collect(Collectors.joining("\n"));
     List<String> names =
         code.stream().flatMap(tokens -> tokens.asList().stream()).map(Token::value).toList();
-    Set<Effect> effects =
-        RoutineEffects.readEffects(shard, catalogVersion, body).findEffects(code, names);
+    Set<Effect> effects = RoutineEffects.readEffects(shard, body).findEffects(code, names);
     if (commitsItself
         && effects.contains(Effect.SESSION_LOCK)
         && !effects.contains(Effect.UNLOCK)) {
@@ -164,7 +161,7 @@ final class RoutineStateGuard {
   }
 
   /** {@code joinsShard} is false if the statement must itself select the order of its sessions. */
-  private RoutineEffects getEffects(int shardId, boolean joinsShard, long catalogVersion) {
+  private RoutineEffects getEffects(int shardId, boolean joinsShard) {
     Transaction transaction = session.getTransaction();
     if (!transaction.equals(cachedTransaction)) {
       cachedTransaction = transaction;
@@ -175,17 +172,18 @@ final class RoutineStateGuard {
         _ -> {
           Participants participants = transaction.getParticipants();
           participants.completeDeferredWrites();
-          if (joinsShard) {
-            participants.joinForQuery(List.of(shardId));
-          } else if (!participants.hasBegun(shardId)) {
+          // The agent would not compare a snapshot of this query with later swaps.
+          if (!participants.hasBegun(shardId)
+              && !(joinsShard && transaction.getIsolationLevel().startsWith("read "))) {
             try (ShardSession shard = session.openShardSession(shardId)) {
-              return RoutineEffects.readEffects(shard, catalogVersion, "");
+              return RoutineEffects.readEffects(shard, "");
             }
           }
+          if (joinsShard) {
+            participants.joinForQuery(List.of(shardId));
+          }
           return RoutineEffects.readEffects(
-              participants.getSession(shardId, !transaction.isSingleStatement()),
-              catalogVersion,
-              "");
+              participants.getSession(shardId, !transaction.isSingleStatement()), "");
         });
   }
 }

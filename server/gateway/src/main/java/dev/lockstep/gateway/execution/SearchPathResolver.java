@@ -1,5 +1,6 @@
 package dev.lockstep.gateway.execution;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.Sql;
@@ -10,6 +11,7 @@ import dev.lockstep.gateway.session.Session;
 import dev.lockstep.gateway.session.SessionSettings;
 import dev.lockstep.sql.MaintenanceStatement;
 import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.ParameterMapper;
 import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SearchPath;
 import dev.lockstep.sql.SqlEditor;
@@ -22,8 +24,10 @@ import dev.lockstep.sql.query.ManagedRelation;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.query.RelationReference;
 import dev.lockstep.sql.route.Router;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -90,21 +94,52 @@ record SearchPathResolver(Session session) {
   private String qualifyConstants(TokenRange tokens, Router router, String searchPath) {
     SqlEditor editor = new SqlEditor(tokens);
     for (Token constant : CatalogRewriter.findRelationConstants(tokens)) {
-      if (!constant.value().matches("[\\p{L}_][\\p{L}\\w]*|\"[^\"]+\"")) {
-        continue;
-      }
-      QualifiedName name =
-          new QualifiedName(null, TokenRange.tokenize(constant.value()).get(0).value(), 0, 0);
-      Table table = findTable(router, name);
-      if (table != null && SearchPath.parseSchemas(searchPath).indexOf(getSchema(table)) != 0) {
-        String schema = findSchema(name.name(), getSchema(table));
-        if (!schema.equals(getSchema(table))) {
-          editor.replaceToken(
-              constant, " " + Sql.quoteLiteral(Sql.qualifyName(schema, name.name())));
-        }
-      }
+      qualifyValue(constant.value(), router, searchPath)
+          .ifPresent(name -> editor.replaceToken(constant, " " + Sql.quoteLiteral(name)));
     }
     return editor.hasEdits() ? editor.renderText() : tokens.getSource();
+  }
+
+  /** Does for the parameters of a query what {@link #qualifyConstants} does for its text. */
+  Execution qualifyParameters(Execution execution) {
+    String searchPath = session.getSettings().get("search_path");
+    if (searchPath == null
+        || searchPath.equals(SessionSettings.DEFAULT_SEARCH_PATH)
+        || !(execution.statement().getStatement() instanceof Statement.Query query)) {
+      return execution;
+    }
+    List<Parameter> parameters = new ArrayList<>(execution.parameters());
+    for (Token placeholder :
+        CatalogRewriter.findRelationArguments(query.tokens(), Token.Kind.PARAMETER)) {
+      int index = ParameterMapper.parseNumber(placeholder) - 1;
+      byte[] value = index < 0 || index >= parameters.size() ? null : parameters.get(index).value();
+      if (value != null) {
+        int typeOid = parameters.get(index).typeOid();
+        qualifyValue(
+                new String(value, UTF_8),
+                session.getServices().statements().getRouter(),
+                searchPath)
+            .ifPresent(
+                name -> parameters.set(index, new Parameter(typeOid, false, name.getBytes(UTF_8))));
+      }
+    }
+    return execution.withStatement(execution.statement(), parameters);
+  }
+
+  /** Returns empty unless {@code searchPath} hides the sharded relation that {@code text} names. */
+  private Optional<String> qualifyValue(String text, Router router, String searchPath) {
+    if (!text.matches("[\\p{L}_][\\p{L}\\w]*|\"[^\"]+\"")) {
+      return Optional.empty();
+    }
+    QualifiedName name = new QualifiedName(null, TokenRange.tokenize(text).get(0).value(), 0, 0);
+    Table table = findTable(router, name);
+    if (table == null || SearchPath.parseSchemas(searchPath).indexOf(getSchema(table)) == 0) {
+      return Optional.empty();
+    }
+    String schema = findSchema(name.name(), getSchema(table));
+    return schema.equals(getSchema(table))
+        ? Optional.empty()
+        : Optional.of(Sql.qualifyName(schema, name.name()));
   }
 
   private static String getSchema(@Nullable Table table) {

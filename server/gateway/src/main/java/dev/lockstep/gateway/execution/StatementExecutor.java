@@ -44,9 +44,23 @@ public final class StatementExecutor {
             || statement instanceof Statement.Rollback
             || statement instanceof Statement.RollbackToSavepoint
             || statement instanceof Statement.Empty)) {
+      if (isDdlOrUtility(statement)) {
+        checkSyntaxBeforeState(statement.sql());
+      }
       throw new PostgresException(
           SqlState.IN_FAILED_SQL_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
+    }
+  }
+
+  /** PostgreSQL parses a statement first, and the gateway's parser accepts more than it does. */
+  private void checkSyntaxBeforeState(String sql) {
+    try {
+      checkSyntax(sql);
+    } catch (PostgresException error) {
+      if (error.getSqlState().equals("42601")) {
+        throw error;
+      }
     }
   }
 
@@ -54,9 +68,10 @@ public final class StatementExecutor {
   public @Nullable Result executeStatement(Execution execution) {
     checkTransactionState(execution.statement().getStatement());
     LoginPrivileges.checkStatement(session.getLogin(), execution.statement().getStatement());
+    SearchPathResolver resolver = new SearchPathResolver(session);
     return dispatchStatement(
-        execution.withStatement(
-            new SearchPathResolver(session).qualifyNames(execution.statement())));
+        resolver.qualifyParameters(
+            execution.withStatement(resolver.qualifyNames(execution.statement()))));
   }
 
   private @Nullable Result dispatchStatement(Execution execution) {
@@ -75,9 +90,7 @@ public final class StatementExecutor {
           : new SequenceExecutor(session, queries).executeSetval(execution, query.tokens());
     }
     session.getTransaction().getParticipants().completeDeferredWrites();
-    if (isTableDdl(statement)
-        || statement instanceof Statement.Utility
-        || statement instanceof Statement.RollbackToSavepoint) {
+    if (isDdlOrUtility(statement) || statement instanceof Statement.RollbackToSavepoint) {
       queries.getRoutineGuard().clearCache();
     }
     return switch (statement) {
@@ -193,8 +206,16 @@ public final class StatementExecutor {
         .limit(statements.size() - 1L)
         .map(AnalyzedStatement::getStatement)
         .noneMatch(StatementExecutor::canCommit)) {
+      if (session.getTransaction().isFailed()
+          && statements.stream().anyMatch(analyzed -> isDdlOrUtility(analyzed.getStatement()))) {
+        checkSyntaxBeforeState(script);
+      }
       return;
     }
+    checkSyntax(script);
+  }
+
+  private void checkSyntax(String script) {
     // Parse refuses several statements, but only after it has parsed all of them.
     String prefix = "SELECT;";
     try {
@@ -204,6 +225,10 @@ public final class StatementExecutor {
         throw error.shiftPosition(-prefix.length());
       }
     }
+  }
+
+  private static boolean isDdlOrUtility(Statement statement) {
+    return isTableDdl(statement) || statement instanceof Statement.Utility;
   }
 
   private static boolean canCommit(Statement statement) {

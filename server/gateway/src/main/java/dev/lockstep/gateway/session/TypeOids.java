@@ -39,9 +39,13 @@ public final class TypeOids {
       "SELECT pg_catalog.format('%s.%I', typnamespace::pg_catalog.regnamespace, typname)"
           + " FROM pg_catalog.pg_type WHERE oid = ";
 
-  /** A domain has the function of its base type. */
+  /** A domain has the function of its base type. That of a range precedes that of its subtype. */
   private static final String SEND_FUNCTION_QUERY =
-      "SELECT typsend FROM pg_catalog.pg_type WHERE oid = ";
+      """
+      SELECT pg_catalog.concat_ws(' ', t.typsend, subtype.typsend) FROM pg_catalog.pg_type t
+      LEFT JOIN pg_catalog.pg_range ON ARRAY[t.oid, t.typbasetype] && ARRAY[rngtypid, rngmultitypid]
+      LEFT JOIN pg_catalog.pg_type subtype ON subtype.oid = rngsubtype WHERE t.oid =
+      """;
 
   private static final String ROW_TYPE_QUERY =
       "SELECT 1 FROM pg_catalog.pg_type t JOIN pg_catalog.pg_type e ON e.oid IN (t.oid, t.typelem)"
@@ -130,6 +134,10 @@ public final class TypeOids {
           switch (function) {
             case "array_send" -> RowTranslator.Layout.ARRAY;
             case "record_send" -> RowTranslator.Layout.RECORD;
+            case "range_send record_send" -> RowTranslator.Layout.RECORD_RANGE;
+            case "multirange_send record_send" -> RowTranslator.Layout.RECORD_MULTIRANGE;
+            case "range_send array_send" -> RowTranslator.Layout.ARRAY_RANGE;
+            case "multirange_send array_send" -> RowTranslator.Layout.ARRAY_MULTIRANGE;
             case null, default -> RowTranslator.Layout.OPAQUE;
           };
       if (function != null) {

@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.postgres.Jdbc;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.StringReader;
+import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.Date;
+import java.sql.SQLException;
 import java.sql.Timestamp;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -23,6 +28,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -137,6 +143,179 @@ class QueryDifferentialTest {
           .hasFieldOrPropertyWithValue("SQLState", "0A000");
       assertThat(copies.copyIn("COPY audit FROM STDIN", new StringReader("0\t5\n1\t5\n")))
           .isEqualTo(2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"text", "csv, DELIMITER ':'", "binary"})
+  void givesTheDefaultsOfACopyTheTransactionTime(String format) throws Exception {
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      executeAll(session, "BEGIN");
+      assertThat(
+              session.compareOperation(
+                  "COPY",
+                  connection -> {
+                    CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+                    ByteArrayOutputStream data = new ByteArrayOutputStream();
+                    String options = " (FORMAT " + format + ")";
+                    try {
+                      copies.copyOut(
+                          "COPY (SELECT -77, make_timestamptz(n, 6, 1, 0, 0, 0) FROM"
+                              + " generate_series(2019, 2021) n) TO STDOUT"
+                              + options,
+                          data);
+                      copies.copyIn(
+                          "COPY readings (id, at) FROM STDIN" + options,
+                          new ByteArrayInputStream(data.toByteArray()));
+                    } catch (IOException failure) {
+                      throw new UncheckedIOException(failure);
+                    }
+                    return List.of();
+                  }))
+          .isTrue();
+      executeAll(session, "SELECT at, created = now() FROM readings WHERE id = -77", "ROLLBACK");
+    }
+  }
+
+  @Test
+  void distinguishesAnOverloadWithTheTypeOfAnAggregate() throws Exception {
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      executeAll(
+          session,
+          "CREATE FUNCTION count(uuid) RETURNS bigint IMMUTABLE RETURN 7",
+          "SELECT count(md5(id::text)::uuid) FROM events",
+          "DROP FUNCTION count(uuid)");
+    }
+  }
+
+  @Test
+  void resolvesARegclassParameterByTheSearchPath() throws Exception {
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      executeAll(session, "SET search_path = pg_catalog");
+      for (String name : List.of("events", "events_2", "public.events")) {
+        assertThat(session.compareSql("SELECT to_regclass(?) IS NULL", name)).isTrue();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELEC 1", "SELECT 1; SELEC 1", "ALTER TABLE events foo", "ANALYZE"})
+  void reportsASyntaxErrorInAFailedTransaction(String sql) throws Exception {
+    try (DifferentialSession session = FIXTURE.openSession(Map.of("preferQueryMode", "simple"))) {
+      executeAll(session, "BEGIN");
+      assertThat(session.compareSql("SELECT 1 / 0") || session.compareSql(sql)).isFalse();
+    }
+  }
+
+  @Test
+  void refusesASequenceOfShardZeroOnOtherShards() throws Exception {
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      executeAll(
+          session,
+          "CREATE SEQUENCE tickets",
+          "DECLARE held CURSOR WITH HOLD FOR SELECT nextval('tickets') FROM kinds",
+          "FETCH ALL FROM held");
+      session.compareUnlessRefused("UPDATE events SET blob = blob WHERE nextval('tickets') < 0");
+      session.compareUnlessRefused(
+          "DECLARE other CURSOR WITH HOLD FOR SELECT nextval('public.tickets') FROM events");
+      assertThat(session.compareSql("SELECT nextval('missing') FROM events")).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("known-8: each shard evaluates a volatile overload in an uncorrelated subquery")
+  void evaluatesAVolatileOverloadOnce() throws Exception {
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      executeAll(
+          session, "CREATE FUNCTION cbrt(uuid) RETURNS float8 VOLATILE RETURN random()", "BEGIN");
+      if (session.compareUnlessRefused("UPDATE events SET ratio = (SELECT cbrt(md5('')::uuid))")) {
+        executeAll(session, "SELECT count(DISTINCT ratio) FROM events");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("sql-14: a cast of a text column reads the clock of its shard")
+  void givesACastOfAColumnTheTransactionTime() throws Exception {
+    compareStatements(
+        "SELECT DISTINCT left('no' || 'w' || id, 3)::timestamptz = now() FROM events");
+  }
+
+  @Test
+  @ExpectedToFail("sql-13: pg_stats omits the partitions of other shards")
+  void listsTheStatisticsOfAllPartitions() throws Exception {
+    compareStatements(
+        "ANALYZE events",
+        "SELECT tablename FROM pg_stats WHERE tablename ILIKE 'events%' AND attname = 'day' AND NOT"
+            + " inherited");
+  }
+
+  @Test
+  @ExpectedToFail("sql-3: a setting that a view's routine assigns holds on shard 0 only")
+  void followsTheSettingOfAView() throws Exception {
+    compareStatements(
+        "CREATE FUNCTION set_viewer() RETURNS text RETURN set_config('app.viewer', 'a', true)",
+        "CREATE VIEW viewer AS SELECT set_viewer()",
+        "BEGIN",
+        "TABLE viewer",
+        "SELECT count(*) FROM events WHERE current_setting('app.viewer', true) = 'a'");
+  }
+
+  @Test
+  @ExpectedToFail("gateway3-2: a merge checks a stored value against its domain again, with 23514")
+  void mergesAValueThatViolatesItsDomain() throws Exception {
+    compareStatements(
+        "CREATE DOMAIN level AS int",
+        "CREATE FUNCTION is_low(level) RETURNS boolean IMMUTABLE RETURN $1 < 5",
+        "CREATE FUNCTION get_limit() RETURNS int RETURN 9",
+        "ALTER DOMAIN level ADD CHECK (VALUE < get_limit())",
+        "CREATE TABLE tanks (id int PRIMARY KEY, level level) PARTITION BY RANGE (id)",
+        "CREATE TABLE tanks_0 PARTITION OF tanks FOR VALUES FROM (0) TO (1)",
+        "CREATE TABLE tanks_1 PARTITION OF tanks FOR VALUES FROM (1) TO (2)",
+        "INSERT INTO tanks VALUES (0, 7), (1, 7)",
+        "CREATE OR REPLACE FUNCTION get_limit() RETURNS int RETURN 1",
+        "SELECT is_low(level), count(*) OVER () FROM tanks");
+  }
+
+  @Test
+  @ExpectedToFail(
+      "clients3-2: a merge does not see a type that its transaction has created again (22P02)")
+  void sortsByATypeOfItsTransaction() throws Exception {
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      executeAll(
+          session,
+          "CREATE TYPE phase AS ENUM ('a')",
+          "BEGIN",
+          "DROP TYPE phase",
+          "CREATE TYPE phase AS ENUM ('z')");
+      session.compareUnlessRefused("SELECT 'z'::phase, id FROM events ORDER BY 1, 2");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("clients3-2: the function of a trigger whose DROP waits for COMMIT gets 2BP01")
+  void dropsATriggerAndItsFunction() throws Exception {
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      executeAll(
+          session,
+          "CREATE TABLE stamps (id int PRIMARY KEY) PARTITION BY RANGE (id)",
+          "CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'",
+          "CREATE TRIGGER stamp BEFORE INSERT ON stamps FOR EACH ROW EXECUTE FUNCTION stamp()",
+          "BEGIN",
+          "DROP TRIGGER stamp ON stamps");
+      session.compareUnlessRefused("DROP FUNCTION stamp");
+    }
+  }
+
+  private static void compareStatements(String... statements) throws SQLException {
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      executeAll(session, statements);
+    }
+  }
+
+  private static void executeAll(DifferentialSession session, String... statements) {
+    for (String sql : statements) {
+      assertThat(session.compareSql(sql)).as(sql).isTrue();
     }
   }
 

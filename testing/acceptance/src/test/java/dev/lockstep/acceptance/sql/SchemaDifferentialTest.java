@@ -22,6 +22,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 import org.postgresql.util.PSQLException;
@@ -110,6 +111,22 @@ class SchemaDifferentialTest {
       }
       session.compareSql("SELECT *, p::text FROM parcels p");
       session.compareSql("SELECT * FROM pg_indexes WHERE tablename LIKE 'parcels%'");
+      session.compareSql(DROP_PARCELS);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("change-6: a short INSERT ... SELECT * into a partition gets 42601")
+  void insertsAShortWildcardIntoAPartitionWhileAColumnIsHidden() throws Exception {
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      createParcels(session);
+      FIXTURE.startPostponedChange(
+          "wildcard",
+          "in-place",
+          "ALTER TABLE parcels ADD priority int; CREATE INDEX ON parcels (priority)");
+      session.compareSql("INSERT INTO parcels_1 SELECT * FROM (SELECT 10, 'a' WHERE false) source");
+      FIXTURE.runCommand(0, "cancel", "wildcard");
+      FIXTURE.waitForCleanup();
       session.compareSql(DROP_PARCELS);
     }
   }
