@@ -41,7 +41,7 @@ record SimpleSelect(Source source, List<Node> items, List<String> names, RowLimi
   /** Takes pairs of a name and a result type. A description cannot distinguish such an overload. */
   private static final String QUERY_NO_OVERLOAD =
       """
-      SELECT NOT EXISTS (SELECT FROM (VALUES %s) AS lockstep_call (name, type_oid)
+      SELECT NOT EXISTS (SELECT FROM (VALUES {signatures}) AS lockstep_call (name, type_oid)
         JOIN pg_catalog.pg_proc p ON proname = name::pg_catalog.name JOIN pg_catalog.pg_type t ON t.oid = prorettype
         WHERE p.oid >= 16384 AND (t.oid = type_oid::pg_catalog.oid OR typtype = 'p'))
       """;
@@ -212,7 +212,7 @@ record SimpleSelect(Source source, List<Node> items, List<String> names, RowLimi
               .collect(Collectors.joining(", "));
       return IntStream.range(0, calls.size())
               .allMatch(index -> typeOids.get(2 * index).equals(typeOids.get(2 * index + 1)))
-          && session.evaluateCondition(QUERY_NO_OVERLOAD.formatted(signatures));
+          && session.evaluateCondition(QUERY_NO_OVERLOAD.replace("{signatures}", signatures));
     } catch (SqlException notBuiltIn) {
       return false;
     }
