@@ -12,6 +12,7 @@
 | All five metadata disks are lost before any shard node has stored a decision (LE8) | The decision exists nowhere. If every shard has voted yes it may have been reported, so an abort without asking could reverse a COMMITTED. |
 | An adopted server's asynchronous standby is promoted, or its old primary is not fenced (LE5) | Lockstep neither configures nor fails over those servers. |
 | Direct clients see adopted servers swap at different times (LE2) | PostgreSQL has no atomic visibility across servers; only a gateway can compare versions. |
+| A gateway reads a key before the poll finds that a direct client has created an [overlapping partition](../direct-partitions.md) on another server | Only that server knows of it. A read that asked it first would fail whenever any server is down, and one that does not ask cannot distinguish this case from the ordinary one. |
 | COMMITTED is reported while a shard is down (LE2) | P4 requires the answer within 60 s. That shard serves no gateway until it has swapped. |
 | ABORTED precedes the cleanup (LE7) | The same deadline. Dropping a trigger needs a lock, which an open transaction can hold. |
 | A change that is copying stays RUNNING after UNKNOWN (LE1) | It has no final answer yet. The only one available in 60 s is an abort of hours of work, and the brief asks to resume. |
@@ -21,9 +22,7 @@
 | Case | Note |
 |---|---|
 | On adopted servers, a snapshot that is passed through three `SET TRANSACTION SNAPSHOT` hops during a migration, or held on a standby, misses rows after the swap | [Design](../adopted-snapshots.md) |
-| A direct client creates a partition that overlaps another server's, and a gateway reads it before the next poll | [Design](../direct-partitions.md) |
-| A direct connection to one of Lockstep's own servers keeps a retired namespace | [Cause](../stale-search-path.md) |
-| The check against misrouting omits batched writes | It matters only together with a defect of the parser. |
+| A direct connection to one of Lockstep's own servers keeps a retired namespace | It is no documented interface. The [cause](../stale-search-path.md) is in PostgreSQL, and only the connection itself can assign its path again. `SwapGateTest` shows it. Revoking the retired table's privileges would not stop its owner or a superuser. |
 | A revoked certificate is accepted by PostgreSQL and on open Raft sessions | [Limits](../../docs/deployment.md#rotate-credentials) |
 | A change that later aborts can reject writes, and leaves an `attnum` gap (LE3) | [Early rules](../../docs/in-place.md#early-rules) |
 | Checksums omit generated and volatile columns, and `verify` omits indexes (LE6) | [Command](../../docs/cli.md) |
