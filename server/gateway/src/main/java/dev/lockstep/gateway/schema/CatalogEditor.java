@@ -153,9 +153,10 @@ public record CatalogEditor(Session session, String lastRequestId, long startVer
     if (expected == null || expected.isEmpty()) {
       return;
     }
-    for (int shardId = 1; shardId < getAllShardIds().size(); shardId++) {
-      if (!(validateTable(create, shardId) instanceof ShardMethods.Validated table
-          && expected.equals(table.dependencies()))) {
+    for (int shardId : getAllShardIds()) {
+      if (shardId != Session.HOME_SHARD_ID
+          && !(validateTable(create, shardId) instanceof ShardMethods.Validated table
+              && expected.equals(table.dependencies()))) {
         throw SqlException.createUnsupported(
             "a sharded table needs the same objects on every shard, but shard %d lacks one of: %s"
                 .formatted(shardId, String.join("; ", expected)),
