@@ -6,6 +6,7 @@
 - **Fix (partial):** the command copies routines, types, enum values, routine grants and memberships from a serving shard that has lost
   nothing. It exits with 1 if an object was altered otherwise or dropped.
 - **Remaining:** the shard serves for about a second before that. Nothing is copied if the command is interrupted, or if no intact
-  shard serves. A complete fix needs a log of that DDL in the metadata.
-- **Test:** `testing/reproducers/operator2/accepted_copy_lacks_shared_ddl.py`.
+  shard serves, until it is repeated. A complete fix needs a log of that DDL in the metadata.
+- **Test:** `testing/reproducers/operator2/accepted_copy_lacks_shared_ddl.py`. `accepted_copy_repeats_ids_of_other_shards.py` repeats
+  the command, and with `--unrepeated` shows the rest.
 - **Cost:** the command waits until the shard serves.

@@ -18,9 +18,14 @@ not suspend its grant. The manifest now has the flags. For an older backup, a gr
 
 **Rejected.** `--quote-all-identifiers` does not help existing backups. `SET search_path` on each routine cannot cover an extension's.
 
-**Still open.** A `CHECK` that the stored rows no longer satisfy, or that reads a table which is loaded later, fails the restore, as with `pg_dump`.
+**Checks.** A `CHECK` that the stored rows no longer satisfied, or that read a later table, failed the load. Those of sharded tables are now
+added after all rows. Those of domains and unpartitioned tables are part of the archive's definitions, so they are dropped after a failed load and
+added again at the end. One that fails its validation stays `NOT VALID` and is reported. PostgreSQL cannot validate a domain that an array column uses,
+so after such a failed load its constraints stay `NOT VALID` too.
+
+**A privilege gain** (a review). The grant that a trigger needed stayed, although the source had revoked it. It is now revoked before the backup's grants.
 
 **Tests.** `operator/round_trip_of_all_objects.py`, `operator/restore_fails_on_{unqualified_name,extension_trigger}.py`,
 `operator/restore_into_postgresql_18_fails_on_keyword.py`, `BackupTest`.
 
-**Cost.** `restore` needs `psql`. The manifest has the optional field `routineFlags`.
+**Cost.** `restore` needs `psql`, and scans each sharded table with a `CHECK` once more. The manifest has the optional field `routineFlags`.

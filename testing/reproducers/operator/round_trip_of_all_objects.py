@@ -123,7 +123,39 @@ STALE_VIEW = [
     "CREATE TABLE divisors (value int); CREATE MATERIALIZED VIEW quotients AS SELECT 1 / value FROM divisors",
     "INSERT INTO divisors VALUES (0)",
 ]
-RELATIONS = "depots hubs docks salaries bonuses journal depot_names depot_count events accounts regions".split()
+# Stored rows violate four constraints after this, and "known_code" reads a table that is loaded later.
+SET_LIMIT = "CREATE OR REPLACE FUNCTION get_limit() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN {}; END'"
+STALE_CHECKS = [
+    SET_LIMIT.format(100),
+    "CREATE DOMAIN volume AS int CONSTRAINT low_volume CHECK (VALUE < get_limit())",
+    "ALTER DOMAIN volume ADD CONSTRAINT late_volume CHECK (VALUE < 2 * get_limit()) NOT VALID",
+    "CREATE TABLE zones (code text); INSERT INTO zones VALUES ('a')",
+    "CREATE FUNCTION is_zone(text) RETURNS boolean LANGUAGE sql STABLE AS 'SELECT $1 IN (TABLE public.zones)'",
+    "CREATE TABLE crates (code text CONSTRAINT known_code CHECK (is_zone(code)),"
+    " size int CONSTRAINT low_size CHECK (size < get_limit()));"
+    " CREATE TABLE boxes (CONSTRAINT known_code CHECK (is_zone(code))) INHERITS (crates);"
+    " COMMENT ON CONSTRAINT known_code ON crates IS 'it''s known';"
+    " INSERT INTO crates VALUES ('a', 50); INSERT INTO boxes VALUES ('a', 1)",
+    "CREATE TABLE loads (id int PRIMARY KEY CHECK (id > 0), volume volume,"
+    " weight int CONSTRAINT low_weight CHECK (weight < get_limit())) PARTITION BY RANGE (id);"
+    " CREATE TABLE loads_1 PARTITION OF loads FOR VALUES FROM (1) TO (2);"
+    " CREATE TABLE loads_2 PARTITION OF loads FOR VALUES FROM (2) TO (3)",
+    "INSERT INTO loads VALUES (1, 1, 1), (2, 50, 50)",
+    SET_LIMIT.format(10),
+]
+VALIDATE_CHECKS = [
+    SET_LIMIT.format(100),
+    "ALTER TABLE crates VALIDATE CONSTRAINT low_size",
+    "ALTER TABLE loads VALIDATE CONSTRAINT low_weight",
+]
+EXPECTED_DIFFERENCES = (
+    r"differ from the backup: MATERIALIZED VIEW DATA public quotients[^;]*by zero[^;]*;"
+    r' table "loads": constraint low_weight is [^;]*NOT VALID[^;]*; table "loads": missing [^;]*weight[^;]*;'
+    r' constraint "low_volume" of DOMAIN public.volume is NOT VALID[^;]*;'
+    r' constraint "low_size" of TABLE public.crates is NOT VALID[^;]*$'
+)
+RELATIONS = "crates loads depots hubs docks salaries bonuses journal depot_names depot_count".split()
+RELATIONS += ["events", "accounts", "regions"]
 QUERIES = [
     *(f"SELECT t::text FROM {relation} t" for relation in RELATIONS),
     "SELECT md5(lo_get(4711)), get_script(), pg_has_role('reader', 'auditor', 'USAGE')",
@@ -162,8 +194,9 @@ def write_backup(directory):
         source.run_command("move", "accounts_0", "--to", 2, check=True)
         execute_statements(source, ["INSERT INTO events (day) SELECT 1 FROM generate_series(1, 20)"])
         source.run_command("cluster", "remove-shards", 1, check=True)
-        execute_statements(source, ADD_IMMOVABLE_OBJECTS)
+        execute_statements(source, ADD_IMMOVABLE_OBJECTS + STALE_CHECKS)
         source.run_command("backup", directory, check=True)
+        execute_statements(source, VALIDATE_CHECKS)
         return read_state(source)
 
 
@@ -188,10 +221,12 @@ def run_trial():
         with use_postgres(TARGET_POSTGRES_BIN), Cluster(shards=3) as target:
             errors = target.run_command("restore", directory).stderr
             log_message(errors)
-            if not re.search(
-                r"differ from the backup: MATERIALIZED VIEW DATA public quotients[^;]*by zero[^;]*$", errors
-            ):
-                return True, f"the restore must report only the view quotients: {errors[-500:]}"
+            if not re.search(EXPECTED_DIFFERENCES, errors):
+                return True, f"the restore must report only quotients and the violated constraints: {errors[-900:]}"
+            execute_statements(target, VALIDATE_CHECKS)
+            for shard_id in range(3):
+                with target.open_connection(target.get_primary_url(shard_id)) as shard:
+                    shard.execute("ALTER DOMAIN public.volume VALIDATE CONSTRAINT low_volume")
             problems = [line for line in difflib.unified_diff(expected, read_state(target), n=0) if line[0] != "@"]
             problems += find_repeated_ids(target)
             verification = target.run_command("verify")

@@ -109,14 +109,19 @@ def copy_replica(cluster, shard_id):
     cluster.wait_until_healthy()
 
 
-def accept_old_replica(cluster, shard_id):
-    """Leaves shard_id only the result of copy_replica, and runs accept-data-loss."""
+def restore_old_replica(cluster, shard_id):
+    """Leaves shard_id only the result of copy_replica."""
     nodes = ["shard-0", "shard-1", "shard-2"]
     cluster.kill_nodes(nodes)
     for node in nodes:
         shutil.rmtree(cluster.directory / f"data/{node}/shard-{shard_id}")
     shutil.move(cluster.work_directory / "old-replica", cluster.directory / f"data/shard-2/shard-{shard_id}")
     cluster.start_nodes(nodes)
+
+
+def accept_old_replica(cluster, shard_id):
+    """Runs accept-data-loss after restore_old_replica."""
+    restore_old_replica(cluster, shard_id)
     wait_until(
         lambda: cluster.run_command("cluster", "accept-data-loss", shard_id, "--confirm").returncode == 0,
         60,

@@ -6,12 +6,14 @@ import dev.lockstep.cli.option.JsonOption;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.ClusterStatus;
 import dev.lockstep.cluster.SharedObjectRepair;
+import dev.lockstep.cluster.membership.SequenceRepair;
 import dev.lockstep.core.metadata.CommandResult;
 import dev.lockstep.core.metadata.PlacementCommand;
 import dev.lockstep.core.metadata.PlacementCommand.ElectionResult;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.WalPosition;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -43,6 +45,11 @@ final class AcceptDataLossCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (ClusterConnection connection = cluster.openConnection()) {
+      if (confirmed && isAccepted(connection)) {
+        System.err.printf(
+            "lockstep: shard %d serves; repeating the repairs of its last loss%n", shardId);
+        return repairShard(connection);
+      }
       ElectionResult copy =
           ClusterStatus.readStatus(connection, false).shards().stream()
               .filter(shard -> shard.id() == shardId)
@@ -77,7 +84,30 @@ final class AcceptDataLossCommand implements Callable<Integer> {
       output.printReport(
           new Report(shardId, copy.primary(), copy.position(), recorded, confirmed),
           AcceptDataLossCommand::printText);
-      return confirmed ? repairSharedObjects(connection) : ExitCodes.REFUSED;
+      return confirmed ? repairShard(connection) : ExitCodes.REFUSED;
+    }
+  }
+
+  private boolean isAccepted(ClusterConnection connection) {
+    return connection.metadata().query(new Query.GetTimeline()).events().stream()
+            .anyMatch(event -> event.isDataLossOf(shardId))
+        && connection.isShardServing(shardId);
+  }
+
+  private int repairShard(ClusterConnection connection) throws InterruptedException {
+    int exitCode = repairSharedObjects(connection);
+    try {
+      if (!new SequenceRepair(connection).repairSequences()) {
+        System.err.println(
+            "lockstep: sequences can repeat ids until this command runs while all other shards"
+                + " serve");
+      }
+      return exitCode;
+    } catch (SQLException | IOException | IllegalStateException failure) {
+      System.err.println(
+          "lockstep: sequences can repeat ids until a repetition of this command succeeds: "
+              + failure.getMessage());
+      return 1;
     }
   }
 

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param privilegeStatements the GRANT and REVOKE statements for those; null in format version 1.
  *     From version 3, CREATE ROLE statements precede them.
  * @param routineFlags the origin of each routine's privileges; empty in a backup of 0.2.0
+ * @param hasExactPositions false in a backup of 0.2.0, whose sequence positions can be up to one
+ *     stride before a value of a removed shard
  * @param partitionFiles the rows of each partition, by partition id
  */
 public record BackupManifest(
@@ -32,6 +34,7 @@ public record BackupManifest(
     BackupFile unshardedObjects,
     @OptionalField @Nullable List<String> privilegeStatements,
     @OptionalField List<RoutineFlags.Flag> routineFlags,
+    @OptionalField boolean hasExactPositions,
     Map<Long, PartitionFile> partitionFiles) {
   static final int FORMAT_VERSION = 3;
   private static final String FILE_NAME = "manifest.json";

@@ -43,13 +43,9 @@ public record BackupRestorer(Path directory, BackupManifest manifest) {
     List<String> roles =
         privileges.stream().takeWhile(sql -> sql.startsWith("CREATE ROLE")).toList();
     UnshardedPrivileges.executeStatements(cluster.getOperatorEndpoints().getFirst(), roles);
-    List<String> differences =
-        new ArrayList<>(
-            new UnshardedObjects(PostgresInstallation.findInstallation(), directory)
-                .restoreObjects(
-                    cluster.getOperatorEndpoints().getFirst(), cluster.getPrimaryEndpoint(0)));
-    differences.addAll(restoreTables(cluster, progress));
+    List<String> differences = restoreObjects(cluster, progress);
     // CREATE TRIGGER requires a privilege on its function, which can have been revoked later.
+    UnshardedPrivileges.revokeTriggerFunctions(cluster.getOperatorEndpoints().getFirst());
     UnshardedPrivileges.executeStatements(
         cluster.getOperatorEndpoints().getFirst(),
         privileges.subList(roles.size(), privileges.size()));
@@ -58,6 +54,29 @@ public record BackupRestorer(Path directory, BackupManifest manifest) {
       throw new IOException(
           "all tables and privileges were restored, but these objects differ from the backup: "
               + String.join("; ", differences));
+    }
+  }
+
+  /** Returns the differences between the restored objects and the backup's. */
+  private List<String> restoreObjects(ClusterConnection cluster, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    SuspendedChecks checks = new SuspendedChecks(cluster);
+    try {
+      List<String> differences =
+          new ArrayList<>(
+              new UnshardedObjects(PostgresInstallation.findInstallation(), directory)
+                  .restoreObjects(
+                      cluster.getOperatorEndpoints().getFirst(),
+                      cluster.getPrimaryEndpoint(0),
+                      checks));
+      differences.addAll(restoreTables(cluster, checks, progress));
+      differences.addAll(checks.restoreChecks());
+      return differences;
+    } catch (SQLException failure) {
+      throw new IOException(
+          "CHECK constraints were not restored; repeat the restore on an empty cluster: "
+              + failure.getMessage(),
+          failure);
     }
   }
 
@@ -79,7 +98,8 @@ public record BackupRestorer(Path directory, BackupManifest manifest) {
   /**
    * Creates all parents first, so that no partition's generated index name displaces a given one.
    */
-  private List<String> restoreTables(ClusterConnection cluster, Consumer<String> progress)
+  private List<String> restoreTables(
+      ClusterConnection cluster, SuspendedChecks checks, Consumer<String> progress)
       throws IOException, InterruptedException {
     String name = "";
     try {
@@ -90,18 +110,22 @@ public record BackupRestorer(Path directory, BackupManifest manifest) {
             entry.script() != null
                 ? entry.script()
                 : Version1Converter.deriveScript(cluster, entry.table());
-        restorers.add(new TableRestorer(cluster, this, entry, script));
+        restorers.add(new TableRestorer(cluster, this, entry, script, checks));
       }
       for (TableRestorer restorer : restorers) {
         name = restorer.entry().table().name();
         progress.accept("creating table " + name);
         restorer.createParent();
       }
-      List<String> differences = new ArrayList<>();
       for (TableRestorer restorer : restorers) {
         name = restorer.entry().table().name();
         progress.accept("restoring table " + name);
-        differences.addAll(restorer.restoreRows());
+        restorer.restoreRows();
+      }
+      List<String> differences = new ArrayList<>();
+      for (TableRestorer restorer : restorers) {
+        name = restorer.entry().table().name();
+        differences.addAll(restorer.finishTable());
       }
       return differences;
     } catch (SQLException | IOException failure) {

@@ -148,6 +148,7 @@ public final class BackupWriter implements AutoCloseable {
             unshardedObjects,
             privilegeStatements,
             routineFlags,
+            true,
             partitionFiles);
     manifest.writeFile(directory);
     return manifest;

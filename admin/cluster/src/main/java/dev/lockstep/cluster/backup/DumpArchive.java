@@ -15,6 +15,18 @@ import java.util.List;
 
 /** Runs entries of a pg_dump archive at {@code endpoint}, through a {@link RestoreScriptFilter}. */
 record DumpArchive(PostgresInstallation installation, Path file, SqlEndpoint endpoint) {
+  /** The exit code of psql after an error in a statement, as opposed to a lost connection. */
+  private static final int STATEMENT_ERROR_CODE = 3;
+
+  /** A statement has failed, so its transaction has had no effect. */
+  static final class StatementException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    StatementException(String message) {
+      super(message);
+    }
+  }
+
   List<String> listEntries() throws IOException, InterruptedException {
     return endpoint
         .runProgram(installation, "pg_restore", "--list", file.toString())
@@ -70,10 +82,12 @@ record DumpArchive(PostgresInstallation installation, Path file, SqlEndpoint end
       }
       if (client.waitFor() != 0 || pipeFailure != null) {
         String errors = new String(Files.readAllBytes(errorLog), UTF_8).strip();
-        throw new IOException(
+        String message =
             "restoring %s failed: %s"
-                .formatted(file.getFileName(), errors.isEmpty() ? pipeFailure : errors),
-            pipeFailure);
+                .formatted(file.getFileName(), errors.isEmpty() ? pipeFailure : errors);
+        throw client.exitValue() == STATEMENT_ERROR_CODE
+            ? new StatementException(message)
+            : new IOException(message, pipeFailure);
       }
     } finally {
       client.destroy();

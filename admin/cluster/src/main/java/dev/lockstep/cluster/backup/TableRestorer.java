@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.client.ChangeRequest;
 import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.ClusterLayout;
+import dev.lockstep.cluster.ShardConnections;
 import dev.lockstep.cluster.backup.BackupManifest.PartitionFile;
 import dev.lockstep.cluster.backup.BackupManifest.TableEntry;
 import dev.lockstep.common.Parallel;
@@ -15,10 +17,12 @@ import dev.lockstep.core.model.PartitionedRange;
 import dev.lockstep.core.model.RestoreSetting;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.plan.DdlStatement;
 import dev.lockstep.postgres.definition.DeparsedSql;
 import dev.lockstep.postgres.definition.RelationDescription;
 import dev.lockstep.postgres.table.TableDdl;
+import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.key.BoundCodec;
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,10 +43,15 @@ import org.postgresql.PGConnection;
 
 /** Recreates one sharded table from its final definition, loads its rows and checks the result. */
 record TableRestorer(
-    ClusterConnection cluster, BackupRestorer backup, TableEntry entry, TableScript script) {
+    ClusterConnection cluster,
+    BackupRestorer backup,
+    TableEntry entry,
+    TableScript script,
+    SuspendedChecks sharedChecks) {
   private static final int LOAD_CONNECTION_COUNT = 16;
   private static final Duration SWAP_TIMEOUT = Duration.ofMinutes(2);
   private static final int BUFFER_BYTES = 64 << 10;
+  private static final int MAX_STRIDE = 2 * ClusterLayout.MAX_SHARD_COUNT;
 
   void createParent() throws SQLException, IOException, InterruptedException {
     runDdl(List.of(NewerKeywords.quoteNames(script.createStatement())));
@@ -50,23 +59,61 @@ record TableRestorer(
       Table created = readRestoredTable();
       Parallel.forEach(listShardIds(), shardId -> renameSequences(shardId, created));
     }
-    runChanges(script.changeStatements());
+    runChanges(script.changeStatements().stream().filter(sql -> !isAddCheck(sql)).toList());
   }
 
-  /** Returns the differences between the restored definition and the backup's. */
-  List<String> restoreRows() throws SQLException, IOException, InterruptedException {
+  /** Returns whether {@code sql} is {@code ALTER TABLE name ADD CONSTRAINT name CHECK ...}. */
+  private static boolean isAddCheck(String sql) {
+    TokenRange tokens = TokenRange.tokenize(sql);
+    int index = tokens.findKeywords("add", "constraint");
+    return tokens.matchesWords(0, "alter", "table") && tokens.get(index + 3).isWord("check");
+  }
+
+  void restoreRows() throws SQLException, IOException, InterruptedException {
     runDdl(entry.table().partitionedRanges().stream().map(this::formatCreateStatement).toList());
     runDdl(entry.table().partitions().stream().map(this::formatCreateStatement).toList());
     loadPartitions();
+  }
+
+  /**
+   * Adds the CHECK constraints and triggers, once all tables have their rows.
+   *
+   * @return the differences between the restored definition and the backup's
+   */
+  List<String> finishTable() throws SQLException, IOException, InterruptedException {
+    for (List<String> change :
+        splitIntoChanges(
+            script.changeStatements().stream().filter(TableRestorer::isAddCheck).toList())) {
+      addChecks(change);
+    }
     UnshardedPrivileges.grantTriggerFunctions(
         cluster.getOperatorEndpoints().getFirst(), String.join(";", script.finalStatements()));
     runChanges(script.finalStatements());
     Table restored = readRestoredTable();
-    return Parallel.map(listShardIds(), shardId -> finishShard(shardId, restored)).stream()
+    Map<String, Long> positions = findPositions(restored);
+    return Parallel.map(listShardIds(), shardId -> finishShard(shardId, restored, positions))
+        .stream()
         .flatMap(List::stream)
         .distinct()
         .map(difference -> "table \"%s\": %s".formatted(restored.name(), difference))
         .toList();
+  }
+
+  /** Rows can violate a validated constraint that depends on the time or a replaced function. */
+  private void addChecks(List<String> statements) throws SQLException {
+    try {
+      runDdl(statements);
+    } catch (SQLException failure) {
+      if (SqlFailures.isTransient(failure)) {
+        throw failure;
+      } else if (statements.size() == 1) {
+        runDdl(List.of(statements.getFirst() + " NOT VALID"));
+      } else {
+        for (String statement : statements) {
+          addChecks(List.of(statement));
+        }
+      }
+    }
   }
 
   private Table readRestoredTable() {
@@ -81,21 +128,29 @@ record TableRestorer(
     return cluster.config().listMemberIds();
   }
 
-  /** Runs {@code statements} in order, in changes that are within the limits of one. */
   private void runChanges(List<String> statements) throws SQLException {
+    for (List<String> change : splitIntoChanges(statements)) {
+      runDdl(change);
+    }
+  }
+
+  /** Returns {@code statements} in order, in groups that are within the limits of one change. */
+  private static List<List<String>> splitIntoChanges(List<String> statements) {
+    List<List<String>> changes = new ArrayList<>();
     List<String> change = new ArrayList<>();
     int characterCount = 0;
     for (String statement : NewerKeywords.quoteNames(statements)) {
       if (change.size() == DdlStatement.MAX_STATEMENT_COUNT
           || characterCount + statement.length() > ChangeRequest.MAX_CHARACTER_COUNT) {
-        runDdl(change);
-        change.clear();
+        changes.add(change);
+        change = new ArrayList<>();
         characterCount = 0;
       }
       change.add(statement);
       characterCount += statement.length();
     }
-    runDdl(change);
+    changes.add(change);
+    return changes;
   }
 
   /** Runs {@code statements} in one transaction block, which makes them one change. */
@@ -148,7 +203,16 @@ record TableRestorer(
         IntStream.range(0, LOAD_CONNECTION_COUNT).boxed().toList(),
         _ -> {
           for (Partition next = pending.poll(); next != null; next = pending.poll()) {
-            loadPartition(restored, next, requireNonNull(shardIds.get(next.name())));
+            int shardId = requireNonNull(shardIds.get(next.name()));
+            try {
+              loadPartition(restored, next, shardId);
+            } catch (SQLException failure) {
+              // After a lost connection, the rows can have been committed.
+              if (SqlFailures.isTransient(failure) || !sharedChecks.dropChecks()) {
+                throw failure;
+              }
+              loadPartition(restored, next, shardId);
+            }
           }
         });
   }
@@ -200,9 +264,21 @@ record TableRestorer(
     }
   }
 
-  private List<String> finishShard(int shardId, Table restored) throws SQLException {
+  private Map<String, Long> findPositions(Table restored)
+      throws SQLException, IOException, InterruptedException {
+    if (backup.manifest().hasExactPositions()) {
+      return entry.sequencePositions();
+    }
+    try (ShardConnections shards = new ShardConnections(cluster, listShardIds())) {
+      return new StoredIds(shards.getConnections(), restored, MAX_STRIDE)
+          .extendPositions(entry.sequencePositions());
+    }
+  }
+
+  private List<String> finishShard(int shardId, Table restored, Map<String, Long> positions)
+      throws SQLException {
     try (Connection shard = ShardSnapshot.openConnection(cluster.getPrimaryEndpoint(shardId))) {
-      SequencePositions.applyPositions(shard, restored, entry.sequencePositions());
+      SequencePositions.applyPositions(shard, restored, positions);
       RelationDescription actual =
           NewerKeywords.removeQuotes(TableScriptReader.readDescription(shard, restored));
       List<String> structure = actual.listStructure();

@@ -5,6 +5,7 @@ import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.table.RoutineRole;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -35,6 +36,7 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
   private static final Pattern EVALUATING_ENTRY =
       Pattern.compile("\\d+; \\d+ \\d+ (TABLE|DEFAULT|INDEX|CONSTRAINT) .*");
 
+  private static final Pattern ROWS_ENTRY = Pattern.compile("\\d+; \\d+ \\d+ TABLE DATA .*");
   private static final Pattern TRIGGER_ENTRY = Pattern.compile("\\d+; \\d+ \\d+ TRIGGER .*");
   private static final Pattern REFRESH_ENTRY =
       Pattern.compile("\\d+; \\d+ \\d+ MATERIALIZED VIEW DATA .*");
@@ -50,6 +52,7 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
     SHARED,
     DEFINITION,
     EVALUATING,
+    ROWS,
     TRIGGER,
     REFRESH
   }
@@ -75,8 +78,8 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
    *
    * @return the errors of the materialized views, whose queries can fail on later rows
    */
-  List<String> restoreObjects(SqlEndpoint gateway, SqlEndpoint homeShard)
-      throws IOException, InterruptedException {
+  List<String> restoreObjects(SqlEndpoint gateway, SqlEndpoint homeShard, SuspendedChecks checks)
+      throws SQLException, IOException, InterruptedException {
     Path file = directory.resolve(FILE_NAME).toAbsolutePath();
     DumpArchive home = new DumpArchive(installation, file, homeShard);
     List<String> entries =
@@ -90,6 +93,7 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
         case SHARED -> new DumpArchive(installation, file, gateway).restoreEntries(group, "");
         case DEFINITION -> home.restoreEntries(group, "", HOME_OPTIONS);
         case EVALUATING -> home.restoreEntries(group, CLIENT_SEARCH_PATH, HOME_OPTIONS);
+        case ROWS -> loadRows(home, group, checks);
         case TRIGGER -> {
           UnshardedPrivileges.grantTriggerFunctions(gateway, home.readPostDataScript());
           home.restoreEntries(group, "", HOME_OPTIONS);
@@ -104,12 +108,26 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
   private static EntryKind classifyEntry(String entry) {
     if (SHARED_ENTRY.matcher(entry).matches()) {
       return EntryKind.SHARED;
+    } else if (ROWS_ENTRY.matcher(entry).matches()) {
+      return EntryKind.ROWS;
     } else if (EVALUATING_ENTRY.matcher(entry).matches()) {
       return EntryKind.EVALUATING;
     } else if (TRIGGER_ENTRY.matcher(entry).matches()) {
       return EntryKind.TRIGGER;
     }
     return REFRESH_ENTRY.matcher(entry).matches() ? EntryKind.REFRESH : EntryKind.DEFINITION;
+  }
+
+  private static void loadRows(DumpArchive home, List<String> entries, SuspendedChecks checks)
+      throws SQLException, IOException, InterruptedException {
+    try {
+      home.restoreEntries(entries, CLIENT_SEARCH_PATH, HOME_OPTIONS);
+    } catch (DumpArchive.StatementException failure) {
+      if (!checks.dropChecks()) {
+        throw failure;
+      }
+      home.restoreEntries(entries, CLIENT_SEARCH_PATH, HOME_OPTIONS);
+    }
   }
 
   private static List<String> refreshViews(DumpArchive home, List<String> entries)

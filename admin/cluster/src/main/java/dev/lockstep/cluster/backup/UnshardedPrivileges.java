@@ -26,6 +26,14 @@ final class UnshardedPrivileges {
         AND NOT has_function_privilege('application', oid, 'EXECUTE')
       """;
 
+  private static final String QUERY_TRIGGER_REVOCATIONS =
+      """
+      SELECT format('REVOKE EXECUTE ON FUNCTION %s.%I() FROM application', pronamespace::regnamespace, proname)
+      FROM pg_catalog.pg_proc, aclexplode(nullif(proacl, '{}'))
+      WHERE prorettype = 'trigger'::regtype AND proowner = to_regrole('lockstep_library')
+        AND grantor = to_regrole('lockstep_routine') AND grantee = to_regrole('application')
+      """;
+
   private UnshardedPrivileges() {}
 
   /** Grants the functions of extensions that the triggers of {@code script} require. */
@@ -45,6 +53,16 @@ final class UnshardedPrivileges {
       throw createRestoreFailure(failure);
     }
     executeStatements(gateway, statements);
+  }
+
+  /** Undoes {@link #grantTriggerFunctions}. The backup's own grants follow. */
+  static void revokeTriggerFunctions(SqlEndpoint gateway) throws IOException {
+    try (Connection connection = gateway.openConnection()) {
+      executeStatements(
+          gateway, Jdbc.queryList(connection, QUERY_TRIGGER_REVOCATIONS, row -> row.getString(1)));
+    } catch (SQLException failure) {
+      throw createRestoreFailure(failure);
+    }
   }
 
   /** Sets the flags of all shards to {@code flags}, or infers them on shard 0 if there are none. */

@@ -4,6 +4,7 @@ import dev.lockstep.client.SequenceMethods;
 import dev.lockstep.client.ShardClient;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.ShardConnections;
 import dev.lockstep.cluster.backup.SequencePositions;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.common.Polling;
@@ -15,13 +16,12 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.table.SequenceStride;
 import java.io.IOException;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Keeps generated values unique while shards join and leave. See journal/shard-membership.md. */
 record SequenceAllocator(ClusterConnection cluster, MembershipEditor editor) {
@@ -68,28 +68,27 @@ record SequenceAllocator(ClusterConnection cluster, MembershipEditor editor) {
    */
   Map<Long, Map<String, Long>> readPositions(List<Integer> shardIds, Catalog catalog)
       throws IOException, InterruptedException, SQLException {
-    List<Connection> shards = new ArrayList<>();
-    try {
-      for (int shardId : shardIds) {
-        shards.add(cluster.connectToPrimary(shardId));
-      }
+    try (ShardConnections shards = new ShardConnections(cluster, shardIds)) {
       Map<Long, Map<String, Long>> positions = new HashMap<>();
       for (Table table : catalog.tables()) {
-        positions.put(table.tableId(), SequencePositions.readPositions(shards, table));
+        positions.put(
+            table.tableId(), SequencePositions.readPositions(shards.getConnections(), table));
       }
       return positions;
-    } finally {
-      for (Connection shard : shards) {
-        shard.close();
-      }
     }
   }
 
   /** Advances the sequences of the member {@code targetId} beyond those of {@code sourceIds}. */
   void carryPositions(List<Integer> sourceIds, int targetId, Catalog catalog)
       throws IOException, InterruptedException, SQLException {
+    advanceSequences(targetId, readPositions(sourceIds, catalog));
+  }
+
+  /** Advances the sequences of the member {@code targetId} beyond {@code positionsByTableId}. */
+  void advanceSequences(int targetId, Map<Long, Map<String, Long>> positionsByTableId)
+      throws IOException, InterruptedException {
     ShardClient shards = editor.createShardClient();
-    for (var table : readPositions(sourceIds, catalog).entrySet()) {
+    for (var table : positionsByTableId.entrySet()) {
       for (var position : table.getValue().entrySet()) {
         var name =
             new SequenceMethods.SequenceName(
@@ -106,7 +105,9 @@ record SequenceAllocator(ClusterConnection cluster, MembershipEditor editor) {
                         MembershipEditor.CALL_TIMEOUT)
                     .refusal())
             != null) {
-          if (!refusal.sqlState().equals(SqlState.LOCK_NOT_AVAILABLE)
+          // A shard that serves from an old copy can have yet to create the sequence.
+          if (!Set.of(SqlState.LOCK_NOT_AVAILABLE, SqlState.UNDEFINED_TABLE)
+                  .contains(refusal.sqlState())
               || System.nanoTime() - deadline > 0) {
             throw new IOException(
                 "shard %d cannot advance sequence %s: %s"

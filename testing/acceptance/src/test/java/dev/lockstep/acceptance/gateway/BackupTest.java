@@ -29,6 +29,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -191,11 +192,11 @@ class BackupTest {
   }
 
   @Test
-  void restoresABackupOfFormatVersion1() throws Exception {
+  void restoresABackupOfFormatVersion1(@TempDir Path oldDirectory) throws Exception {
     try (TestCluster target = TestCluster.startMinimal(1);
         Connection restored = target.connectToGateway()) {
       assertRefusal("require 2 shards", target.runCli("restore", writeBackupWithLeaves()));
-      assertSuccess(target.runCli("restore", "src/test/resources/formats/v1/backup"));
+      assertSuccess(target.runCli("restore", copyBackupWithStalePosition(oldDirectory)));
       assertThat(
               queryText(
                   restored,
@@ -203,7 +204,23 @@ class BackupTest {
           .isEqualTo("b7 c7");
       assertThat(queryText(restored, "SELECT count(*) FROM events")).isEqualTo("3");
       assertThat(queryText(restored, "SELECT name FROM carriers")).isEqualTo("north");
+      assertThat(queryText(restored, "INSERT INTO events (day, weight) VALUES (1, 8) RETURNING id"))
+          .isEqualTo("5");
     }
+  }
+
+  /** After remove-shards, 0.2.0 recorded a position before the removed shard's last id. */
+  private static String copyBackupWithStalePosition(Path target) throws IOException {
+    try (Stream<Path> files = Files.list(Path.of("src/test/resources/formats/v1/backup"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(file.getFileName()));
+      }
+    }
+    Path manifest = target.resolve("manifest.json");
+    String content = Files.readString(manifest);
+    assertThat(content).contains("\"events_id_seq\" : 4");
+    Files.writeString(manifest, content.replace("\"events_id_seq\" : 4", "\"events_id_seq\" : 3"));
+    return target.toString();
   }
 
   private String writeBackupWithLeaves() throws Exception {
