@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.postgresql.replication.LogSequenceNumber;
 
 /** Replaces the data of a stopped server with that of a primary. Not thread-safe. */
 public final class DataRebuilder {
@@ -25,8 +26,8 @@ public final class DataRebuilder {
 
   private static final String BACKUP_LABEL = DATA + "/backup_label";
 
-  /** Captures the segment name without its timeline. */
-  private static final Pattern REDO_SEGMENT = Pattern.compile("\\(file \\w{8}(\\w{16})\\)");
+  /** pg_rewind connects to the source before it reads or modifies the target. */
+  private static final String CONNECTION_ERROR = "pg_rewind: error: connection to server ";
 
   private final ServerDirectory directory;
   private final ServerConfiguration configuration;
@@ -64,7 +65,8 @@ public final class DataRebuilder {
 
   /**
    * Reverts the blocks that changed on {@code timeline} after it diverged from {@code source}. The
-   * server counts as having no data until {@link #completeRewind}, also if this method fails.
+   * server counts as having no data until {@link #completeRewind}, also if this method fails after
+   * it has connected to {@code source}.
    */
   public void rewindData(ReplicationSource source, long timeline, Map<String, String> settings)
       throws IOException {
@@ -78,34 +80,48 @@ public final class DataRebuilder {
     Map<String, String> recoverySettings = new HashMap<>(settings);
     recoverySettings.put("wal_keep_size", "1TB");
     configuration.writeStartupSettings(recoverySettings, null);
-    String output =
-        directory.runProgram(
+    WalDirectory wal = new WalDirectory(directory);
+    directory.deleteRecursively(STAGING);
+    try {
+      wal.linkSegments(STAGING);
+      runRewind(source);
+      // pg_rewind removes the segments between the last common checkpoint's redo point and its
+      // record if the source has recycled them. Recovery would wait for them forever.
+      String label = Files.readString(directory.resolvePath(BACKUP_LABEL));
+      wal.restoreSegments(
+          STAGING, parseLsn(label, "START WAL LOCATION"), parseLsn(label, "CHECKPOINT LOCATION"));
+    } finally {
+      directory.deleteRecursively(STAGING);
+    }
+  }
+
+  private void runRewind(ReplicationSource source) throws IOException {
+    ServerDirectory.ProgramResult result =
+        directory.captureProgram(
             "pg_rewind",
             List.of(
                 "--target-pgdata=" + directory.resolveProgramPath(DATA),
                 "--source-server=" + configuration.formatConnectionInfo(source),
                 "--config-file=" + directory.resolveProgramPath(ServerConfiguration.SETTINGS_FILE)),
             "");
-    if (!Files.exists(directory.resolvePath(BACKUP_LABEL))) {
-      throw new IOException("pg_rewind found no divergence: " + output);
+    if (result.output().startsWith(CONNECTION_ERROR)) {
+      directory.deleteFile(REWIND_MARKER);
     }
-    checkRedoSegment();
+    if (result.exitCode() != 0) {
+      throw new IOException(
+          "pg_rewind exited with code " + result.exitCode() + ": " + result.output());
+    }
+    if (!Files.exists(directory.resolvePath(BACKUP_LABEL))) {
+      throw new IOException("pg_rewind found no divergence: " + result.output());
+    }
   }
 
-  /**
-   * pg_rewind removes the segment with the redo point of the last common checkpoint if the source
-   * has recycled it. Recovery would wait for that segment forever.
-   */
-  private void checkRedoSegment() throws IOException {
-    Matcher label = REDO_SEGMENT.matcher(Files.readString(directory.resolvePath(BACKUP_LABEL)));
-    try (Stream<Path> segments = Files.list(directory.resolvePath(DATA + "/pg_wal"))) {
-      if (label.find() && segments.noneMatch(file -> file.toString().endsWith(label.group(1)))) {
-        throw new IOException(
-            "the primary no longer has the WAL segment "
-                + label.group(1)
-                + ", at which recovery starts");
-      }
+  private static long parseLsn(String label, String fieldName) throws IOException {
+    Matcher matcher = Pattern.compile(fieldName + ": (\\S+)").matcher(label);
+    if (!matcher.find()) {
+      throw new IOException("backup_label has no field " + fieldName + ": " + label);
     }
+    return LogSequenceNumber.valueOf(matcher.group(1)).asLong();
   }
 
   /**

@@ -15,10 +15,12 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.postgresql.replication.LogSequenceNumber;
@@ -96,10 +98,7 @@ public final class WalDirectory {
   /** Returns the first LSN that is still on disk. */
   public long findOldestLsn(long segmentBytes) throws IOException {
     return listFiles(SEGMENT_NAME).stream()
-        .mapToLong(
-            name ->
-                (Long.parseLong(name, 8, 16, 16) << 32)
-                    + Long.parseLong(name, 16, 24, 16) * segmentBytes)
+        .mapToLong(name -> parseStartLsn(name, segmentBytes))
         .min()
         .orElseThrow(() -> new IOException(directory.resolvePath(WAL) + " has no segment"));
   }
@@ -156,6 +155,47 @@ public final class WalDirectory {
       output.write(bytes);
     }
     DurableFiles.syncPath(file);
+  }
+
+  /** Creates the directory {@code linkDirectoryName} with a hard link to each segment. */
+  void linkSegments(String linkDirectoryName) throws IOException {
+    Path linkDirectory = Files.createDirectory(directory.resolvePath(linkDirectoryName));
+    for (String name : listFiles(SEGMENT_NAME)) {
+      Files.createLink(linkDirectory.resolve(name), directory.resolvePath(WAL + name));
+    }
+  }
+
+  /**
+   * Restores the segments of {@link #linkSegments} that have been removed since, from the one that
+   * contains {@code startLsn} to the last one that ends by {@code limitLsn}.
+   *
+   * @throws IOException if a segment of that range, or the one of {@code limitLsn}, is then missing
+   */
+  void restoreSegments(String linkDirectoryName, long startLsn, long limitLsn) throws IOException {
+    long segmentBytes = ControlFile.readControlFile(directory).segmentBytes();
+    long firstLsn = startLsn - startLsn % segmentBytes;
+    for (String name : listFiles(linkDirectoryName, SEGMENT_NAME)) {
+      long lsn = parseStartLsn(name, segmentBytes);
+      String linkName = linkDirectoryName + "/" + name;
+      // pg_rewind truncates a segment that its source recycles during the copy.
+      if (lsn >= firstLsn
+          && lsn + segmentBytes <= limitLsn
+          && !Files.exists(directory.resolvePath(WAL + name))
+          && Files.size(directory.resolvePath(linkName)) == segmentBytes) {
+        directory.renamePath(linkName, WAL + name);
+      }
+    }
+    Set<Long> presentLsns =
+        listFiles(SEGMENT_NAME).stream()
+            .map(name -> parseStartLsn(name, segmentBytes))
+            .collect(Collectors.toSet());
+    for (long lsn = firstLsn; lsn <= limitLsn; lsn += segmentBytes) {
+      if (!presentLsns.contains(lsn)) {
+        throw new IOException(
+            "neither this server nor the primary has the WAL segment at "
+                + LogSequenceNumber.valueOf(lsn).asString());
+      }
+    }
   }
 
   /** Removes later timelines, in which a stopped server has no complete record. */
@@ -219,7 +259,11 @@ public final class WalDirectory {
   }
 
   private List<String> listFiles(Pattern kind) throws IOException {
-    try (Stream<Path> files = Files.list(directory.resolvePath(WAL))) {
+    return listFiles(WAL, kind);
+  }
+
+  private List<String> listFiles(String directoryName, Pattern kind) throws IOException {
+    try (Stream<Path> files = Files.list(directory.resolvePath(directoryName))) {
       return files
           .map(file -> file.getFileName().toString())
           .filter(kind.asMatchPredicate())
@@ -229,6 +273,11 @@ public final class WalDirectory {
 
   private static long parseTimeline(String fileName) {
     return Long.parseLong(fileName, 0, 8, 16);
+  }
+
+  private static long parseStartLsn(String segmentName, long segmentBytes) {
+    return (Long.parseLong(segmentName, 8, 16, 16) << 32)
+        + Long.parseLong(segmentName, 16, 24, 16) * segmentBytes;
   }
 
   private static String formatHistoryName(long timeline) {

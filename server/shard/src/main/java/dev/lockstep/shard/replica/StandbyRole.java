@@ -116,13 +116,10 @@ final class StandbyRole extends ReplicaRole {
     server.stopImmediately();
     DataRebuilder rebuilder = server.getRebuilder();
     if (plan.action() == StandbyPlan.Action.REWIND) {
-      try {
-        rebuilder.rewindData(
-            plan.source(), requireNonNull(position).term(), environment.tuning().settings());
-      } catch (IOException failure) {
-        failedStartCount = MAX_FAILED_STARTS;
-        throw failure;
-      }
+      // A failure that leaves no data leads to a clone at once.
+      failedStartCount++;
+      rebuilder.rewindData(
+          plan.source(), requireNonNull(position).term(), environment.tuning().settings());
     } else {
       if (!server.hasData() || (plan.hasOtherStandby() && !rebuilder.hasSpaceForClone())) {
         rebuilder.discardData();

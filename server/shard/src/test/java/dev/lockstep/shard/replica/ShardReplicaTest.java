@@ -1,6 +1,8 @@
 package dev.lockstep.shard.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.common.Parallel;
@@ -8,16 +10,21 @@ import dev.lockstep.core.failover.ReplicaState;
 import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.PostgresRole;
+import dev.lockstep.postgres.server.PostgresServer;
+import dev.lockstep.postgres.server.ReplicationSource;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.primary.Replication;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
@@ -27,6 +34,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShardReplicaTest {
   private static final String FIRST = "shard-0";
@@ -35,6 +43,7 @@ class ShardReplicaTest {
 
   @TempDir Path directory;
   private ReplicaSetFixture shard;
+  private final List<FileChannel> openDirectories = new ArrayList<>();
 
   @BeforeEach
   void startShard() throws Exception {
@@ -47,6 +56,9 @@ class ShardReplicaTest {
   @AfterEach
   void stopShard() throws IOException {
     shard.close();
+    for (FileChannel channel : openDirectories) {
+      channel.close();
+    }
   }
 
   @Test
@@ -74,6 +86,21 @@ class ShardReplicaTest {
     await()
         .atMost(ReplicaSetFixture.TIMEOUT)
         .until(() -> shard.requestResignation(FIRST) == ReplicaState.RESIGNED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "protocol-8: a quorum loss after the primary has resigned stops the shard",
+      withExceptions = AssertionError.class)
+  void servesAgainIfTheQuorumIsLostAfterAResignation() {
+    await()
+        .atMost(ReplicaSetFixture.TIMEOUT)
+        .until(() -> shard.requestResignation(FIRST) == ReplicaState.RESIGNED);
+    List.of(FIRST, SECOND, THIRD).forEach(shard::isolateAgent);
+
+    assertThatCode(
+            () -> await().atMost(Duration.ofSeconds(2)).until(shard.getServer(FIRST)::isRunning))
+        .doesNotThrowAnyException();
   }
 
   @Test
@@ -267,21 +294,32 @@ class ShardReplicaTest {
     shard.startNodes(SECOND, THIRD);
     assertThat(shard.runElection()).isPresent();
     executeOnPrimary("INSERT INTO events VALUES (1)");
+    assertRewindFailsToConnect(shard.getServer(FIRST));
 
     shard.startNodes(FIRST);
     assertAllReplicasContain(1);
     assertThat(readDataInode(FIRST)).isEqualTo(inode);
   }
 
+  /** The source has the port of {@code stopped} itself, on which nothing listens. */
+  private static void assertRewindFailsToConnect(PostgresServer stopped) {
+    var source =
+        new ReplicationSource("127.0.0.1", stopped.getLogin(PostgresRole.ADMIN).port(), "unused");
+    assertThatIOException()
+        .isThrownBy(() -> stopped.getRebuilder().rewindData(source, 1, Map.of()))
+        .withMessageContaining("Connection refused");
+  }
+
   @Test
   @Timeout(300)
-  void clonesADivergedPrimaryWhoseRedoSegmentIsRecycled() throws Exception {
+  void rewindsADivergedPrimaryWhoseSuccessorRecycledTheRedoSegment() throws Exception {
     String redoSegment = runCheckpointAcrossSegments();
     executeOnPrimary("INSERT INTO events VALUES (1)");
     assertAllReplicasContain(1);
     shard.stopNodes(SECOND, THIRD);
     commitLocally(FIRST, "INSERT INTO events VALUES (-1)");
     shard.stopNodes(FIRST);
+    Object inode = readDataInode(FIRST);
     shard.startNodes(SECOND, THIRD);
     String elected = shard.runElection().orElseThrow();
     executeOnPrimary("CHECKPOINT");
@@ -291,6 +329,7 @@ class ShardReplicaTest {
     shard.startNodes(FIRST);
 
     assertAllReplicasContain(1);
+    assertThat(readDataInode(FIRST)).isEqualTo(inode);
   }
 
   /** Returns the segment of the redo point of a checkpoint whose record is in a later segment. */
@@ -372,8 +411,11 @@ class ShardReplicaTest {
     }
   }
 
+  /** Keeps the directory open, so that a clone cannot reuse its inode number. */
   private Object readDataInode(String nodeName) throws IOException {
-    return Files.getAttribute(shard.getServer(nodeName).getDataDirectory(), "unix:ino");
+    Path data = shard.getServer(nodeName).getDataDirectory();
+    openDirectories.add(FileChannel.open(data));
+    return Files.getAttribute(data, "unix:ino");
   }
 
   private void executeOnPrimary(String sql) throws SQLException {
