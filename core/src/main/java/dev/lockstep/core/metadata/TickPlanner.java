@@ -5,6 +5,7 @@ import dev.lockstep.core.model.ProtocolTimeouts;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ public final class TickPlanner {
   /** The age after which the holder's report is ignored, and all shards are probed. */
   private static final long RENEWAL_TIMEOUT_MILLIS = 2_000;
 
+  /** After a gap in its renewals, the holder needs up to this long to notice a lost shard. */
+  private static final long OUTDATED_REPORT_MILLIS = 5_000;
+
   /** Covers a round and its successor. An older result could clear the timer of a later loss. */
   private static final long MAX_ROUND_AGE_MILLIS = 5_000;
 
@@ -28,6 +32,7 @@ public final class TickPlanner {
   private long leaseObservedAtMillis;
   private LeaseCommand.@Nullable RenewLease renewal;
   private long renewedAtMillis;
+  private long reportsCurrentFromMillis = Long.MIN_VALUE;
   private @Nullable ProbeRound round;
 
   /**
@@ -44,6 +49,10 @@ public final class TickPlanner {
     if (renewal == null
         || latest.epoch() != renewal.epoch()
         || latest.renewalCount() > renewal.renewalCount()) {
+      // Two such periods never adjoin, so the reports of an overloaded holder still count.
+      if (renewal == null || (!hasRecentRenewal(nowMillis) && isReportCurrent())) {
+        reportsCurrentFromMillis = nowMillis + OUTDATED_REPORT_MILLIS;
+      }
       renewal = latest;
       renewedAtMillis = nowMillis;
     }
@@ -67,9 +76,26 @@ public final class TickPlanner {
     if (view.listUndecidedChanges().isEmpty()) {
       return List.of();
     }
-    return renewal != null && nowMillis - renewedAtMillis < RENEWAL_TIMEOUT_MILLIS
-        ? renewal.unreachableShardIds()
-        : view.listMemberIds();
+    if (renewal == null || !hasRecentRenewal(nowMillis)) {
+      return view.listMemberIds();
+    }
+    if (isReportCurrent()) {
+      return renewal.unreachableShardIds();
+    }
+    // An outdated report must not clear a timer that the leader's probes have started.
+    return Stream.concat(
+            renewal.unreachableShardIds().stream(),
+            view.listMemberIds().stream().filter(view.unreachableSinceMillis()::containsKey))
+        .distinct()
+        .toList();
+  }
+
+  private boolean hasRecentRenewal(long nowMillis) {
+    return renewal != null && nowMillis - renewedAtMillis < RENEWAL_TIMEOUT_MILLIS;
+  }
+
+  private boolean isReportCurrent() {
+    return renewedAtMillis >= reportsCurrentFromMillis;
   }
 
   public synchronized void recordRound(ProbeRound latest) {
@@ -85,7 +111,7 @@ public final class TickPlanner {
     if (round != null && nowMillis - round.startMillis() > MAX_ROUND_AGE_MILLIS) {
       round = null;
     }
-    boolean renewed = renewal != null && nowMillis - renewedAtMillis < RENEWAL_TIMEOUT_MILLIS;
+    boolean renewed = hasRecentRenewal(nowMillis);
     if (view.listUndecidedChanges().isEmpty() || (!renewed && isIsolated(view))) {
       return Optional.empty();
     }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs a leader's tick planner against the state machine, on a virtual clock. */
 class DeadlineTest {
@@ -48,6 +49,32 @@ class DeadlineTest {
 
     assertThat(runLeader(100, List.of(1)).state()).isEqualTo(ChangeState.RUNNING);
     assertThat(planner.listSuspectedShardIds(metadata.getView(), nowMillis)).containsExactly(0);
+  }
+
+  @Test
+  void outdatedReportOfAResumedHolderKeepsTheShardTimer() {
+    suspectedShardIds = List.of();
+    runLeader(10, List.of());
+    suspectedShardIds = null;
+    runLeader(12, List.of(1));
+    suspectedShardIds = List.of();
+    runLeader(3, List.of(1));
+    suspectedShardIds = List.of(1);
+
+    assertThat(runLeader(31, List.of(1)).state()).isEqualTo(ChangeState.RUNNING);
+    assertThat(runLeader(1, List.of(1)).state()).isEqualTo(ChangeState.ABORTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4, 14})
+  void shardThatOnlyAnOverloadedHolderReachesIsNotLost(int pauseSeconds) {
+    while (nowMillis < 200_000) {
+      suspectedShardIds = null;
+      runLeader(pauseSeconds, List.of(1));
+      suspectedShardIds = List.of();
+
+      assertThat(runLeader(1, List.of(1)).state()).isEqualTo(ChangeState.RUNNING);
+    }
   }
 
   @Test
