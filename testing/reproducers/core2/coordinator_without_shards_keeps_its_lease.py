@@ -7,6 +7,7 @@ A change is submitted, and shard-2 is killed.
 Expected (RP2, CP2, P4): coordinator-1 takes over, replaces the primary of shard 2 and ends the change.
 Actual: no failover starts, and shard 2 is unavailable until the network heals.
 With --control the proxies keep forwarding. With --no-kill only the change runs; it stays RUNNING.
+With --no-peer the holder does not reach coordinator-1 either.
 """
 
 import sys
@@ -29,7 +30,8 @@ def run_trial():
     with Cluster(shards=3, replicas=3, coordinators=2) as cluster, cluster.open_connection() as connection:
         cluster.create_table("events", partition_count=3)
         cluster.kill_nodes(["coordinator-0", "coordinator-1"])
-        start_behind_proxies(cluster, "coordinator-0", ["shard-0", "shard-1", "shard-2"], is_forwarding)
+        peer_names = ["shard-0", "shard-1", "shard-2"] + (["coordinator-1"] if "--no-peer" in sys.argv else [])
+        start_behind_proxies(cluster, "coordinator-0", peer_names, is_forwarding)
         wait_until(lambda: is_leader(cluster, "coordinator-0"), 60, "coordinator-0 to hold the lease")
         cluster.start_nodes(["coordinator-1"])
         cluster.wait_until_healthy()

@@ -22,6 +22,9 @@ public final class Coordinator {
   private static final long STANDBY_VIEW_INTERVAL_MILLIS = 250;
   private static final long RESIGNATION_MILLIS = 30_000;
 
+  /** How much longer than the other candidates a resigned one waits for a renewal. */
+  private static final long RESIGNED_TAKEOVER_DELAY_MILLIS = 5_000;
+
   private final String nodeName;
   private final long incarnationId;
   private final CoordinatorEnvironment environment;
@@ -31,7 +34,8 @@ public final class Coordinator {
   private @Nullable CoordinatorView view;
   private @Nullable LeaseHolder holder;
   private long lastHeldEpoch;
-  private long campaignAfterMillis = Long.MIN_VALUE;
+  private long resignedUntilMillis = Long.MIN_VALUE;
+  private boolean renewalsDelayed;
   private final LeaseMonitor leaseMonitor;
 
   /** Creates a candidate; {@code incarnationId} must differ between starts of the same node. */
@@ -57,10 +61,8 @@ public final class Coordinator {
       holder = null;
     }
     if (holder != null) {
-      holder.sendDueRequests(view);
-    } else if (nowMillis >= campaignAfterMillis
-        && isAvailable(view.lease())
-        && acquireSchedule.tryStartCall(nowMillis)) {
+      holder.sendDueRequests(view, renewalsDelayed);
+    } else if (isAvailable(view.lease(), nowMillis) && acquireSchedule.tryStartCall(nowMillis)) {
       environment.executeCommand(
           new LeaseCommand.AcquireLease(
               nodeName, incarnationId, view.lease(), environment.getWallClockMillis()),
@@ -71,10 +73,18 @@ public final class Coordinator {
     }
   }
 
-  /** Stops renewing the lease, and leaves it to the other candidates for 30 s. */
+  /** Stops renewing the lease, and gives the other candidates precedence for 30 s. */
   public void resignLease() {
     holder = null;
-    campaignAfterMillis = environment.getMonotonicMillis() + RESIGNATION_MILLIS;
+    resignedUntilMillis = environment.getMonotonicMillis() + RESIGNATION_MILLIS;
+  }
+
+  /**
+   * While {@code delayed} is true, a holder renews so rarely that any running candidate takes over.
+   * Without one, it keeps its epoch.
+   */
+  public void setRenewalsDelayed(boolean delayed) {
+    renewalsDelayed = delayed;
   }
 
   /** Returns the epoch under which this candidate acts, or 0 if it does not hold the lease. */
@@ -98,8 +108,10 @@ public final class Coordinator {
             .toList();
   }
 
-  private boolean isAvailable(CoordinatorLease lease) {
-    return lease.isHeldBy(nodeName, incarnationId) || leaseMonitor.hasExpired();
+  private boolean isAvailable(CoordinatorLease lease, long nowMillis) {
+    return nowMillis < resignedUntilMillis
+        ? leaseMonitor.hasExpired(RESIGNED_TAKEOVER_DELAY_MILLIS)
+        : lease.isHeldBy(nodeName, incarnationId) || leaseMonitor.hasExpired(0);
   }
 
   private void receiveView(Optional<CoordinatorView> reply) {

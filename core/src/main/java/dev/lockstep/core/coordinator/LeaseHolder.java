@@ -23,6 +23,8 @@ import java.util.TreeSet;
  */
 final class LeaseHolder {
   private static final long RENEWAL_INTERVAL_MILLIS = 300;
+  private static final long DELAYED_RENEWAL_INTERVAL_MILLIS =
+      ProtocolTimeouts.MAX_TAKEOVER_TIMEOUT_MILLIS + 1_500;
   private static final long FENCE_RETRY_MILLIS = 1_000;
 
   private final long epoch;
@@ -54,9 +56,12 @@ final class LeaseHolder {
     return Optional.ofNullable(drivers.get(changeId));
   }
 
-  void sendDueRequests(CoordinatorView view) {
+  void sendDueRequests(CoordinatorView view, boolean renewalsDelayed) {
     fenceShards(view);
-    renewLease();
+    if (!renewalsDelayed
+        || environment.getMonotonicMillis() - renewedAtMillis >= DELAYED_RENEWAL_INTERVAL_MILLIS) {
+      renewLease();
+    }
     Set<String> activeIds = new HashSet<>();
     for (ActiveChange active : view.changes()) {
       String changeId = active.change().changeId();

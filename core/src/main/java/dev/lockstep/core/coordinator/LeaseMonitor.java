@@ -40,8 +40,8 @@ final class LeaseMonitor {
     this.observedAtMillis = environment.getMonotonicMillis();
   }
 
-  boolean hasExpired() {
-    return lease.holder() == null || unchangedMillis >= getTimeoutMillis();
+  boolean hasExpired(long extraMillis) {
+    return lease.holder() == null || unchangedMillis >= getTimeoutMillis() + extraMillis;
   }
 
   void observeLease(CoordinatorLease current) {

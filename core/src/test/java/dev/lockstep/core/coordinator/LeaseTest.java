@@ -91,6 +91,42 @@ class LeaseTest {
     assertThat(getLease().holder()).isNotEqualTo(holder.name);
   }
 
+  @Test
+  void resignedHolderCampaignsOnlyWhenNoOtherCandidateRuns() {
+    Candidate resigned = getCandidate(getLease().holder());
+    resigned.coordinator.resignLease();
+    for (int successorCount = 0; successorCount < 2; successorCount++) {
+      runFor(2_000);
+      assertThat(getLease().holder()).isNotEqualTo(resigned.name);
+      getCandidate(getLease().holder()).crashed = true;
+    }
+    runFor(7_000);
+
+    assertThat(getLease().holder()).isEqualTo(resigned.name);
+  }
+
+  @Test
+  void holderThatDelaysItsRenewalsIsReplacedByARunningCandidate() {
+    Candidate holder = getCandidate(getLease().holder());
+    holder.coordinator.setRenewalsDelayed(true);
+    runFor(17_000);
+
+    assertThat(getLease().holder()).isNotEqualTo(holder.name);
+  }
+
+  @Test
+  void holderThatDelaysItsRenewalsKeepsItsEpochWithoutAnotherCandidate() {
+    Candidate holder = getCandidate(getLease().holder());
+    candidates.forEach(candidate -> candidate.crashed = !candidate.equals(holder));
+    holder.coordinator.setRenewalsDelayed(true);
+    runFor(100_000);
+    holder.coordinator.setRenewalsDelayed(false);
+    candidates.forEach(candidate -> candidate.crashed = false);
+    runFor(20_000);
+
+    assertThat(holder.coordinator.getHeldEpoch()).isOne();
+  }
+
   private CoordinatorLease getLease() {
     return machine.query(new Query.GetSummary()).lease();
   }

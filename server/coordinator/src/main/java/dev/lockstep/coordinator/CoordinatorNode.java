@@ -37,7 +37,9 @@ public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
     coordinator =
         new Coordinator(
             context.node().name(), UUID.randomUUID().getLeastSignificantBits(), environment);
-    reachability = new ReachabilityMonitor(context, this::isCutOffHolder, this::resignLease);
+    reachability =
+        new ReachabilityMonitor(
+            context, this::isCutOffHolder, this::resignLease, this::setRenewalsDelayed);
   }
 
   /** Starts a candidate and registers {@link CoordinatorMethods}. */
@@ -74,6 +76,10 @@ public final class CoordinatorNode implements LeaderCandidate, AutoCloseable {
   private synchronized void resignLease() {
     LOG.warn("epoch={} resigning: only another coordinator reaches most shard nodes", heldEpoch);
     coordinator.resignLease();
+  }
+
+  private synchronized void setRenewalsDelayed(boolean delayed) {
+    coordinator.setRenewalsDelayed(delayed);
   }
 
   private synchronized ChangeProgress getProgress(CoordinatorMethods.ProgressRequest request) {

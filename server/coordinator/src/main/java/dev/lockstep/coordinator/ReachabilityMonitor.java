@@ -10,10 +10,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Makes a lease holder resign that is cut off from most shard nodes while another coordinator
- * reaches them. The nodes of an outage answer no coordinator, so that causes no takeover.
+ * reaches them. The nodes of an outage answer no coordinator, so that causes no takeover. If no
+ * other coordinator answers, they may be down or connected, so the holder only delays its renewals.
  */
 final class ReachabilityMonitor implements AutoCloseable {
   private static final RpcMethod<String, Boolean> REACHES_SHARD_NODES =
@@ -28,10 +30,17 @@ final class ReachabilityMonitor implements AutoCloseable {
   private final NodeContext context;
   private final BooleanSupplier isCutOffHolder;
   private final Runnable resignLease;
+  private final Consumer<Boolean> setRenewalsDelayed;
   private final PeriodicTask task = new PeriodicTask("reachability", INTERVAL, this::compareReach);
   private int roundCount;
+  private int unansweredRoundCount;
 
-  ReachabilityMonitor(NodeContext context, BooleanSupplier isCutOffHolder, Runnable resignLease) {
+  ReachabilityMonitor(
+      NodeContext context,
+      BooleanSupplier isCutOffHolder,
+      Runnable resignLease,
+      Consumer<Boolean> setRenewalsDelayed) {
+    this.setRenewalsDelayed = setRenewalsDelayed;
     this.context = context;
     this.isCutOffHolder = isCutOffHolder;
     this.resignLease = resignLease;
@@ -50,22 +59,24 @@ final class ReachabilityMonitor implements AutoCloseable {
   }
 
   private void compareReach() {
-    roundCount = isCutOffHolder.getAsBoolean() && hasConnectedPeer() ? roundCount + 1 : 0;
-    if (roundCount >= REQUIRED_ROUND_COUNT) {
-      roundCount = 0;
-      resignLease.run();
-    }
-  }
-
-  private boolean hasConnectedPeer() {
     List<NodeConfig> peers =
         context.cluster().getNodes(NodeRole.COORDINATOR).stream()
             .filter(node -> !node.name().equals(context.node().name()))
             .toList();
-    return context
-        .rpcClient()
-        .collectReplies(peers, REACHES_SHARD_NODES, "", PROBE_TIMEOUT.multipliedBy(2))
-        .contains(true);
+    boolean asksPeers = !peers.isEmpty() && isCutOffHolder.getAsBoolean();
+    List<Boolean> replies =
+        asksPeers
+            ? context
+                .rpcClient()
+                .collectReplies(peers, REACHES_SHARD_NODES, "", PROBE_TIMEOUT.multipliedBy(2))
+            : List.of();
+    roundCount = replies.contains(true) ? roundCount + 1 : 0;
+    unansweredRoundCount = asksPeers && replies.isEmpty() ? unansweredRoundCount + 1 : 0;
+    setRenewalsDelayed.accept(unansweredRoundCount >= REQUIRED_ROUND_COUNT);
+    if (roundCount >= REQUIRED_ROUND_COUNT) {
+      roundCount = 0;
+      resignLease.run();
+    }
   }
 
   @Override
