@@ -6,6 +6,7 @@ import dev.lockstep.core.SqlState;
 import dev.lockstep.testkit.history.ChangeReply.Scenario;
 import dev.lockstep.testkit.history.ChangeReply.State;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -108,20 +109,47 @@ record DecisionCheck(History history, List<Violation> violations) {
       return;
     }
     Interval votes = new Interval(firstVoting.interval().endNanos(), outcome.interval().endNanos());
-    long faultNanos =
-        history.faults().stream()
-            .filter(
-                fault ->
-                    fault.role().equals("shard")
-                        || fault.removesQuorum()
-                        || fault.removesAllCoordinators())
-            .map(Fault::interval)
-            .map(fault -> new Interval(fault.startNanos(), fault.endNanos() + RECOVERY_NANOS))
-            .mapToLong(fault -> getOverlapNanos(fault, votes))
-            .sum();
+    long faultNanos = 0;
+    long countedUntilNanos = votes.startNanos();
+    for (Interval outage : listVoteOutages()) {
+      long endNanos = Math.max(countedUntilNanos, outage.endNanos() + RECOVERY_NANOS);
+      faultNanos +=
+          getOverlapNanos(
+              new Interval(Math.max(countedUntilNanos, outage.startNanos()), endNanos), votes);
+      countedUntilNanos = endNanos;
+    }
     if (votes.endNanos() - votes.startNanos() - faultNanos > ANSWER_TIMEOUT_NANOS) {
       violations.add(new Violation("P4", "no answer in 60 s without a fault after " + firstVoting));
     }
+  }
+
+  /**
+   * Returns the periods in which no vote can succeed, by start. A shard survives the fault of one
+   * node, so only its start and end count, at each of which a failover can begin.
+   */
+  private List<Interval> listVoteOutages() {
+    List<Fault> shardFaults =
+        history.faults().stream().filter(fault -> fault.role().equals("shard")).toList();
+    List<Interval> outages = new ArrayList<>();
+    for (Fault fault : history.faults()) {
+      Interval interval = fault.interval();
+      if (fault.removesQuorum() || fault.removesAllCoordinators()) {
+        outages.add(interval);
+      } else if (shardFaults.contains(fault)) {
+        long overlapCount =
+            shardFaults.stream()
+                .filter(other -> getOverlapNanos(other.interval(), interval) > 0)
+                .count();
+        if (fault.nodes().size() == 1 && overlapCount == 1) {
+          outages.add(new Interval(interval.startNanos(), interval.startNanos() + RECOVERY_NANOS));
+          outages.add(new Interval(interval.endNanos(), interval.endNanos()));
+        } else {
+          outages.add(interval);
+        }
+      }
+    }
+    outages.sort(Comparator.comparingLong(Interval::startNanos));
+    return outages;
   }
 
   private static long getOverlapNanos(Interval first, Interval second) {

@@ -127,6 +127,12 @@ final class HistoryBuilder {
     return this;
   }
 
+  HistoryBuilder addShardFault(int startSecond, int endSecond, String... nodeNames) {
+    Interval interval = createInterval(startSecond, endSecond);
+    faults.add(new Fault("shard", "PAUSE", List.of(nodeNames), interval, false, false));
+    return this;
+  }
+
   /** Submits change 3 at second 40, and removes a shard from second 50 until {@code endSecond}. */
   HistoryBuilder addShardOutage(int endSecond, State state, String reason) {
     Interval interval = createInterval(50, endSecond);

@@ -153,6 +153,28 @@ class HistoryCheckerTest {
 
   @ParameterizedTest
   @CsvSource({
+    "shard-0, , 130,",
+    "shard-0, , 131, P4",
+    "shard-0 shard-1, , 165,",
+    "shard-0 shard-1, , 166, P4",
+    "shard-0, shard-1, 165,",
+    "shard-0, shard-1, 166, P4"
+  })
+  void excusesRepeatedVotesOnceForEachOutageOfAShard(
+      String nodeNames, String otherNodeName, int endSecond, String promise) {
+    history
+        .addShardFault(50, 105, nodeNames.split(" "))
+        .addReply(3, 40, State.RUNNING, Scenario.CANCELLED, true)
+        .addReply(3, 70, State.RUNNING)
+        .addReply(3, endSecond, State.ABORTED);
+    if (otherNodeName != null) {
+      history.addShardFault(60, 100, otherNodeName);
+    }
+    assertViolatedPromises(Stream.ofNullable(promise).toArray(String[]::new));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
     "94, shard 0 had no reachable primary for 45000 ms, P9",
     "95, shard 0 had no reachable primary for 45000 ms,",
     "110, shard 0 had no reachable primary for 45000 ms,",
