@@ -61,6 +61,9 @@ final class RaftSettings {
             .setTrustManager(credentials.createTrustManager(replicaNames))
             .setMutualTls(true)
             .build());
+    GrpcConfigKeys.Server.setServicesCustomizer(
+        parameters,
+        (builder, _) -> builder.intercept(new RevocationInterceptor(credentials.getRevocations())));
     return parameters;
   }
 

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntToDoubleFunction;
 
@@ -33,6 +34,7 @@ public final class HostedReplicas implements AutoCloseable {
   private final CheckpointTuner tuner;
 
   private final PeriodicTask removal;
+  private final PeriodicTask revocation;
   private final NodeDrain drain;
   private final IsolationMonitor isolation;
 
@@ -44,6 +46,9 @@ public final class HostedReplicas implements AutoCloseable {
     this.removal =
         new PeriodicTask(
             "replica removal", Duration.ofSeconds(1), () -> stopRemovedReplicas(context));
+    this.revocation =
+        new PeriodicTask(
+            "revocation", Duration.ofSeconds(10), () -> terminateRevokedSessions(context));
     this.drain = new NodeDrain(context.dataDirectory());
     this.isolation = new IsolationMonitor(metadata);
     this.tuner = tuner;
@@ -94,6 +99,8 @@ public final class HostedReplicas implements AutoCloseable {
     HostedReplicas hosted = new HostedReplicas(context, metadata, replicas, tuner);
     hosted.removal.start();
     hosted.isolation.start();
+    hosted.revocation.start();
+    context.credentials().getRevocations().addListener(hosted.revocation::trigger);
     context.rpcServer().register(ReplicaMethods.PROBE, hosted::handleProbe);
     context.rpcServer().register(ReplicaMethods.SET_DRAINED, hosted.drain::setDrained);
     context
@@ -137,6 +144,17 @@ public final class HostedReplicas implements AutoCloseable {
     }
   }
 
+  /**
+   * PostgreSQL reads only revocation lists that the authority has signed, so it accepts their
+   * logins.
+   */
+  private void terminateRevokedSessions(NodeContext context) {
+    Set<String> serialNumbers = context.credentials().getRevocations().getSerialNumbers();
+    if (!serialNumbers.isEmpty()) {
+      replicas.values().forEach(replica -> replica.terminateSessions(serialNumbers));
+    }
+  }
+
   /** Returns why the local replica of {@code shardId} makes no progress. */
   public Optional<String> findProblem(int shardId) {
     return Optional.ofNullable(getReplica(shardId).getStatus().problem());
@@ -145,6 +163,7 @@ public final class HostedReplicas implements AutoCloseable {
   @Override
   public void close() throws IOException, InterruptedException {
     removal.close();
+    revocation.close();
     drain.handOverPrimaries(
         () -> replicas.values().stream().anyMatch(ShardReplica::isReplaceablePrimary));
     isolation.close();

@@ -7,9 +7,11 @@ import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.rpc.RequestDeclinedException;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.ReentrantLock;
@@ -27,7 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class ShardReplica implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
   private static final long REFRESH_MILLIS = 3_000;
-  private static final Duration PASSWORD_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(10);
   private static final long RETRY_MILLIS = 200;
 
   private final ReplicaEnvironment environment;
@@ -88,9 +90,35 @@ public final class ShardReplica implements AutoCloseable {
   void applyPasswords() throws IOException, SQLException {
     environment.server().storeReplicationPassword();
     if (role instanceof PrimaryRole) {
-      try (AdminSession session = new AdminSession(environment.server(), PASSWORD_TIMEOUT)) {
+      try (AdminSession session = new AdminSession(environment.server(), ADMIN_TIMEOUT)) {
         session.assignPasswords();
       }
+    }
+  }
+
+  /** Ends the server's sessions whose client certificate has one of {@code serialNumbers}. */
+  void terminateSessions(Set<String> serialNumbers) {
+    String[] decimals =
+        serialNumbers.stream()
+            .map(hex -> new BigInteger(hex, 16).toString())
+            .toArray(String[]::new);
+    try (AdminSession session = new AdminSession(environment.server(), ADMIN_TIMEOUT)) {
+      int sessionCount =
+          session.queryOne(
+              """
+              SELECT count(pg_terminate_backend(pid)) FROM pg_stat_ssl
+              WHERE client_serial::text = ANY (?)
+              """,
+              row -> row.getInt(1),
+              (Object) decimals);
+      if (sessionCount > 0) {
+        LOG.warn(
+            "shard={} ended {} sessions of revoked certificates",
+            environment.shardId(),
+            sessionCount);
+      }
+    } catch (SQLException failure) {
+      LOG.debug("shard={} cannot list its sessions", environment.shardId(), failure);
     }
   }
 

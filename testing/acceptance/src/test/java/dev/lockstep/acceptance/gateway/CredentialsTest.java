@@ -3,12 +3,16 @@ package dev.lockstep.acceptance.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.client.MetadataMethods;
+import dev.lockstep.cluster.CertificateAuthority;
 import dev.lockstep.cluster.ClusterConnection;
 import dev.lockstep.cluster.ClusterLayout;
 import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.common.ClusterConfig;
+import dev.lockstep.common.NodeConfig;
+import dev.lockstep.common.NodeRole;
 import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.metadata.Command;
@@ -17,6 +21,7 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.rpc.Credentials;
 import dev.lockstep.rpc.NodeHealth;
 import dev.lockstep.rpc.Passwords;
+import dev.lockstep.rpc.RevocationList;
 import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcException;
 import dev.lockstep.shard.replica.PeerLogins;
@@ -24,15 +29,30 @@ import dev.lockstep.testkit.TestCluster;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
+import org.apache.ratis.proto.RaftProtos.GroupListRequestProto;
+import org.apache.ratis.proto.grpc.AdminProtocolServiceGrpc;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.netty.GrpcSslContexts;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The authority of certificates and passwords on a running cluster. */
 @Timeout(180)
@@ -186,6 +206,94 @@ class CredentialsTest {
                 .openConnection(
                     Map.of("localSocketAddress", "127.0.0.2", "sslcert", "", "sslkey", ""))
                 .close());
+  }
+
+  @Test
+  void endsThePostgresSessionsOfARevokedCertificate(@TempDir Path directory) throws Exception {
+    Credentials spare = issueSpareCertificate("shard-1", directory);
+    try (Connection revoked = connectToPrimary(spare);
+        Connection valid = connectToPrimary(new Credentials(getClusterFile(), "shard-1"))) {
+      assertThat(revoked.isValid(0)).isTrue();
+      revokeCertificate(spare);
+
+      await().atMost(TIMEOUT).until(() -> !revoked.isValid(0));
+      assertThat(valid.isValid(0)).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "revocation-1: PostgreSQL accepts a login with a revoked certificate",
+      withExceptions = AssertionError.class)
+  void postgresRefusesARevokedCertificate(@TempDir Path directory) throws Exception {
+    Credentials spare = issueSpareCertificate("shard-1", directory);
+    revokeCertificate(spare);
+
+    // The agent ends such sessions after a revocation, which can interrupt a login.
+    for (int attempt = 0; attempt < 10; attempt++) {
+      assertThatThrownBy(() -> connectToPrimary(spare).close()).isInstanceOf(SQLException.class);
+    }
+  }
+
+  @Test
+  void raftPortRefusesARevokedCertificateOnAnOpenConnection(@TempDir Path directory)
+      throws Exception {
+    Credentials spare = issueSpareCertificate("metadata-0", directory);
+    var node = ClusterConfig.readFile(getClusterFile()).getNode("metadata-0");
+    SslContext tls =
+        GrpcSslContexts.forClient()
+            .keyManager(spare.getKeyManagers()[0])
+            .trustManager(spare.getTrustManagers()[0])
+            .build();
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(node.host(), node.getRaftPort()).sslContext(tls).build();
+    try {
+      var admin = AdminProtocolServiceGrpc.newBlockingStub(channel);
+      var request = GroupListRequestProto.newBuilder();
+      request.getRpcRequestBuilder().setRequestorId(ClientId.randomId().toByteString());
+      request.getRpcRequestBuilder().setReplyId(RaftPeerId.valueOf(node.name()).toByteString());
+      request
+          .getRpcRequestBuilder()
+          .getRaftGroupIdBuilder()
+          .setId(RaftGroupId.randomId().toByteString());
+      assertThat(admin.groupList(request.build()).getGroupIdCount()).isOne();
+      revokeCertificate(spare);
+
+      assertThatThrownBy(() -> admin.groupList(request.build())).hasMessageContaining("is revoked");
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  /** Issues a second certificate for {@code identity}, which no node uses. */
+  private static Credentials issueSpareCertificate(String identity, Path directory)
+      throws Exception {
+    Path copy = Files.createDirectory(directory.resolve(Credentials.DIRECTORY_NAME));
+    for (String name : List.of("ca.crt", "ca.key", "passwords.json")) {
+      Files.copy(
+          getClusterFile().resolveSibling(Credentials.DIRECTORY_NAME).resolve(name),
+          copy.resolve(name));
+    }
+    new CertificateAuthority(copy).issueCertificate(identity, "127.0.0.1");
+    return new Credentials(directory.resolve("cluster.json"), identity);
+  }
+
+  private static void revokeCertificate(Credentials spare) throws Exception {
+    var certificate = Credentials.readCertificate(spare.getCertificateFile());
+    var request = new RevocationList.Request(Set.of(RevocationList.getSerialNumber(certificate)));
+    ClusterConnection cluster = GATEWAY.getCluster().getConnection();
+    for (NodeRole role : List.of(NodeRole.METADATA, NodeRole.SHARD)) {
+      for (NodeConfig node : cluster.config().getNodes(role)) {
+        cluster.rpcClient().call(node.name(), RevocationList.REVOKE, request, TIMEOUT);
+      }
+    }
+  }
+
+  private static Connection connectToPrimary(Credentials credentials) throws SQLException {
+    SqlEndpoint agent = GATEWAY.getCluster().getConnection().getPrimaryEndpoint(0);
+    return new PeerLogins(credentials)
+        .getAgentLogin(agent.host(), agent.port())
+        .openConnection(Map.of("localSocketAddress", "127.0.0.2"));
   }
 
   @Test
