@@ -24,6 +24,9 @@ public final class Election {
   /** How long an election waits for the remaining replica before it trusts a restarted voter. */
   public static final long RESTARTED_VOTER_DELAY_MILLIS = 5_000;
 
+  /** A primary whose commits have waited this long delays its vote, so that a standby can win. */
+  public static final long ABSTAINING_COMMIT_DELAY_MILLIS = 10_000;
+
   private record Vote(String nodeName, WalPosition position, boolean caughtUp, boolean verified) {}
 
   private Election() {}

@@ -34,6 +34,7 @@ public final class FailoverPlanner {
   private static final long MAX_WAL_SILENCE_MILLIS = 1_400;
   private static final long ISOLATION_TIMEOUT_MILLIS = 5_000;
   private static final long COMMIT_TIMEOUT_MILLIS = 30_000;
+  private static final long DISCONNECTION_TIMEOUT_MILLIS = 15_000;
   private static final long IMPAIRMENT_TIMEOUT_MILLIS = 8_000;
 
   /** A probe to send. The caller reports its outcome exactly once. */
@@ -65,6 +66,7 @@ public final class FailoverPlanner {
   private final ConditionTimer majorityDetached = new ConditionTimer();
   private final ConditionTimer readyToRebalance = new ConditionTimer();
   private final ConditionTimer primaryImpaired = new ConditionTimer();
+  private final ConditionTimer standbysDisconnected = new ConditionTimer();
   private final Map<Integer, Long> resigningTerms = new HashMap<>();
 
   /** The last time at which each recently resigning shard was asked to resign. */
@@ -200,6 +202,9 @@ public final class FailoverPlanner {
     long impairedMillis =
         primaryImpaired.measureAge(
             placement.shardId(), isPrimaryImpaired(placement, statuses), nowMillis);
+    long disconnectedMillis =
+        standbysDisconnected.measureAge(
+            placement.shardId(), areStandbysDisconnected(placement, statuses), nowMillis);
     // Deposing a primary helps only if an election can follow: the caller may be the isolated one.
     boolean canElect =
         statuses.size() == placement.replicas().size()
@@ -217,6 +222,8 @@ public final class FailoverPlanner {
       reason = "a replica is ahead of the recovered metadata";
     } else if (impairedMillis >= IMPAIRMENT_TIMEOUT_MILLIS) {
       reason = primary + " does not reach the metadata, or cannot start serving";
+    } else if (disconnectedMillis >= DISCONNECTION_TIMEOUT_MILLIS) {
+      reason = primary + " is disconnected from its standbys";
     } else if (primary != null) {
       reason = diagnosePrimary(placement, primary, statuses, nowMillis);
     }
@@ -252,6 +259,23 @@ public final class FailoverPlanner {
                     !isIsolated(standby.getKey())
                         && standby.getValue().caughtUp()
                         && isInState(standby.getValue(), placement, ReplicaState.STREAMING));
+  }
+
+  /**
+   * Returns whether commits wait, and the standbys could elect one of them. Unless both are caught
+   * up, that requires the primary's abstention, and one may only be starting.
+   */
+  private static boolean areStandbysDisconnected(
+      ShardPlacement placement, Map<String, ReplicaStatus> statuses) {
+    ReplicaStatus primary = placement.primary() == null ? null : statuses.get(placement.primary());
+    return primary != null
+        && primary.term() == placement.term()
+        && primary.commitDelayMillis() >= Election.ABSTAINING_COMMIT_DELAY_MILLIS
+        && countMatching(
+                statuses,
+                status ->
+                    status.isVerified() && isInState(status, placement, ReplicaState.DISCONNECTED))
+            >= placement.getMajoritySize();
   }
 
   /** Returns the lowest current term that is consistent with {@code status}. */

@@ -27,6 +27,8 @@ class FailoverPlannerTest {
   private List<String> isolatedNodes = List.of();
   private List<String> failingNodes = List.of();
   private List<String> startingNodes = List.of();
+  private List<String> restartedNodes = List.of();
+  private boolean isPrimaryCutOff;
   private long walSilenceMillis = UNREACHABLE;
   private ShardPlacement stalePlacement;
   private long nowMillis;
@@ -139,6 +141,23 @@ class FailoverPlannerTest {
   }
 
   @Test
+  void startsAnElectionIfThePrimaryIsCutOffFromItsStandbys() {
+    isPrimaryCutOff = true;
+    advanceClock(1_000);
+    assertThat(getPlacement().term()).isEqualTo(2);
+  }
+
+  @Test
+  void startsAnElectionIfThePrimaryIsCutOffAndAStandbyHasRestarted() {
+    isPrimaryCutOff = true;
+    restartedNodes = List.of("c");
+    advanceClock(14_000);
+    assertThat(getPlacement().term()).isEqualTo(1);
+    advanceClock(2_000);
+    assertThat(getPlacement().term()).isEqualTo(2);
+  }
+
+  @Test
   void metadataRejectsAnElectionFromAnotherEpoch() {
     var start = new PlacementCommand.ElectionStart(0, 1, 2, "test");
     assertThat(
@@ -184,6 +203,16 @@ class FailoverPlannerTest {
                   0, isStarting ? 0 : 1, state, true, null, !isStarting, 0, 0, null, null)),
           false,
           isolatedNodes.contains(task.nodeName()));
+    }
+    if (isPrimaryCutOff && placement.term() == 1) {
+      ReplicaState state =
+          task.nodeName().equals("a") ? ReplicaState.PRIMARY : ReplicaState.DISCONNECTED;
+      boolean caughtUp = !restartedNodes.contains(task.nodeName());
+      var disk = new ReplicaStatus.Disk(0, true);
+      return new ReplicaProbe.Response(
+          List.of(new ReplicaStatus(0, 1, state, true, POSITION, caughtUp, 0, 60_000, null, disk)),
+          false,
+          false);
     }
     if (stalePlacement != null && stalePlacement.isNewerThan(placement)) {
       placement = stalePlacement;

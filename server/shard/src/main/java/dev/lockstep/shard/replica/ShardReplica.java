@@ -1,6 +1,7 @@
 package dev.lockstep.shard.replica;
 
 import dev.lockstep.client.ReplicaMethods.OfflineExport;
+import dev.lockstep.core.failover.Election;
 import dev.lockstep.core.failover.ReplicaProbe;
 import dev.lockstep.core.failover.ReplicaState;
 import dev.lockstep.core.failover.ReplicaStatus;
@@ -214,10 +215,11 @@ public final class ShardReplica implements AutoCloseable {
       if (previous == null || previous.placement.term() != placement.term()) {
         termObservedNanos = System.nanoTime();
       }
+      long commitDelayMillis = getStatus().commitDelayMillis();
       if (previous != null) {
         previous.stop();
       }
-      ReplicaRole next = createRole(placement, previous);
+      ReplicaRole next = createRole(placement, previous, commitDelayMillis);
       next.start();
       role = next;
     } finally {
@@ -225,15 +227,18 @@ public final class ShardReplica implements AutoCloseable {
     }
   }
 
-  private ReplicaRole createRole(ShardPlacement placement, @Nullable ReplicaRole previous) {
+  private ReplicaRole createRole(
+      ShardPlacement placement, @Nullable ReplicaRole previous, long commitDelayMillis) {
     boolean caughtUp = previous != null && previous.isCaughtUp();
     String primary = placement.primary();
     if (primary == null) {
-      return new VoterRole(
-          environment,
-          placement,
-          caughtUp,
-          previous instanceof PrimaryRole former && former.hasPromotionFailed());
+      String abstentionReason = null;
+      if (previous instanceof PrimaryRole former && former.hasPromotionFailed()) {
+        abstentionReason = "its promotion failed";
+      } else if (commitDelayMillis >= Election.ABSTAINING_COMMIT_DELAY_MILLIS) {
+        abstentionReason = "its commits did not replicate";
+      }
+      return new VoterRole(environment, placement, caughtUp, abstentionReason);
     }
     if (!primary.equals(environment.nodeName())) {
       return new StandbyRole(environment, placement, primary, caughtUp);

@@ -19,30 +19,31 @@ final class VoterRole extends ReplicaRole {
   private static final long ABSTENTION_MILLIS = 3 * Election.RESTARTED_VOTER_DELAY_MILLIS;
 
   private final boolean wasCaughtUp;
-  private boolean abstaining;
+  private @Nullable String abstentionReason;
   private volatile @Nullable WalPosition position;
   private volatile boolean detached;
 
   /**
    * Creates the role without starting it.
    *
-   * @param promotionFailed delays the vote, because this replica would otherwise win and fail again
+   * @param abstentionReason unless null, delays the vote, because this replica would otherwise win
+   *     and fail again
    */
   VoterRole(
       ReplicaEnvironment environment,
       ShardPlacement placement,
       boolean wasCaughtUp,
-      boolean promotionFailed) {
+      @Nullable String abstentionReason) {
     super(environment, placement);
-    this.abstaining = promotionFailed;
+    this.abstentionReason = abstentionReason;
     this.wasCaughtUp = wasCaughtUp;
   }
 
   @Override
   void runAttempt() throws IOException, InterruptedException {
-    if (abstaining) {
-      abstaining = false;
-      setProblem("its promotion failed, so it abstains for " + ABSTENTION_MILLIS + " ms");
+    if (abstentionReason != null) {
+      setProblem(abstentionReason + ", so it abstains for " + ABSTENTION_MILLIS + " ms");
+      abstentionReason = null;
       sleepUnlessStopped(ABSTENTION_MILLIS);
     }
     position = StandbyDetacher.detachServer(environment);

@@ -167,10 +167,14 @@ final class ReplicaSetFixture implements AutoCloseable {
     replicas.keySet().forEach(nodeName -> awaitStatus(nodeName, ReplicaStatus::caughtUp));
   }
 
-  /** Opens a term, collects the votes of the running nodes and returns the winner, if any. */
-  Optional<String> runElection() {
+  void startElection() {
     long term = getPlacement().term();
     applyCommand(new StartElections(0, 0, List.of(new ElectionStart(0, term, term + 1, "test"))));
+  }
+
+  /** Opens a term, collects the votes of the running nodes and returns the winner, if any. */
+  Optional<String> runElection() {
+    startElection();
     Map<String, ReplicaStatus> votes = new HashMap<>();
     for (String nodeName : replicas.keySet()) {
       votes.put(nodeName, awaitStatus(nodeName, status -> status.state() == ReplicaState.DETACHED));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.common.Parallel;
+import dev.lockstep.core.failover.Election;
 import dev.lockstep.core.failover.ReplicaState;
 import dev.lockstep.core.failover.ReplicaStatus;
 import dev.lockstep.postgres.Jdbc;
@@ -71,6 +72,21 @@ class ShardReplicaTest {
     shard.startNodes(THIRD);
     assertThat(replication.confirmReplication(ReplicaSetFixture.TIMEOUT)).isTrue();
     assertThat(replication.getStandbyLagBytes()).isLessThan(Long.MAX_VALUE);
+  }
+
+  @Test
+  void abstainsAfterItsCommitsDidNotReplicate() throws Exception {
+    shard.stopNodes(SECOND, THIRD);
+    shard.awaitPrimary().replication().confirmReplication(Duration.ofMillis(1));
+    shard.awaitStatus(
+        FIRST, status -> status.commitDelayMillis() >= Election.ABSTAINING_COMMIT_DELAY_MILLIS);
+
+    shard.startElection();
+
+    ReplicaStatus voter =
+        shard.awaitStatus(
+            FIRST, status -> status.problem() != null || status.state() == ReplicaState.DETACHED);
+    assertThat(voter.problem()).contains("its commits did not replicate, so it abstains");
   }
 
   @Test
