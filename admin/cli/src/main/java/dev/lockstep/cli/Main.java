@@ -23,10 +23,12 @@ import dev.lockstep.cli.option.ExitCodes;
 import dev.lockstep.common.Release;
 import dev.lockstep.rpc.RpcException;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -66,13 +68,21 @@ public final class Main {
           AdoptCommand.class,
           ReleaseCommand.class);
 
+  private static final Duration LOG_WRITE_TIMEOUT = Duration.ofMillis(500);
+
   private Main() {}
 
   public static void main(String[] arguments) {
     System.setOut(new EscapingPrintStream(System.out));
-    System.setErr(new EscapingPrintStream(System.err));
+    String commandName = arguments.length == 0 ? "" : arguments[0];
+    PrintStream errorOutput = System.err;
+    if (commandName.equals("node")) {
+      var log = new NonBlockingOutputStream(System.err, LOG_WRITE_TIMEOUT);
+      errorOutput = new PrintStream(log, true, System.err.charset());
+    }
+    System.setErr(new EscapingPrintStream(errorOutput));
     System.exit(
-        createCommandLine(arguments.length == 0 ? "" : arguments[0])
+        createCommandLine(commandName)
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setExpandAtFiles(false)
             .setColorScheme(CommandLine.Help.defaultColorScheme(CommandLine.Help.Ansi.OFF))
