@@ -39,6 +39,9 @@ public final class MetadataClient {
   private static final long MAX_ROTATION_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long NO_OUTAGE = Long.MIN_VALUE;
 
+  /** How long commands go through a follower first, after the leader has not answered one. */
+  private static final long FORWARDING_NANOS = Duration.ofSeconds(5).toNanos();
+
   private record ReplicaResponse<R>(int replicaIndex, R value) {}
 
   private final RpcClient rpc;
@@ -48,6 +51,7 @@ public final class MetadataClient {
   private final AtomicLong outageStartNanos = new AtomicLong(NO_OUTAGE);
   private final @Nullable MetadataWitness witness;
   private final Duration defaultTimeout;
+  private volatile long forwardingEndNanos = System.nanoTime();
 
   public MetadataClient(ClusterConfig cluster, RpcClient rpc) {
     this(cluster, rpc, DEFAULT_TIMEOUT);
@@ -90,7 +94,15 @@ public final class MetadataClient {
   }
 
   public CommandResult execute(Command command, Duration timeout) {
-    return callGroup(MetadataMethods.EXECUTE, command, timeout, false);
+    // The leader may be reachable only through a follower. Release 0.2.0 does not forward.
+    List<RpcMethod<Command, CommandResult>> methods =
+        List.of(MetadataMethods.EXECUTE, MetadataMethods.FORWARD);
+    return callGroup(
+        isForwardingPreferred() ? methods.reversed() : methods, command, timeout, false);
+  }
+
+  private boolean isForwardingPreferred() {
+    return System.nanoTime() - forwardingEndNanos < 0;
   }
 
   public <R> R query(Query<R> query) {
@@ -102,7 +114,10 @@ public final class MetadataClient {
     R result =
         Json.MAPPER.convertValue(
             callGroup(
-                MetadataMethods.QUERY, new MetadataMethods.QueryRequest(query), timeout, true),
+                List.of(MetadataMethods.QUERY),
+                new MetadataMethods.QueryRequest(query),
+                timeout,
+                true),
             query.resultType());
     if (witness != null
         && query instanceof Query.GetShardView request
@@ -143,14 +158,17 @@ public final class MetadataClient {
 
   /**
    * If {@code hedged} is true, an attempt stays open while the next ones run. Each replica delays a
-   * final state by 2 s if a shard node is paused, which is longer than an attempt.
+   * final state by 2 s if a shard node is paused, which is longer than an attempt. Each rotation
+   * through the replicas uses the next of {@code methods}.
    */
-  private <Q, R> R callGroup(RpcMethod<Q, R> method, Q request, Duration timeout, boolean hedged) {
+  private <Q, R> R callGroup(
+      List<RpcMethod<Q, R>> methods, Q request, Duration timeout, boolean hedged) {
     HedgedCall<ReplicaResponse<R>> call = new HedgedCall<>();
     long deadline = System.nanoTime() + timeout.toNanos();
     int firstIndex = preferredIndex.get();
     for (int attempt = 0; ; attempt++) {
       int index = (firstIndex + attempt) % replicas.size();
+      RpcMethod<Q, R> method = methods.get(attempt / replicas.size() % methods.size());
       long remainingNanos = deadline - System.nanoTime();
       // Attempts lengthen as the call ages, so that an overloaded group can answer.
       long attemptNanos =
@@ -169,6 +187,9 @@ public final class MetadataClient {
                 attemptTimeout);
         preferredIndex.set(response.replicaIndex());
         outageStartNanos.set(NO_OUTAGE);
+        if (method.equals(MetadataMethods.FORWARD) && !isForwardingPreferred()) {
+          forwardingEndNanos = System.nanoTime() + FORWARDING_NANOS;
+        }
         return response.value();
       } catch (RpcException failure) {
         if ((attempt + 1) % replicas.size() == 0) {

@@ -14,6 +14,11 @@ public final class MetadataMethods {
       new RpcMethod<>(
           "ExecuteCommand", Command.class, CommandResult.class, Set.of(NodeRole.values()));
 
+  /** Like {@link #EXECUTE}, but a follower sends the command to the leader. */
+  public static final RpcMethod<Command, CommandResult> FORWARD =
+      new RpcMethod<>(
+          "ForwardCommand", Command.class, CommandResult.class, Set.of(NodeRole.values()));
+
   /** A linearizable read. The response is the encoding of the query's result type. */
   public static final RpcMethod<QueryRequest, JsonNode> QUERY =
       new RpcMethod<>("Query", QueryRequest.class, JsonNode.class, Set.of(NodeRole.values()));

@@ -15,12 +15,15 @@ import dev.lockstep.rpc.LeaderCandidate;
 import dev.lockstep.rpc.Metrics;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.NodeRelocation;
+import dev.lockstep.rpc.RpcMethod;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +33,10 @@ public final class MetadataNode
     implements LeaderCandidate, NodeRelocation.Listener, MembershipFollower.Source, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataNode.class);
   private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(3);
+  private static final RpcMethod<Command, CommandResult> EXECUTE_FORWARDED =
+      new RpcMethod<>(
+          "ExecuteForwardedCommand", Command.class, CommandResult.class, Set.of(NodeRole.METADATA));
 
   private final NodeContext context;
   private final ServingLeaseTracker servingLeases = new ServingLeaseTracker();
@@ -57,7 +64,15 @@ public final class MetadataNode
         .register(
             MetadataMethods.EXECUTE,
             CommandSenders::getRoles,
-            command -> node.executeCommand(addDropRecord(command)));
+            command -> node.decisions.awaitPublication(node.executeCommand(command)));
+    // The follower publishes a decision, because its leader may reach no witness either.
+    context
+        .rpcServer()
+        .register(
+            MetadataMethods.FORWARD,
+            CommandSenders::getRoles,
+            command -> node.decisions.awaitPublication(node.forwardCommand(command)));
+    context.rpcServer().register(EXECUTE_FORWARDED, node::executeCommand);
     context
         .rpcServer()
         .register(
@@ -77,12 +92,21 @@ public final class MetadataNode
 
   private CommandResult executeCommand(Command command)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
-    CommandResult result = replica.executeCommand(command);
+    CommandResult result = replica.executeCommand(addDropRecord(command));
     if (command instanceof LeaseCommand.RenewLease renewal
         && result instanceof CommandResult.LeaseGranted) {
       tickDriver.recordRenewal(renewal);
     }
-    return decisions.awaitPublication(result);
+    return result;
+  }
+
+  private CommandResult forwardCommand(Command command)
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    RaftPeerId leader = replica.getInfo().getLeaderId();
+    if (leader == null || leader.toString().equals(context.node().name())) {
+      return executeCommand(command);
+    }
+    return context.rpcClient().call(leader.toString(), EXECUTE_FORWARDED, command, FORWARD_TIMEOUT);
   }
 
   private <R> R executeQuery(Query<R> query) throws InterruptedException, ExecutionException {

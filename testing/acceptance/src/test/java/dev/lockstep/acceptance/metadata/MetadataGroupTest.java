@@ -7,6 +7,9 @@ import static org.awaitility.Awaitility.await;
 import dev.lockstep.client.MetadataClient;
 import dev.lockstep.client.MetadataMethods;
 import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.common.ClusterConfig;
+import dev.lockstep.common.NodeConfig;
+import dev.lockstep.core.metadata.ChangeCommand;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.CoordinatorLease;
 import java.nio.file.Files;
@@ -23,6 +26,7 @@ class MetadataGroupTest {
   @Test
   void writesSurviveTheLossOfTwoLeadersAndARestartFromSnapshots() throws Exception {
     try (MetadataGroup group = new MetadataGroup()) {
+      assertWriteNeedsNoConnectionToTheLeader(group);
       for (String key : List.of("a", "b")) {
         group.writeKey(key);
         IntStream.range(0, 5)
@@ -39,6 +43,25 @@ class MetadataGroupTest {
         }
       }
     }
+  }
+
+  private static void assertWriteNeedsNoConnectionToTheLeader(MetadataGroup group) {
+    ClusterConnection connection = group.getCluster().connection();
+    ClusterConfig config = connection.config();
+    NodeConfig leader = config.getNode("metadata-" + group.waitForLeader());
+    ClusterConfig withoutLeader =
+        new ClusterConfig(
+            config.formatVersion(),
+            config.clusterId(),
+            config.shardCount(),
+            config.nodes().stream().filter(node -> !node.equals(leader)).toList(),
+            false,
+            config.membership());
+
+    new MetadataClient(withoutLeader, connection.rpcClient())
+        .execute(new ChangeCommand.ResolveStatus("forwarded", 0), TIMEOUT);
+
+    assertThat(group.containsKey("forwarded", TIMEOUT)).isTrue();
   }
 
   @Test
