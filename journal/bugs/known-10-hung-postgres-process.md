@@ -10,6 +10,7 @@
 
 - **Rejected:** plain timeouts for the first two, which restart a server that is only slow. CPU time and context switches distinguish that.
 - **Reads, transaction blocks and swaps** have no valid time limit. A backend for which one may be waiting causes a failover if it
-  is stopped or in an uninterruptible sleep, without running, for 15 s (`SuspendedBackends`). One that loops or sleeps is not detected.
+  is stopped or in an uninterruptible sleep, without running, for 15 s (`SuspendedBackends`). One that loops or sleeps causes none, and
+  no rule could: it looks like a long query or `pg_sleep`, for which any client could then force a failover. `statement_timeout` bounds those.
 - **Tests:** `testing/reproducers/known/paused_startup_process.py`, `paused_postmaster.py`, `hung_backend_subset.py`; `StallDetectorTest`.
 - **Cost:** a single disk flush of over 15 s during a promotion repeats the election.

@@ -7,6 +7,7 @@ It still reaches the coordinator, the gateway and its standbys. A client then cr
 Expected (RP2, SQ14, CP9): writes to an existing partition of shard 2 continue, or a standby takes over.
 Actual: each write waits for 30 s and gets 40001, until the network heals.
 With --control no partition is created.
+With --gateway the gateway is cut off from shard-2 instead, and reaches its standbys (core4-4).
 """
 
 import sys
@@ -19,6 +20,17 @@ from trial_support import IS_CONTROL, Cluster, execute_statement, log_message, r
 from node_proxy import start_behind_proxies
 
 
+def run_gateway_trial(cluster, update):
+    cluster.wait_until_healthy()
+    primary = cluster.get_status()["shards"][2]["primary"]
+    cluster.kill_nodes(["gateway-0"])
+    start_behind_proxies(cluster, "gateway-0", [] if IS_CONTROL else [primary], threading.Event())
+    cluster.wait_until_healthy()
+    with cluster.open_connection() as connection:
+        reply = execute_statement(connection, update)
+    return report_verdict(reply != "UPDATE 1", f"the write to shard 2 got: {reply}")
+
+
 def run_trial():
     is_forwarding = threading.Event()
     is_forwarding.set()
@@ -27,6 +39,8 @@ def run_trial():
         connection.execute("CREATE TABLE visits (day int PRIMARY KEY) PARTITION BY RANGE (day)")
         day = connection.execute("SELECT partition_name FROM lockstep.partitions WHERE shard_id = 2").fetchone()[0][-1]
         update = f"UPDATE events SET amount = 2 WHERE day = {day} AND id = {day}"
+        if "--gateway" in sys.argv:
+            return run_gateway_trial(cluster, update)
         cluster.kill_nodes(["shard-2"])
         start_behind_proxies(cluster, "shard-2", ["metadata-0"], is_forwarding)
         wait_until(
