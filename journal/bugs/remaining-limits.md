@@ -23,6 +23,6 @@
 |---|---|
 | On adopted servers, a snapshot that is passed through three `SET TRANSACTION SNAPSHOT` hops during a migration, or held on a standby, misses rows after the swap | [Design](../adopted-snapshots.md) |
 | A direct connection to one of Lockstep's own servers keeps a retired namespace | It is no documented interface. The [cause](../stale-search-path.md) is in PostgreSQL, and only the connection itself can assign its path again. `SwapGateTest` shows it. Revoking the retired table's privileges would not stop its owner or a superuser. |
-| A revoked certificate is accepted by PostgreSQL and on open Raft sessions | [Limits](../../docs/deployment.md#rotate-credentials) |
+| PostgreSQL accepts a login with a revoked certificate and the current password | [Fixed in part](revocation-1-revoked-certificates-kept-working.md) |
 | A change that later aborts can reject writes, and leaves an `attnum` gap (LE3) | [Early rules](../../docs/in-place.md#early-rules) |
 | Checksums omit generated and volatile columns, and `verify` omits indexes (LE6) | [Command](../../docs/cli.md) |
