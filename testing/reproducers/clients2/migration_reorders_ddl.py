@@ -8,7 +8,7 @@ In a case, @ stands for its name. Its sharded table is @, and its unpartitioned 
 import threading
 
 import psycopg
-from trial_support import Cluster, create_table, exit_with_verdict, log_message
+from trial_support import Cluster, create_table, exit_with_verdict, log_message, wait_until
 
 TIMEOUT_SECONDS = 60
 SETUP = """
@@ -29,6 +29,9 @@ REPLACEMENT = "CREATE OR REPLACE FUNCTION @_convert(numeric) RETURNS int LANGUAG
 OVERLOAD = "CREATE FUNCTION @_convert(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 * 100'"
 CONVERSION = "ALTER TABLE @ ALTER amount TYPE bigint USING @_convert(amount)"
 VERSION = "INSERT INTO versions VALUES ('@')"
+CARRIER_COLUMN = "ALTER TABLE @_carriers ADD level @_level DEFAULT 'high'"
+CONDITIONAL_TYPE = f"DO $$BEGIN {NEW_COLUMN[0]}; EXCEPTION WHEN duplicate_object THEN NULL; END$$"
+QUERY_BOTH_LEVELS = "SELECT min(a.level)::text || max(b.level) FROM @ a, @_carriers b"
 QUERY_LEVEL = "SELECT DISTINCT level::text FROM @"
 QUERY_AMOUNT = "SELECT DISTINCT amount FROM @"
 
@@ -54,10 +57,19 @@ COMMITTED_CASES = {
         QUERY_LEVEL,
         "low",
     ),
-    "conditional_type": (
-        [f"DO $$BEGIN {NEW_COLUMN[0]}; EXCEPTION WHEN duplicate_object THEN NULL; END$$", NEW_COLUMN[1], VERSION],
-        QUERY_LEVEL,
-        "low",
+    "conditional_type": ([CONDITIONAL_TYPE, NEW_COLUMN[1], VERSION], QUERY_LEVEL, "low"),
+    "sharded_use_first": ([*NEW_COLUMN, CARRIER_COLUMN, VERSION], QUERY_BOTH_LEVELS, "lowhigh"),
+    "sharded_use_last": (
+        [
+            CONDITIONAL_TYPE,
+            CARRIER_COLUMN,
+            "CREATE DOMAIN @_grade AS @_level",
+            "CREATE TABLE @_grades (grade @_grade)",
+            NEW_COLUMN[1],
+            "INSERT INTO @_grades VALUES ('low')",
+        ],
+        QUERY_BOTH_LEVELS,
+        "lowhigh",
     ),
 }
 
@@ -87,6 +99,17 @@ REFUSED_CASES = {
         "0A000",
     ),
     "writing_block": ([f"DO $$BEGIN {NEW_COLUMN[0]}; DELETE FROM @_carriers; END$$", NEW_COLUMN[1]], "0A000"),
+    "block_with_writing_call": (
+        [f"DO $$BEGIN {NEW_COLUMN[0]}; PERFORM @_clear(); END$$", NEW_COLUMN[1]],
+        "0A000",
+    ),
+    "block_with_reading_call": (
+        [f"DO $$BEGIN IF @_count() > 0 THEN {NEW_COLUMN[0]}; END IF; END$$", NEW_COLUMN[1]],
+        "0A000",
+    ),
+    "error_after_sharded_use_first": ([*NEW_COLUMN, CARRIER_COLUMN, "SELECT 1 / 0"], "22012"),
+    "error_after_sharded_use_last": ([NEW_COLUMN[0], CARRIER_COLUMN, NEW_COLUMN[1], "SELECT 1 / 0"], "22012"),
+    "write_between_uses": ([NEW_COLUMN[0], CARRIER_COLUMN, VERSION, NEW_COLUMN[1]], "0A000"),
     "replaced_enum": (
         [
             "ALTER TYPE @_state RENAME TO @_old",
@@ -108,6 +131,34 @@ REFUSED_CASES = {
     ),
     "earlier_overload": ([OVERLOAD, VERSION, CONVERSION], "0A000"),
 }
+# Each creates an object for the cases with that name.
+EXTRA_SETUP = {
+    "block_with_writing_call": "CREATE FUNCTION @_clear() RETURNS void LANGUAGE sql AS 'DELETE FROM @_carriers'",
+    "block_with_reading_call": "CREATE FUNCTION @_count() RETURNS int LANGUAGE sql AS 'SELECT 1 FROM @_carriers'",
+}
+
+
+def check_disconnection(cluster, connection):
+    """A client that disconnects leaves no type that was committed for both kinds of table."""
+    create_table(connection, "lost", "id int")
+    with cluster.open_connection() as client:
+        for statement in ["BEGIN", *NEW_COLUMN, "CREATE TABLE @_plain (level @_level)"]:
+            client.execute(statement.replace("@", "lost"))
+        client.close()
+    wait_until(lambda: connection.execute("SELECT to_regtype('lost_level')").fetchone() == (None,), 60, "DROP TYPE")
+
+
+def find_outdated_indexes(connection):
+    """A new column that rewrites the table builds its indexes with the body that the migration has defined."""
+    function = "CREATE OR REPLACE FUNCTION get_fee(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 * {}'"
+    create_table(connection, "fees", "id int")
+    for statement in [function.format(1), "INSERT INTO fees VALUES (0, 1)", "CREATE INDEX ON fees (get_fee(id))"]:
+        connection.execute(statement)
+    connection.execute("SET enable_seqscan = off")
+    for factor, column in enumerate(["float8 DEFAULT random()", "int GENERATED ALWAYS AS (id) STORED"], 2):
+        state = run_migration(connection, "fees", [function.format(factor), f"ALTER TABLE @ ADD c{factor} {column}"])
+        if state or connection.execute(f"SELECT id FROM fees WHERE get_fee(id) = {factor}").fetchall() != [(1,)]:
+            yield f"ADD {column}: {state or 'the index has the values of the replaced function'}"
 
 
 def run_migration(connection, name, statements):
@@ -142,6 +193,8 @@ def run_trial():
             create_table(connection, name, "id int, amount int")
             for statement in SETUP.split(";\n"):
                 connection.execute(statement.replace("@", name))
+        for name, statement in EXTRA_SETUP.items():
+            connection.execute(statement.replace("@", name))
         for name, (statements, query, expected) in COMMITTED_CASES.items():
             actual = run_migration(connection, name, statements) or query_rows(query, name)
             if actual != [(expected,)]:
@@ -151,6 +204,9 @@ def run_trial():
             actual = run_migration(connection, name, statements)
             if actual != expected or read_state(name) != initial_state:
                 failures.append(f"{name}: {actual or 'committed'}")
+        failures += find_outdated_indexes(connection)
+        if not failures:
+            check_disconnection(cluster, connection)
     return "; ".join(failures)
 
 

@@ -305,6 +305,39 @@ class DirectDdlTest {
     assertThat(TableFixture.waitForOutcome(resumed).failure()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void swapKeepsNoIndexEntriesOfAReplacedFunction(boolean isPrepared) throws Exception {
+    String name = "public.get_code_" + isPrepared;
+    String function =
+        "CREATE OR REPLACE FUNCTION %s(int) RETURNS int LANGUAGE plpgsql IMMUTABLE SET search_path"
+            + " = public AS 'BEGIN RETURN $1 + %d; END'";
+    Connection admin = table.openSession(POSTGRES.getAdminLogin());
+    Jdbc.execute(admin, function.formatted(name, 0));
+    table.executeOnBoth("CREATE INDEX ON t (" + name + "(id))");
+    ChangeExecution change = table.buildChange(DDL);
+    if (isPrepared) {
+      change.prepare(NO_HOOK);
+    }
+
+    Jdbc.execute(admin, function.formatted(name, 10_000));
+    Jdbc.execute(admin, "REINDEX TABLE " + table.getLayout().qualifyLive("p0"));
+
+    if (isPrepared) {
+      table.retrySwapAndCompare(change);
+      Jdbc.execute(admin, "SET enable_seqscan = off");
+      String query =
+          "SELECT id FROM %s WHERE %s(id) = 10003"
+              .formatted(table.getLayout().qualifyLive("p0"), name);
+      assertThat(Jdbc.queryList(admin, query, row -> row.getInt(1))).containsExactly(3);
+    } else {
+      assertThatThrownBy(() -> change.prepare(NO_HOOK))
+          .hasMessageContaining("rebuilt these indexes");
+      assertThat(change.getProgress().failure()).isNotNull();
+      table.abortAndCompare(change);
+    }
+  }
+
   @Test
   void renamedKeyColumnFailsTheCopyBeforeItsVote() throws Exception {
     ChangeExecution change = table.buildChange(DDL);

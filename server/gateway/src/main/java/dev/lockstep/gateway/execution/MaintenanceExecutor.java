@@ -8,8 +8,14 @@ import dev.lockstep.client.MaintenanceMethods.MaintenanceStatus;
 import dev.lockstep.client.ShardClient;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.core.SqlState;
+import dev.lockstep.core.metadata.ActiveChange;
+import dev.lockstep.core.metadata.Query;
+import dev.lockstep.core.metadata.RejectionCode;
 import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Change;
+import dev.lockstep.core.model.ChangeState;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Strategy;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.session.Backoff;
 import dev.lockstep.gateway.session.Session;
@@ -122,6 +128,9 @@ record MaintenanceExecutor(Session session) {
           SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist", null);
     }
     String sql = statement.redirectTo(relation.table().getNamespace());
+    if (statement.getCommandTag().equals("REINDEX")) {
+      checkNotCopied(relation.table());
+    }
     String requestId = UUID.randomUUID().toString();
     List<MaintenanceRequest> requests =
         new UtilityExecutor(session)
@@ -140,6 +149,23 @@ record MaintenanceExecutor(Session session) {
       }
     } catch (CompletionException failure) {
       throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+    }
+  }
+
+  /** The indexes of a copy or move would replace the rebuilt ones, with any outdated entries. */
+  private void checkNotCopied(Table table) {
+    for (ActiveChange active :
+        session.getServices().metadata().query(new Query.GetCoordinatorView()).changes()) {
+      Change change = active.change();
+      if (change.tableId() == table.tableId()
+          && change.state() == ChangeState.RUNNING
+          && (change.plan().strategy() != Strategy.IN_PLACE || !change.plan().moves().isEmpty())) {
+        throw new SqlException(
+            RejectionCode.CHANGE_IN_PROGRESS.getSqlState(),
+            "cannot reindex table \"%s\" while change %s copies or moves it"
+                .formatted(table.name(), change.changeId()),
+            "Wait for the change, or cancel it.");
+      }
     }
   }
 

@@ -52,6 +52,9 @@ final class MessageLoop {
       session.getRequestTimer().unregisterTimer();
       extended.releasePortals();
       executor.getCursors().close();
+      if (session.hasTransaction() && session.getTransaction().hasRollbackActions()) {
+        session.getTransaction().rollBack();
+      }
     }
   }
 

@@ -9,10 +9,12 @@ import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.Words;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,8 +61,7 @@ record DdlOrder(Session session) {
 
   /** Throws 0A000 unless {@code ddl} can run at COMMIT in a transaction of its own. */
   void checkQueueable(Statement.Utility ddl) {
-    if (ddl.tokens().get(0).isWord("do")
-        && ObjectModification.listCode(ddl.tokens()).stream().anyMatch(DdlOrder::mayUseTables)) {
+    if (ddl.tokens().get(0).isWord("do") && mayReachTables(ddl)) {
       throw SqlException.createUnsupported(
           "a DO block that may use tables cannot wait for COMMIT with DDL on a sharded table",
           "Run the block in another transaction.");
@@ -75,6 +76,24 @@ record DdlOrder(Session session) {
               + " routine, because it would not see the transaction's DDL on other relations",
           "Alter or drop the object in another transaction.");
     }
+  }
+
+  /** Also considers the routines that {@code block} calls. */
+  private boolean mayReachTables(Statement.Utility block) {
+    List<TokenRange> code = new ArrayList<>(ObjectModification.listCode(block.tokens()));
+    UsedObjects used = new UsedObjects(session, block, listQueuedSharedDdl());
+    code.addAll(used.listBodies());
+    return code.stream().anyMatch(DdlOrder::mayUseTables)
+        || used.containsRelation(code.stream().flatMap(DdlOrder::findSourceNames).toList());
+  }
+
+  /** Returns the identifiers that follow FROM or JOIN, without their schemas. */
+  private static Stream<String> findSourceNames(TokenRange code) {
+    return IntStream.range(0, code.size())
+        .filter(index -> code.get(index).isWord("from") || code.get(index).isWord("join"))
+        .mapToObj(index -> code.get(code.get(index + 2).isSymbol(".") ? index + 3 : index + 1))
+        .filter(Token::isIdentifier)
+        .map(Token::value);
   }
 
   private static boolean mayUseTables(TokenRange code) {

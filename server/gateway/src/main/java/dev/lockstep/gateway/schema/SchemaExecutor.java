@@ -281,6 +281,7 @@ public record SchemaExecutor(Session session) {
     }
     if (!SharedObjectExecutor.isShared(statement)) {
       new DdlOrder(session).checkImmediateStatement(statement);
+      new EarlyTypeCommit(session).commitQueuedTypes(statement);
     }
   }
 
@@ -388,6 +389,8 @@ public record SchemaExecutor(Session session) {
   /** Each group is atomic; the sequence of groups is not. */
   private void applyGroups(List<Group> groups, List<String> commandIds) {
     SessionSettings currentSettings = session.getSessionSettings();
+    // A change can outlive a failure of this session, and needs its types.
+    session.getTransaction().discardRollbackActions();
     int appliedCount = 0;
     for (int index = 0; index < groups.size(); index++) {
       Group group = groups.get(index);

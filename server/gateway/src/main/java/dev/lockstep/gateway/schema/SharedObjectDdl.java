@@ -167,7 +167,7 @@ record SharedObjectDdl(List<ShardSession> shards, Versions versions, MetadataCli
     responses.forEach(Response::awaitCompletion);
   }
 
-  private Response sendStatement(ShardSession shard, String sql) {
+  Response sendStatement(ShardSession shard, String sql) {
     return shard.executeStatement(
         new BoundStatement(
             new StatementTemplate(sql, List.of(), versions, Access.WRITE, false),

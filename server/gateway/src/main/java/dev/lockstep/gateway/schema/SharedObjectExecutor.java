@@ -64,6 +64,7 @@ public record SharedObjectExecutor(Session session) {
     participants.joinForWrites(getShardIds());
     List<ShardSession> shards = getShardIds().stream().map(participants::getWriteSession).toList();
     getShardIds().forEach(participants::markWritten);
+    new EarlyTypeCommit(session).recordSharedDdl(utility, shards, joiningIds);
     DeferrableDdl deferrable = transaction.removeDeferrableDdl();
     if (deferrable == null) {
       deferrable = new DeferrableDdl(new ArrayList<>(), joiningIds);
@@ -84,8 +85,10 @@ public record SharedObjectExecutor(Session session) {
   /** Must precede every statement that is neither queued nor DDL on a shared object. */
   public void prepareForStatement(Statement statement) {
     Transaction transaction = session.getTransaction();
-    if (transaction.hasDeferrableDdl() && !isCatalogRead(statement)) {
+    if ((transaction.hasDeferrableDdl() || transaction.getReplayableDdl() != null)
+        && !isCatalogRead(statement)) {
       transaction.retainDeferrableDdl();
+      new EarlyTypeCommit(session).recordStatement(statement);
     }
     if (Lexer.readFirstToken(statement.sql()).isAnyWord(DDL_COMMANDS)) {
       transaction.markUnshardedDdl();
@@ -129,6 +132,9 @@ public record SharedObjectExecutor(Session session) {
       }
     }
     if (deferrable == null || transaction.retainsSharedDdl()) {
+      if (new EarlyTypeCommit(session).tryCommitExecutedTypes()) {
+        return;
+      }
       // The queued statements would wait for the lock that the earlier ones hold until they end.
       throw SqlException.createUnsupported(
           "DDL on a sharded table cannot use a new or modified object after earlier DDL on types,"
@@ -138,7 +144,7 @@ public record SharedObjectExecutor(Session session) {
     }
     transaction.getParticipants().broadcastSql("ROLLBACK TO lockstep_deferrable_ddl");
     transaction.getParticipants().rollBackShards(deferrable.joinedShardIds());
-    transaction.getModifications().clear();
+    transaction.clearSharedDdl();
     deferrable.statements().forEach(this::enqueueStatement);
   }
 
@@ -190,7 +196,7 @@ public record SharedObjectExecutor(Session session) {
     }
   }
 
-  private SharedObjectDdl createDdl(List<ShardSession> shards) {
+  SharedObjectDdl createDdl(List<ShardSession> shards) {
     Router router = session.getServices().statements().getRouter();
     return new SharedObjectDdl(
         shards,

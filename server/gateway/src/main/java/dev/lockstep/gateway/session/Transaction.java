@@ -55,6 +55,8 @@ public final class Transaction {
   private final List<QueuedStatement> schemaStatements = new ArrayList<>();
   private final Set<ObjectModification> modifications = new HashSet<>();
   private final List<Runnable> endListeners = new ArrayList<>();
+  private final List<Runnable> rollbackActions = new ArrayList<>();
+  private @Nullable ReplayableDdl replayableDdl;
   private @Nullable Instant startTime;
   private @Nullable String isolationLevel;
   private @Nullable Boolean readOnly;
@@ -255,10 +257,63 @@ public final class Transaction {
     return statements;
   }
 
+  /** Removes only {@code statements} from the queue. */
+  public List<QueuedStatement> removeSchemaStatements(List<Statement> statements) {
+    List<QueuedStatement> removed =
+        schemaStatements.stream()
+            .filter(queued -> statements.contains(queued.statement()))
+            .limit(statements.size())
+            .toList();
+    removed.forEach(schemaStatements::remove);
+    return removed;
+  }
+
+  /**
+   * Counts {@code statement}, which is kept until the transaction ends, against the memory limit.
+   */
+  public void reserveStatementMemory(Statement statement) {
+    reserveMemory((long) statement.sql().length() * MemoryBudget.SQL_EXPANSION_FACTOR);
+  }
+
   public void addSchemaStatement(Statement statement) {
     checkLimit(schemaStatements.size(), MAX_SCHEMA_STATEMENTS, "DDL statements");
-    reserveMemory((long) statement.sql().length() * MemoryBudget.SQL_EXPANSION_FACTOR);
+    reserveStatementMemory(statement);
     schemaStatements.add(new QueuedStatement(statement, session.getSessionSettings()));
+  }
+
+  public @Nullable ReplayableDdl getReplayableDdl() {
+    return replayableDdl;
+  }
+
+  public void setReplayableDdl(@Nullable ReplayableDdl ddl) {
+    replayableDdl = ddl;
+  }
+
+  /** Records that all executed DDL on shared objects has been rolled back. */
+  public void clearSharedDdl() {
+    replayableDdl = null;
+    deferrableDdl = null;
+    retainsSharedDdl = false;
+    modifications.clear();
+  }
+
+  /** Adds an action that undoes committed DDL after the shards have rolled back. */
+  public void addRollbackAction(Runnable action) {
+    rollbackActions.add(action);
+  }
+
+  public boolean hasRollbackActions() {
+    return !rollbackActions.isEmpty();
+  }
+
+  /** Makes the DDL that the rollback actions would undo permanent. */
+  public void discardRollbackActions() {
+    ddlApplied |= hasRollbackActions();
+    rollbackActions.clear();
+  }
+
+  public boolean hasSavepoints() {
+    return !savepoints.isEmpty();
   }
 
   public void setDeferrableDdl(DeferrableDdl ddl) {
@@ -450,6 +505,9 @@ public final class Transaction {
   public void rollBack() {
     endTransaction(initialSettings);
     participants.rollBackShards();
+    while (hasRollbackActions()) {
+      rollbackActions.removeLast().run();
+    }
   }
 
   private void endTransaction(SessionSettings settings) {

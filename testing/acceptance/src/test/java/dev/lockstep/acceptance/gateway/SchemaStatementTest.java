@@ -122,6 +122,7 @@ class SchemaStatementTest {
                   .exitCode())
           .isZero();
       assertSqlState("55006", () -> Jdbc.execute(connection, "ALTER TABLE busy ADD extra int"));
+      assertSqlState("55006", () -> Jdbc.execute(connection, "REINDEX TABLE busy"));
       Jdbc.execute(
           connection,
           "CREATE TABLE busy_3 PARTITION OF busy FOR VALUES FROM (3000) TO (4000); INSERT INTO busy"

@@ -77,6 +77,7 @@ final class ShadowHierarchy {
     checkpoints.addPartitions(
         connection, live.getPartitions(), fingerprints, PartitionPhase.PENDING);
     new CaptureLifecycle(layout, checkpoints).createSharedObjects(connection);
+    new ShadowIntegrity(layout).recordFunctionIndexes(connection);
   }
 
   /** Clones {@code live} into the shadow namespace and applies the DDL of {@code plan}. */

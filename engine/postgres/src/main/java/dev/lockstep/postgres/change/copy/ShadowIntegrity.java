@@ -1,8 +1,10 @@
 package dev.lockstep.postgres.change.copy;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.TableLayout;
+import dev.lockstep.postgres.change.VerbatimSql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.List;
  * Checks that a finished shadow can replace the live table without the loss of a row. Every method
  * runs in the caller's transaction.
  */
+@SuppressWarnings("InlineFormatString") // The SQL templates are too long to inline.
 record ShadowIntegrity(TableLayout layout) {
   /** The shadow may lack rows or partitions of the live table. */
   static final class DamagedShadowException extends SQLException {
@@ -35,6 +38,38 @@ record ShadowIntegrity(TableLayout layout) {
       WHERE (phase = 'READY' AND is_usable AND live.bound = shadow.bound) IS NOT TRUE ORDER BY name LIMIT 10
       """;
 
+  private static final String INDEX_TABLE = "function_indexes";
+
+  private static final String CREATE_INDEX_TABLE =
+      """
+      CREATE TABLE %s AS SELECT indrelid, indexrelid, relname, relfilenode
+      FROM pg_partition_tree(%s::regclass) JOIN pg_index ON indrelid = relid JOIN pg_class c ON c.oid = indexrelid
+      WHERE indisvalid AND EXISTS (SELECT FROM pg_depend WHERE classid = c.tableoid AND objid = c.oid
+        AND refclassid = ANY ('{pg_proc,pg_operator}'::regclass[]))
+      """;
+
+  /** REINDEX CONCURRENTLY keeps only the name of an index. */
+  private static final String QUERY_REBUILT_INDEXES =
+      """
+      SELECT c.relname FROM %s stored JOIN pg_index i USING (indrelid) JOIN pg_class c ON c.oid = i.indexrelid
+      WHERE (c.oid = stored.indexrelid OR c.relname = stored.relname) AND c.relfilenode <> stored.relfilenode
+      ORDER BY 1 LIMIT 10
+      """;
+
+  /**
+   * Records the files of an adopted table's indexes that call a user-defined function. A direct
+   * client rebuilds them after it replaces the function, which leaves the shadow's outdated.
+   */
+  void recordFunctionIndexes(Connection connection) throws SQLException {
+    if (layout.sharesNamespace()) {
+      VerbatimSql.executeAll(
+          connection,
+          List.of(
+              CREATE_INDEX_TABLE.formatted(
+                  layout.qualifyWork(INDEX_TABLE), Sql.quoteLiteral(layout.getLiveTable()))));
+    }
+  }
+
   /**
    * Throws XX001 unless the shadow has a verified, unaltered and attached copy of each partition,
    * with valid indexes.
@@ -45,6 +80,19 @@ record ShadowIntegrity(TableLayout layout) {
       checkEmpty(
           "a session outside Lockstep altered the verified copies of these tables",
           new ShadowGuard(layout).findAlteredTables(connection));
+    }
+    String indexTable = layout.qualifyWork(INDEX_TABLE);
+    // A copy that release 0.2.0 began has no such table.
+    if (layout.sharesNamespace()
+        && Jdbc.queryOne(
+            connection,
+            "SELECT to_regclass(?) IS NOT NULL",
+            row -> row.getBoolean(1),
+            indexTable)) {
+      checkEmpty(
+          "a session outside Lockstep rebuilt these indexes, whose function it may have replaced",
+          Jdbc.queryList(
+              connection, QUERY_REBUILT_INDEXES.formatted(indexTable), row -> row.getString(1)));
     }
     checkEmpty(
         "the copies of these partitions are unfinished or not attached",
