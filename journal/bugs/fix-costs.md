@@ -13,3 +13,11 @@ change-3), the rehearsal of the swap and the row size check of moves (moves-5). 
 
 Each median lies within the old commit's range. The writes are mostly inserts, which do not wait for prepared transactions, so this does
 not measure reads beside cross-shard commits.
+
+`a5efff17` against `fb3820ec`, which adds the mirror's pending deletes, the routine state checks and the further deadlines. The same
+machine and method.
+
+| Measure | `a5efff17` | `fb3820ec` |
+|---|--:|--:|
+| `bench writes --partitions 6 --connections 200 --rates 5000,10000 --seconds 10`, at 10,000: p99, ms | 9.3, 8.5, 8.8 | 9.2, 9.4, 8.7 |
+| A copy of 3 million rows, s | 7.0, 5.1, 5.1 | 5.9, 5.0, 4.8 |
