@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -151,8 +152,18 @@ public final class SharedObjects {
     }
     Jdbc.execute(
         transaction, "SET LOCAL check_function_bodies = off; SET LOCAL ROLE " + RoutineRole.NAME);
+    // An expression binds another overload if its own does not exist yet. So domains follow the
+    // routines, and a routine that differs is replaced once all exist.
     executeInDependencyOrder(
-        transaction, findMissingStatements(source, transaction, SharedDefinitions.OBJECT_QUERY));
+        transaction,
+        findMissingStatements(source, transaction, SharedDefinitions.OBJECT_QUERY).stream()
+            .sorted(Comparator.comparing(sql -> sql.matches("(?s)(CREATE|ALTER) DOMAIN .*")))
+            .toList());
+    executeInDependencyOrder(
+        transaction,
+        findMissingStatements(source, transaction, SharedDefinitions.OBJECT_QUERY).stream()
+            .filter(sql -> sql.startsWith("CREATE OR REPLACE "))
+            .toList());
   }
 
   private static List<String> findMissingStatements(
