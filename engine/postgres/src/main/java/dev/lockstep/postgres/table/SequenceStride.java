@@ -10,21 +10,25 @@ import java.sql.SQLException;
  * shardCount}, the initial number of shards, until {@link #widenStride} stores a multiple of it.
  */
 public record SequenceStride(int shardId, int shardCount) {
-  /** Restricts the unused sequence with the quoted, qualified name {@code sequence}. */
+  /**
+   * Restricts the unused sequence with the quoted, qualified name {@code sequence}. It continues at
+   * the first of this shard's values from its position, which the option RESTART can have set.
+   */
   public void restrictSequence(Connection connection, String sequence) throws SQLException {
     Jdbc.execute(
         connection,
         Jdbc.queryOne(
             connection,
             """
-            SELECT format('ALTER SEQUENCE %s INCREMENT %s START %s RESTART',
-                          seqrelid::regclass, seqincrement * ?, seqstart + seqincrement * ?)
-            FROM pg_sequence WHERE seqrelid = ?::regclass
-            """,
+            SELECT format('ALTER SEQUENCE %s INCREMENT %s START %s RESTART %s', seqrelid::regclass, step, start,
+                          last_value + mod(mod(start - last_value, step) + step, step))
+            FROM {name} state JOIN pg_sequence ON seqrelid = state.tableoid,
+              LATERAL (SELECT seqincrement * ?, seqstart::numeric + seqincrement * ?) stride (step, start)
+            """
+                .replace("{name}", sequence),
             row -> row.getString(1),
             readStride(connection),
-            shardId,
-            sequence));
+            shardId));
   }
 
   public int readStride(Connection connection) throws SQLException {
