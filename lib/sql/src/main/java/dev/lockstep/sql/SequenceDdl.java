@@ -37,11 +37,12 @@ public record SequenceDdl(boolean drops, List<QualifiedName> sequences, TokenRan
     }
   }
 
-  /**
-   * Returns whether a default of {@code table} uses the sequence, or a column gives it its name.
-   */
   public boolean belongsTo(Table table) {
-    QualifiedName sequence = sequences.getFirst();
+    return isSequenceOf(sequences.getFirst(), table);
+  }
+
+  /** Returns whether a default of {@code table} uses {@code sequence}, or a column names it. */
+  public static boolean isSequenceOf(QualifiedName sequence, Table table) {
     Pattern call = Pattern.compile("['.]\"?" + Pattern.quote(sequence.name()) + "\"?'::regclass");
     return sequence.isInSchemaOf(table)
         && table.schema().columns().stream()

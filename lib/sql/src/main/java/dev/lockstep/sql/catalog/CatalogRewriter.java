@@ -33,15 +33,17 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
   /** The query to run on {@code shardId}. */
   public record Result(int shardId, String sql, List<Parameter> parameters) {}
 
-  public static boolean isCatalogQuery(ResolvedQuery query) {
+  public static boolean isCatalogQuery(ResolvedQuery query, Catalog catalog) {
     TokenRange tokens = query.syntax().tokens();
     return (query.hasUnmanagedRelations()
             && query.syntax().relations().stream().anyMatch(CatalogRewriter::isCatalogRelation))
         || (query.sources().isEmpty()
-            && tokens.containsIndex(
-                index ->
-                    RelationArguments.isRelationArgument(tokens, index)
-                        || tokens.get(index).isWord("pg_partition_tree")));
+            && (LastValues.isRequired(query.syntax(), catalog)
+                || !RelationLookups.findLookups(tokens).isEmpty()
+                || tokens.containsIndex(
+                    index ->
+                        RelationArguments.isRelationArgument(tokens, index)
+                            || tokens.get(index).isWord("pg_partition_tree"))));
   }
 
   private static boolean isCatalogRelation(RelationReference reference) {
@@ -60,7 +62,9 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
         editor.replaceToken(tokens.get(index), " NULL");
       }
     }
-    return CatalogFunctions.LOCAL.rewriteCalls(editor.renderTokens()).getSource();
+    return CatalogFunctions.LOCAL
+        .rewriteCalls(ComputedNames.rewriteLookups(editor.renderTokens(), "NULL::text[]"))
+        .getSource();
   }
 
   /** Returns the string constants of a query that denote relations. */
@@ -78,7 +82,15 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
   }
 
   public Result rewriteQuery(
-      TokenRange clientTokens, List<Parameter> clientParameters, CatalogContext context) {
+      ParsedQuery clientQuery, List<Parameter> boundParameters, CatalogContext context) {
+    List<Parameter> clientParameters = new ArrayList<>(boundParameters);
+    TokenRange clientTokens =
+        RelationLookups.evaluateNames(
+            LastValues.isRequired(clientQuery, catalog)
+                ? LastValues.readValues(catalog, context).rewriteQuery(clientQuery, catalog)
+                : clientQuery.tokens(),
+            clientParameters,
+            context);
     List<String> texts =
         clientTokens.asList().stream()
             .map(token -> NameCondition.readText(token, clientParameters))
@@ -117,7 +129,7 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
         new RemoteRelations(catalog)
             .findIndexNames(scope.findUnknownNames(catalog), shardId, context);
     scope = new CatalogScope(scope.query(), clientParameters, names, remoteIndexNames);
-    boolean computesNames = !ComputedNames.findNames(resolved).isEmpty();
+    boolean computesNames = ComputedNames.hasNames(resolved);
     if (computesNames) {
       resolved =
           ComputedNames.rewriteNames(

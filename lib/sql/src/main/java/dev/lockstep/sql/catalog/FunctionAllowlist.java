@@ -9,10 +9,12 @@ import java.util.Set;
 
 /** Restricts the functions that can receive a virtual OID. PostgreSQL's own return NULL for one. */
 final class FunctionAllowlist {
-  /** {@link CatalogFunctions} rewrites these. */
+  /** {@link CatalogFunctions} and {@link ComputedNames} rewrite these. */
   private static final Set<String> REWRITTEN_NAMES =
       Words.parseSet(
-          "col_description pg_get_constraintdef pg_get_expr pg_get_indexdef pg_table_is_visible");
+          """
+          col_description pg_get_constraintdef pg_get_expr pg_get_indexdef pg_table_is_visible to_regclass
+          """);
 
   /** These take no relation, or have the same result for a leaf partition as for an unknown OID. */
   private static final Set<String> INDEPENDENT_NAMES =

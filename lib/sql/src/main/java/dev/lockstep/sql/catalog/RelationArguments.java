@@ -45,6 +45,7 @@ final class RelationArguments {
         && (CatalogFunctions.skipRegclassCast(tokens, index + 1) > 0
             || tokens.matchesWords(index + 1, "as", "regclass")
             || (Expressions.isCall(tokens, index - 2)
+                && !tokens.get(index + 1).isSymbol("||")
                 && RELATION_FUNCTION.matcher(tokens.get(index - 2).value()).matches()));
   }
 

@@ -91,7 +91,7 @@ public final class Router {
           context ->
               selectStatusShard(
                   query, expandStatusViews(query, context).getDescribeStatement(context), context));
-    } else if (CatalogRewriter.isCatalogQuery(query)) {
+    } else if (CatalogRewriter.isCatalogQuery(query, catalog)) {
       String describeSql =
           CatalogRewriter.renderForDescribe(TokenRange.tokenize(query.renderWithParents()));
       return new QueryPlan(
@@ -171,8 +171,7 @@ public final class Router {
   private Route resolveCatalogQuery(
       ResolvedQuery query, List<Parameter> parameters, RoutingContext context) {
     CatalogRewriter.Result result =
-        new CatalogRewriter(catalog, names)
-            .rewriteQuery(query.syntax().tokens(), parameters, context);
+        new CatalogRewriter(catalog, names).rewriteQuery(query.syntax(), parameters, context);
     return query.sources().isEmpty()
         ? new Route.SingleShard(
             new ShardStatement(result.shardId(), result.sql(), result.parameters()))

@@ -3,15 +3,22 @@ package dev.lockstep.acceptance.sql;
 import static dev.lockstep.acceptance.sql.DifferentialSession.formatRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.testkit.CommandOutput;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Catalog queries through a gateway have the results of one PostgreSQL. */
 class CatalogDifferentialTest {
@@ -35,7 +42,62 @@ class CatalogDifferentialTest {
       session.compareScript("catalog.sql");
       session.compareScript("table-state.sql");
       session.compareSql("SELECT to_regclass(?)::text", "public.events_2");
+      session.compareSql("SELECT to_regclass('public.' || ?)::text, ?", "events_2", 7);
     }
+  }
+
+  @Test
+  void answersTheFurthestPositionOfASequence() throws Exception {
+    try (Connection connection = FIXTURE.getGateway().openConnection()) {
+      Jdbc.execute(
+          connection,
+          """
+          CREATE TABLE numbered (day int, id int GENERATED ALWAYS AS IDENTITY (RESTART WITH 9000),
+            PRIMARY KEY (day, id)) PARTITION BY RANGE (day);
+          CREATE TABLE numbered_0 PARTITION OF numbered FOR VALUES FROM (0) TO (1);
+          CREATE TABLE numbered_1 PARTITION OF numbered FOR VALUES FROM (1) TO (2)
+          """);
+      try {
+        for (int day = 0; day < 2; day++) {
+          Jdbc.execute(
+              connection,
+              "INSERT INTO numbered SELECT %d FROM generate_series(1, %d)"
+                  .formatted(day, 100 * (day + 1)));
+          long maximum = queryNumber(connection, "SELECT max(id) FROM numbered");
+          for (String query :
+              List.of(
+                  "SELECT last_value FROM public.numbered_id_seq WHERE is_called",
+                  "TABLE numbered_id_seq",
+                  "SELECT s.last_value FROM pg_sequences s WHERE sequencename = 'numbered_id_seq'",
+                  "SELECT pg_sequence_last_value(oid) FROM pg_class WHERE relname ="
+                      + " 'numbered_id_seq'")) {
+            assertThat(queryNumber(connection, query)).as(query).isEqualTo(maximum);
+          }
+        }
+        assertThat(queryNumber(connection, "SELECT min(id) FROM numbered")).isBetween(9000L, 9002L);
+      } finally {
+        Jdbc.execute(connection, "DROP TABLE numbered");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "clients4-6: a result has the table OIDs of its shard",
+      withExceptions = AssertionError.class)
+  void describesTheTableOfAResultColumnOnEveryShard() throws Exception {
+    try (Connection connection = FIXTURE.getGateway().openConnection()) {
+      for (int id = 0; id < 30; id += 10) {
+        try (Statement statement = connection.createStatement();
+            ResultSet rows = statement.executeQuery("SELECT note FROM tickets WHERE id = " + id)) {
+          assertThat(rows.getMetaData().getTableName(1)).isEqualTo("tickets");
+        }
+      }
+    }
+  }
+
+  private static long queryNumber(Connection connection, String query) throws SQLException {
+    return Jdbc.queryOne(connection, query, row -> row.getLong(1));
   }
 
   @ParameterizedTest

@@ -60,3 +60,9 @@ SELECT relname, deptype FROM pg_class c LEFT JOIN pg_depend ON objid = c.oid WHE
 SELECT relname FROM pg_class c LEFT JOIN pg_depend d ON d.objid = c.oid AND d.deptype = 'e' WHERE relname LIKE 'tickets%' AND d.objid IS NULL
 SELECT s.relname, t.relname FROM pg_class s JOIN pg_depend ON objid = s.oid JOIN pg_class t ON t.oid = refobjid WHERE s.relkind = 'S'
 SELECT relname FROM pg_class c WHERE relkind = 'S' AND c.oid IN (SELECT objid FROM pg_depend WHERE refobjsubid > 0)
+SELECT to_regclass(format('public.%I', 'events'))::text, to_regclass('events' || '_' || 2)::text
+SELECT to_regclass(CAST('events_9' AS text))
+SELECT to_regclass(quote_ident('Events 3')) IS NOT NULL, to_regclass(NULL || 'events')
+SELECT name, to_regclass(name)::text, pg_catalog.to_regclass(name) IS NULL FROM unnest(ARRAY['public.events', 'events_1', 'events_2', 'public.events_by_n', 'kinds', 'absent']) name
+SELECT number FROM generate_series(0, 4) number WHERE to_regclass('events_' || number) IS NOT NULL
+SELECT tablename, to_regclass(schemaname || '.' || quote_ident(tablename))::text FROM pg_tables WHERE schemaname = 'public'

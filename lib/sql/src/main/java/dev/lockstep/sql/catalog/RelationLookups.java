@@ -1,0 +1,80 @@
+package dev.lockstep.sql.catalog;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.sql.Parameter;
+import dev.lockstep.sql.ParameterMapper;
+import dev.lockstep.sql.SqlEditor;
+import dev.lockstep.sql.Token;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.query.Expressions;
+import dev.lockstep.sql.tree.Node;
+import dev.lockstep.sql.tree.NodeKind;
+import dev.lockstep.sql.tree.Parser;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the calls of to_regclass whose argument is computed. One shard would answer NULL for a
+ * sharded relation.
+ */
+final class RelationLookups {
+  private static final int TEXT_OID = 25;
+
+  /** A call, with its schema if it has one, and the index of its first token. */
+  record Lookup(int startIndex, TokenRange call, TokenRange name) {
+    boolean dependsOnRows() {
+      Node expression = Parser.parseExpression(name);
+      return expression.containsKind(NodeKind.COLUMN) || expression.containsKind(NodeKind.SUBQUERY);
+    }
+  }
+
+  private RelationLookups() {}
+
+  static List<Lookup> findLookups(TokenRange tokens) {
+    List<Lookup> lookups = new ArrayList<>();
+    for (int index = 0; index < tokens.size(); index++) {
+      if (tokens.get(index).isWord("to_regclass") && Expressions.isCall(tokens, index)) {
+        TokenRange name = tokens.getGroupContent(index + 1);
+        int start = index - (tokens.get(index - 1).isSymbol(".") ? 2 : 0);
+        if (name.splitAtCommas().size() == 1 && (name.size() > 1 || name.get(0).isIdentifier())) {
+          lookups.add(new Lookup(start, tokens.slice(start, tokens.skipGroup(index + 1)), name));
+        }
+      }
+    }
+    return lookups;
+  }
+
+  /**
+   * Replaces each argument that does not depend on rows by its value, and gives a type to the
+   * elements of {@code parameters} that are then unused.
+   */
+  static TokenRange evaluateNames(
+      TokenRange tokens, List<Parameter> parameters, CatalogContext context) {
+    SqlEditor editor = new SqlEditor(tokens);
+    for (Lookup lookup : findLookups(tokens)) {
+      if (!lookup.dependsOnRows()) {
+        ParameterMapper mapper = new ParameterMapper(parameters);
+        String query = "SELECT (" + mapper.renderText(lookup.name()) + ")::pg_catalog.text";
+        var values = context.evaluateQuery(query, mapper.getParameters(), true);
+        if (values.size() == 1) {
+          String name = values.getFirst();
+          editor.replaceTokens(lookup.name(), name == null ? "NULL::text" : Sql.quoteLiteral(name));
+        }
+      }
+    }
+    TokenRange result = editor.renderTokens();
+    IntStream.range(0, parameters.size())
+        .filter(index -> usesParameter(tokens, index) && !usesParameter(result, index))
+        .forEach(index -> parameters.set(index, new Parameter(TEXT_OID, false, null)));
+    return result;
+  }
+
+  private static boolean usesParameter(TokenRange tokens, int index) {
+    return tokens.asList().stream()
+        .anyMatch(
+            token ->
+                token.kind() == Token.Kind.PARAMETER
+                    && ParameterMapper.parseNumber(token) == index + 1);
+  }
+}
