@@ -17,3 +17,6 @@ health checks last.
 
 **Tests.** `HistoryCheckerTest.boundsRepeatedVotes` and `excusesRepeatedVotesOnceForEachOutageOfAShard`, `LedgerCheckTest`, `ClusterCommandTest.explainsAMethodThatANodeHasNotRegistered`.
 The audit's changes have no automated test.
+
+**Not restored in T10.** The audit still repeats a command after any error that is not internal, and a `/health` reply that takes over 4 s
+counts as a replica that is down. A list of the errors that faults explain needs audit runs to validate it.

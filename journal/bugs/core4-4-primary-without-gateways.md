@@ -7,4 +7,5 @@
   that forbids it would mark every node, and disable the failovers and switchovers that depend on that flag. Missing heartbeats do not
   show whether a gateway would reach a standby. A fix needs a report from each gateway on every shard node.
 - **Way around:** `cluster drain` that node.
-- **Test:** `core2/isolated_primary_is_not_replaced.py --gateway`, expected to fail.
+- **Test:** `core2/isolated_primary_is_not_replaced.py --gateway`, expected to fail. Its state is `racing`, because an unrelated failover on a
+  busy machine would hide the bug.
