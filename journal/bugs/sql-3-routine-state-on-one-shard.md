@@ -22,7 +22,8 @@ another shard, and a lock of a committing procedure. `RoutineEffects` now reads 
 source. `RoutineStateGuard` has the follower run after them, or refuses: a lock in a statement on a sharded table, a setting in one on
 several shards, a sharded table after a computed name, and a committing routine that takes a session lock and releases none.
 
-The query first carried the catalog version. The access check of adopted servers then refused it in `AdoptedRoutineTest`.
+The query first carried the catalog version. The access check of adopted servers then refused it in `AdoptedRoutineTest`. Without it, the query
+must not take a REPEATABLE READ snapshot, which the agent would not compare with later swaps.
 
 **Still open.** A routine that is reached only through a view, default, constraint, policy, operator, cast, cascading foreign key, deferred trigger or
 computed routine name is not examined. `QueryDifferentialTest.followsTheSettingOfAView` is expected to fail. Examining every read of

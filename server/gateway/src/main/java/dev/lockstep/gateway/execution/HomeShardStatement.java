@@ -51,10 +51,10 @@ record HomeShardStatement(Session session, BoundStatement statement, int rowLimi
   }
 
   private Result executeInBlock() {
+    checkRoutineState(false);
     ShardSession shardSession = getParticipants().getWriteSession(Session.HOME_SHARD_ID);
     getParticipants().markWritten(Session.HOME_SHARD_ID);
     String sql = statement.template().sql();
-    checkRoutineState(shardSession, false);
     return new ShardResult(
         shardSession,
         statement,
@@ -67,9 +67,9 @@ record HomeShardStatement(Session session, BoundStatement statement, int rowLimi
   }
 
   private Result executeWithoutBlock() {
-    ShardSession shardSession = getParticipants().getSession(Session.HOME_SHARD_ID, false);
-    checkRoutineState(shardSession, true);
-    return SelfCommittedResult.startStatement(shardSession, statement);
+    checkRoutineState(true);
+    return SelfCommittedResult.startStatement(
+        getParticipants().getSession(Session.HOME_SHARD_ID, false), statement);
   }
 
   private boolean isInvocation() {
@@ -77,11 +77,10 @@ record HomeShardStatement(Session session, BoundStatement statement, int rowLimi
   }
 
   /** A single statement that runs in a block leaves only locks, which the follower finds. */
-  private void checkRoutineState(ShardSession shardSession, boolean commitsItself) {
+  private void checkRoutineState(boolean commitsItself) {
     if (isInvocation() && (commitsItself || !session.getTransaction().isSingleStatement())) {
       new RoutineStateGuard(session)
-          .checkInvocation(
-              TokenRange.tokenize(statement.template().sql()), shardSession, commitsItself);
+          .checkInvocation(TokenRange.tokenize(statement.template().sql()), commitsItself);
     }
   }
 

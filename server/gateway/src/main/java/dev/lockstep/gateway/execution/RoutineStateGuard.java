@@ -112,14 +112,14 @@ final class RoutineStateGuard {
     return !effects.isEmpty();
   }
 
-  /** Must precede the DO or CALL {@code statement} on {@code shard}. */
-  void checkInvocation(TokenRange statement, ShardSession shard, boolean commitsItself) {
+  /** Must precede the DO or CALL {@code statement}. */
+  void checkInvocation(TokenRange statement, boolean commitsItself) {
     List<TokenRange> code = listCode(statement);
     String body =
         code.stream().skip(1).map(TokenRange::getSource).collect(Collectors.joining("\n"));
     List<String> names =
         code.stream().flatMap(tokens -> tokens.asList().stream()).map(Token::value).toList();
-    Set<Effect> effects = RoutineEffects.readEffects(shard, body).findEffects(code, names);
+    Set<Effect> effects = readEffects(Session.HOME_SHARD_ID, true, body).findEffects(code, names);
     if (commitsItself
         && effects.contains(Effect.SESSION_LOCK)
         && !effects.contains(Effect.UNLOCK)) {
@@ -160,30 +160,29 @@ final class RoutineStateGuard {
     }
   }
 
-  /** {@code joinsShard} is false if the statement must itself select the order of its sessions. */
   private RoutineEffects getEffects(int shardId, boolean joinsShard) {
     Transaction transaction = session.getTransaction();
     if (!transaction.equals(cachedTransaction)) {
       cachedTransaction = transaction;
       clearCache();
     }
-    return effectsByShardId.computeIfAbsent(
-        shardId,
-        _ -> {
-          Participants participants = transaction.getParticipants();
-          participants.completeDeferredWrites();
-          // The agent would not compare a snapshot of this query with later swaps.
-          if (!participants.hasBegun(shardId)
-              && !(joinsShard && transaction.getIsolationLevel().startsWith("read "))) {
-            try (ShardSession shard = session.openShardSession(shardId)) {
-              return RoutineEffects.readEffects(shard, "");
-            }
-          }
-          if (joinsShard) {
-            participants.joinForQuery(List.of(shardId));
-          }
-          return RoutineEffects.readEffects(
-              participants.getSession(shardId, !transaction.isSingleStatement()), "");
-        });
+    return effectsByShardId.computeIfAbsent(shardId, _ -> readEffects(shardId, joinsShard, ""));
+  }
+
+  /** {@code joinsShard} is false if the statement must itself select the order of its sessions. */
+  private RoutineEffects readEffects(int shardId, boolean joinsShard, String blockCode) {
+    Transaction transaction = session.getTransaction();
+    Participants participants = transaction.getParticipants();
+    participants.completeDeferredWrites();
+    // The agent would not compare a snapshot of this query with later swaps.
+    if (participants.hasBegun(shardId)
+        || (joinsShard && transaction.getIsolationLevel().startsWith("read "))) {
+      participants.joinForQuery(List.of(shardId));
+      return RoutineEffects.readEffects(
+          participants.getSession(shardId, !transaction.isSingleStatement()), blockCode);
+    }
+    try (ShardSession shard = session.openShardSession(shardId)) {
+      return RoutineEffects.readEffects(shard, blockCode);
+    }
   }
 }

@@ -1,6 +1,7 @@
 package dev.lockstep.gateway.execution;
 
 import dev.lockstep.core.SqlState;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.copy.CopyIn;
 import dev.lockstep.gateway.routing.AnalyzedStatement;
 import dev.lockstep.gateway.schema.SchemaExecutor;
@@ -137,6 +138,11 @@ public final class StatementExecutor {
   }
 
   private String executeCopyFrom(Statement.CopyFrom copy) {
+    if (session.getServices().statements().getRouter().getCatalog().tables().stream()
+        .anyMatch(Table::awaitsConvergence)) {
+      // The router would refuse the table before any shard could report the catalog as stale.
+      session.refreshCatalog();
+    }
     boolean followsRoutines =
         session.runWithRetry(router -> queries.getRoutineGuard().checkCopy(copy, router));
     String commandTag = CopyIn.executeCopy(session, copy);

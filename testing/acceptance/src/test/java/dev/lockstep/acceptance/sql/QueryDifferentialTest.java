@@ -183,7 +183,7 @@ class QueryDifferentialTest {
       executeAll(
           session,
           "CREATE FUNCTION count(uuid) RETURNS bigint IMMUTABLE RETURN 7",
-          "SELECT count(md5(id::text)::uuid) FROM events",
+          "SELECT count(md5('')::uuid) FROM events",
           "DROP FUNCTION count(uuid)");
     }
   }
