@@ -11,3 +11,6 @@
 - **Cost:** One index lookup per mirrored delete, and per insert of a transaction that has updated or deleted rows.
 - **Remaining:** The write still fails, without an effect, if the key is converted other than from an integer to a number or text; if
   it takes a freed value of another unique index under another key (case known-15b); or if the outer statement inserts the key too.
+- **core4-5 (open), found by a model tester of the core:** In REPEATABLE READ the insert also gets 23505 after a write of that row was rolled back,
+  because the eviction takes any `xmax` for a delete. `pg_xact_status` needs a 64-bit id and cannot read a multixact; no fix was attempted.
+  `CaptureHazardTest.repeatableReadInsertsAFreedKeyAfterARolledBackUpdate` is expected to fail.

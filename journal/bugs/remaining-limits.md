@@ -1,6 +1,6 @@
 # The journal's other losses and wrong answers, and where less is promised than in the brief
 
-**Found by** reviews of the journal and the documents of `cf2a13c9`. These are arguments; none of the cases below was run for this page.
+**Found by** reviews of the journal and the documents of `cf2a13c9`. These are arguments; only the cases that name a test were run.
 
 ## No fix is possible
 
@@ -16,13 +16,23 @@
 | COMMITTED is reported while a shard is down (LE2) | P4 requires the answer within 60 s. That shard serves no gateway until it has swapped. |
 | ABORTED precedes the cleanup (LE7) | The same deadline. Dropping a trigger needs a lock, which an open transaction can hold. |
 | A change that is copying stays RUNNING after UNKNOWN (LE1) | It has no final answer yet. The only one available in 60 s is an abort of hours of work, and the brief asks to resume. |
+| A snapshot on an adopted server's standby misses rows after the swap | The agent has no connection to that standby. Without `hot_standby_feedback` the primary does not know the snapshot exists. |
+| A change that later aborts rejects writes after its shard's yes vote (LE3) | The shard has promised that every row satisfies the new schema, and does not know the decision yet. It could only block such a write instead. |
+| The checksum of a copy omits volatile columns (LE6) | A second evaluation gives other values, so nothing exists to compare with. Unaltered generated columns are [asserted in each row](change-3-copy-computed-other-values.md). |
+
+## Analysed and open
+
+No code was tried for these. The two tests were run, and are expected to fail.
+
+| Case | What a fix needs | Test |
+|---|---|---|
+| On adopted servers, a snapshot that is passed through three `SET TRANSACTION SNAPSHOT` hops during a migration misses rows after the swap (snapshot-imports) | The migration's transaction gives every snapshot the same `backend_xmin`, and no view shows an import. Any finite number of generations can be exceeded. The only sound rule waits for an instant without snapshots, which overlapping queries prevent, so ordinary migrations would abort after an hour. [Design](../adopted-snapshots.md) | `AdoptedCutoverTest.snapshotThatIsImportedThreeTimesDuringAMigrationMissesNoRow` |
+| An in-place change rejects writes before its vote, and an abort leaves an `attnum` gap (LE3) | PostgreSQL validates only a constraint that it enforces, and never reuses a column's number. Without [early rules](../../docs/in-place.md#early-rules), the swap must scan the table under its lock, or the change must copy it, as `--strategy copy` does. | `InPlaceChangeTest.undecidedConstraintRejectsNoWrite`; none for the gap |
+| `verify` omits indexes (LE6) | `amcheck`, which only a superuser can install, and which has no check for most index methods. It would be a new feature. | None |
 
 ## Not attempted
 
 | Case | Note |
 |---|---|
-| On adopted servers, a snapshot that is passed through three `SET TRANSACTION SNAPSHOT` hops during a migration, or held on a standby, misses rows after the swap | [Design](../adopted-snapshots.md) |
 | A direct connection to one of Lockstep's own servers keeps a retired namespace | It is no documented interface. The [cause](../stale-search-path.md) is in PostgreSQL, and only the connection itself can assign its path again. `SwapGateTest` shows it. Revoking the retired table's privileges would not stop its owner or a superuser. |
 | PostgreSQL accepts a login with a revoked certificate and the current password | [Fixed in part](revocation-1-revoked-certificates-kept-working.md) |
-| A change that later aborts can reject writes, and leaves an `attnum` gap (LE3) | [Early rules](../../docs/in-place.md#early-rules) |
-| Checksums omit generated and volatile columns, and `verify` omits indexes (LE6) | [Command](../../docs/cli.md) |

@@ -9,6 +9,7 @@ import dev.lockstep.core.model.ChangePlan;
 import dev.lockstep.core.model.KeyType;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Strategy;
+import dev.lockstep.core.model.SubmittingTransaction;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.TransactionHook;
 import dev.lockstep.postgres.external.ExternalDisk;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cutover of an adopted table, whose clients bypass the gate. */
 class AdoptedCutoverTest {
@@ -329,6 +331,33 @@ class AdoptedCutoverTest {
         .hasMessageContaining("public.check_value(integer)");
     table.executeIn("public", "ALTER FUNCTION check_value SET search_path = pg_catalog");
     table.commitAndCompare(table.beginChange(ddl));
+  }
+
+  @Test
+  @ExpectedToFail("snapshot-imports: a migration's drain follows only two successive imports")
+  void snapshotThatIsImportedThreeTimesDuringAMigrationMissesNoRow() throws Exception {
+    table.openTransaction(
+        "SELECT pg_current_xact_id(); SET application_name = "
+            + SubmittingTransaction.APPLICATION_NAME);
+    Connection reader = takeSnapshot(table.openClient());
+    ChangeExecution change = table.buildChange(DDL);
+    for (int importCount = 0; importCount < 3; importCount++) {
+      change.drainSnapshots(NO_HOOK);
+      change.drainSnapshots(NO_HOOK);
+      String snapshotId =
+          Jdbc.queryOne(reader, "SELECT pg_export_snapshot()", row -> row.getString(1));
+      Connection importer =
+          table.openTransaction(
+              "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '%s'"
+                  .formatted(snapshotId));
+      reader.commit();
+      reader = importer;
+    }
+    change.prepare(NO_HOOK);
+
+    Throwable failure = catchThrowable(() -> change.swap(NO_HOOK, SwapGate.NONE));
+
+    assertThat(countRows(reader)).as("after a swap with failure %s", failure).isEqualTo(ROW_COUNT);
   }
 
   private void waitForOlderTransactions() throws SQLException {

@@ -5,6 +5,7 @@ import static dev.lockstep.postgres.change.TableFixture.waitForFailure;
 import static dev.lockstep.postgres.change.TableFixture.waitUntil;
 import static dev.lockstep.postgres.change.TableFixture.waitUntilReady;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.core.model.ChangeControls;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The known ways in which capture, copy and replay lose or corrupt rows. */
 class CaptureHazardTest {
@@ -135,6 +137,20 @@ class CaptureHazardTest {
       }
     }
     table.swapAndCompare(change);
+  }
+
+  @Test
+  @ExpectedToFail("core4-5: the xmax of a rolled-back write prevents the eviction, so 23505")
+  void repeatableReadInsertsAFreedKeyAfterARolledBackUpdate() throws Exception {
+    table.buildChange(DDL).prepare(NO_HOOK);
+    table.openTransaction("UPDATE t SET n = 1 WHERE id = 3").rollback();
+    String write =
+        buildNestedWrite("DELETE FROM t WHERE id = 3", "INSERT INTO t VALUES (0, $1, $1)");
+
+    assertThatCode(
+            () ->
+                table.openTransaction("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; " + write))
+        .doesNotThrowAnyException();
   }
 
   @Test
