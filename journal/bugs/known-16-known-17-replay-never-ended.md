@@ -17,3 +17,4 @@
 - **Cost:** That stall, once per vote, beside such a loader. One count of the log per 6 s of a slow replay.
 - **Remainder:** At a load average near 90 the two cases ended after 126 and 104 s, against their limit of 130 s. They are listed as racing for that
   limit, and fail if the change does not end with 54000.
+  After the fix for [stationary backlogs](backlog-trend-stationary-backlog.md) they ended after 91 and 123 s, at a load average of 40 to 115.
