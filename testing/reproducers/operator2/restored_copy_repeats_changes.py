@@ -2,7 +2,7 @@
 """The cluster's directory is restored from a copy that precedes a `release` and `adopt` of the table.
 
 No schema change has committed since the copy. Expected (BK5, BR3): the rows stay as they are, also
-after the `release` and `adopt` that `cluster status` asks for.
+after later DDL and a restart of the agents, and after the `release` and `adopt` that `cluster status` asks for.
 Actual: each agent applies the table's earlier changes a second time. --control omits the `release` and `adopt`.
 """
 
@@ -17,10 +17,19 @@ def read_amounts(cluster):
     return [cluster.execute_on_server(shard_id, "SELECT max(amount) FROM events")[0][0] for shard_id in range(2)]
 
 
+def advance_catalog_version(cluster):
+    """Makes the metadata's version overtake the servers'. This `adopt` would wait for the agents."""
+    for _ in range(2):
+        adoption = cluster.start_command("adopt", cluster.shard_file, "spare")
+        wait_until(lambda: cluster.run_command("release", "spare").returncode == 0, 120, "the adoption's record")
+        adoption.kill()
+
+
 def run_trial():
     with AdoptedServers() as cluster:
         for shard_id in range(2):
             cluster.create_table_on_server(shard_id, "events", shard_id)
+            cluster.create_table_on_server(shard_id, "spare", shard_id)
         cluster.start_lockstep()
         cluster.run_command("adopt", cluster.shard_file, "events", check=True)
         cluster.run_command("alter", "-c", "ALTER TABLE events ALTER amount TYPE bigint USING amount * 100", check=True)
@@ -40,10 +49,14 @@ def run_trial():
         cluster.start_command("cluster", "up")
 
         def is_refused():
-            return "has released table" in cluster.run_command("cluster", "status").stdout
+            return cluster.run_command("cluster", "status").stdout.count("has released table") >= 2
 
         if not IS_CONTROL:
             wait_until(lambda: read_amounts(cluster) != expected or is_refused(), 120, "the attachment")
+            advance_catalog_version(cluster)
+            cluster.kill_nodes(["shard-0", "shard-1"])
+            cluster.start_command("cluster", "up")
+            wait_until(lambda: read_amounts(cluster) != expected or is_refused(), 120, "the second attachment")
             if read_amounts(cluster) == expected:
                 cluster.run_command("release", "events", check=True)
                 cluster.run_command("adopt", cluster.shard_file, "events", check=True)

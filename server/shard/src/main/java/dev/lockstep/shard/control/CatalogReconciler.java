@@ -285,6 +285,12 @@ record CatalogReconciler(
   }
 
   private void createTable(Table table, long catalogVersion) throws SQLException {
+    if (table.isAdopted() && table.schemaVersion() > Table.INITIAL_VERSION) {
+      // A new record would start at the first version, and so repeat every committed change.
+      throw SqlFailures.createRefusal(
+          "the server has no record of the changes of table \"%s\": release it and adopt it again"
+              .formatted(table.name()));
+    }
     store.runTransaction(
         connection -> {
           if (!table.isAdopted()) {

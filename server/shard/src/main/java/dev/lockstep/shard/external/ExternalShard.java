@@ -52,7 +52,6 @@ public final class ExternalShard implements AutoCloseable {
   private volatile @Nullable AutoCloseable services;
   private volatile @Nullable String problem;
   private boolean closed;
-  private boolean isRewindDue;
 
   /** Not null while the services run on a state that was not compared with the metadata. */
   private @Nullable RestoredMetadataCheck pendingCheck;
@@ -167,9 +166,7 @@ public final class ExternalShard implements AutoCloseable {
     RestoredMetadataCheck check = new RestoredMetadataCheck(attachment.shardId(), metadata, login);
     Catalog olderCatalog = findOlderCatalog(check).orElse(null);
     if (olderCatalog != null) {
-      isRewindDue = true;
       check.rewindState(olderCatalog);
-      isRewindDue = false;
       LOG.warn(
           "shard={} returned to catalog version {}", attachment.shardId(), olderCatalog.version());
     }
@@ -191,7 +188,7 @@ public final class ExternalShard implements AutoCloseable {
   private Optional<Catalog> findOlderCatalog(RestoredMetadataCheck check) throws SQLException {
     try {
       pendingCheck = null;
-      return check.findOlderCatalog(isRewindDue);
+      return check.findOlderCatalog();
     } catch (MetadataUnavailableException unavailable) {
       pendingCheck = check;
       return Optional.empty();

@@ -5,10 +5,12 @@ import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.ConnectionSource;
+import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.state.CatalogRecords;
 import dev.lockstep.postgres.state.StateStore;
 import dev.lockstep.postgres.state.StoredState.StoredTable;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Optional;
@@ -20,19 +22,23 @@ import java.util.Optional;
 record RestoredMetadataCheck(int shardId, MetadataClient metadata, ConnectionSource server) {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  /**
-   * Returns the metadata's catalog if it is older than the server's.
-   *
-   * @param isKnownOlder an earlier rewind has failed; the version can have advanced since
-   */
-  Optional<Catalog> findOlderCatalog(boolean isKnownOlder) throws SQLException {
+  /** Exists while a rewind is due, because the metadata's version can overtake the server's. */
+  private static final String MARKER_TABLE = "lockstep.rewind_due_v1";
+
+  /** Returns the metadata's catalog if it is older than the server's, or was at a failed rewind. */
+  Optional<Catalog> findOlderCatalog() throws SQLException {
     try (StateStore store = new StateStore(server)) {
       long storedVersion = store.readCatalog().version();
       return metadata.query(new Query.GetSummary(), TIMEOUT).catalogVersion() < storedVersion
-              || isKnownOlder
+              || store.callWithConnection(RestoredMetadataCheck::hasMarker)
           ? Optional.of(metadata.query(new Query.GetCatalog()))
           : Optional.empty();
     }
+  }
+
+  private static boolean hasMarker(Connection connection) throws SQLException {
+    return Jdbc.queryOne(
+        connection, "SELECT to_regclass(?) IS NOT NULL", row -> row.getBoolean(1), MARKER_TABLE);
   }
 
   /**
@@ -40,6 +46,9 @@ record RestoredMetadataCheck(int shardId, MetadataClient metadata, ConnectionSou
    */
   void rewindState(Catalog catalog) throws SQLException {
     try (StateStore store = new StateStore(server)) {
+      store.runTransaction(
+          connection ->
+              Jdbc.execute(connection, "CREATE TABLE IF NOT EXISTS " + MARKER_TABLE + " ()"));
       for (Table table : catalog.tables()) {
         StoredTable stored = store.readState().tables().get(table.tableId());
         if (stored == null) {
@@ -55,8 +64,10 @@ record RestoredMetadataCheck(int shardId, MetadataClient metadata, ConnectionSou
       }
       long epoch = metadata.query(new Query.GetSummary()).lease().epoch();
       store.runTransaction(
-          connection ->
-              CatalogRecords.rewindCatalog(connection, catalog.restrictToShard(shardId), epoch));
+          connection -> {
+            CatalogRecords.rewindCatalog(connection, catalog.restrictToShard(shardId), epoch);
+            Jdbc.execute(connection, "DROP TABLE " + MARKER_TABLE);
+          });
     }
   }
 }
