@@ -4,6 +4,7 @@ import dev.lockstep.client.CatalogCache;
 import dev.lockstep.client.ShardClient;
 import dev.lockstep.client.ShardMethods;
 import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.common.NodeConfig;
 import dev.lockstep.common.Parallel;
 import dev.lockstep.common.Polling;
 import dev.lockstep.core.metadata.CatalogCommand;
@@ -32,6 +33,7 @@ import java.util.stream.IntStream;
  */
 public record Adoption(ClusterConnection cluster) {
   private static final Duration SHARD_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration STORE_TIMEOUT = Duration.ofSeconds(10);
 
   /**
    * Adopts the checked table with {@code schema}, or waits until the agents have followed its
@@ -157,8 +159,27 @@ public record Adoption(ClusterConnection cluster) {
 
   private void releaseTable(Table table) throws IOException, InterruptedException {
     executeCommand(new CatalogCommand.DropTable(UUID.randomUUID().toString(), table.tableId()));
-    if (cluster.metadata().query(new Query.GetCatalog()).tables().isEmpty()) {
+    Catalog catalog = cluster.metadata().query(new Query.GetCatalog());
+    if (catalog.tables().isEmpty()) {
       Parallel.forEach(getShardIds(), this::awaitStateRemoval);
+    } else {
+      Parallel.forEach(getShardIds(), shardId -> storeRelease(shardId, catalog, table));
+    }
+  }
+
+  /**
+   * A recovery of the metadata reads the catalog from the servers. A failure is ignored, because an
+   * agent that refuses to attach needs the release of each table that it names.
+   */
+  private void storeRelease(int shardId, Catalog catalog, Table table) {
+    var request = new ShardMethods.SyncRequest(shardId, catalog.version(), true, table.tableId());
+    for (NodeConfig agent : cluster.config().getReplicas(shardId)) {
+      var _ =
+          cluster
+              .rpcClient()
+              .callAsync(agent.name(), ShardMethods.SYNC_CATALOG, request, STORE_TIMEOUT)
+              .handle((_, failure) -> failure == null)
+              .join();
     }
   }
 
