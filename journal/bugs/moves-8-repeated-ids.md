@@ -8,11 +8,14 @@
 | moves-9 | `setval` during `add-shards` | The joining shard received it only after its activation, or never after an interruption. | `setval` checks the membership before and after its calls, and gets `55006` while a shard joins. |
 | sql-18, adoption-14 | `setval` on adopted servers with disjoint ranges | All servers moved to one position. | `0A000` unless their values interleave. |
 | sql-18 | `setval` with an alias on adopted servers | It ran on one server. | `0A000` for any other form in a query, unless a literal names an unsharded sequence. |
+| moves-8 | The restore of such a backup of 0.2.0 | It has the early position, and does not record the stride. | The restore advances to the stored ids within the largest possible stride. |
+| sql-18 | `setval` inside an `INSERT` on adopted servers | An `INSERT` was not scanned for it. | The same `0A000`. |
 
-**Remaining.** A backup of 0.2.0 does not record the stride, so moves-8 needs a `setval` after its restore. On adopted servers, a `setval` inside
-an `INSERT` or a routine still reaches one server.
+**Remaining.** On adopted servers, a `setval` inside a routine still reaches one server: the gateway does not see the call, and Lockstep does not
+own the server's privileges. `AdoptedCatalogTest` has a test that is expected to fail.
 
 **Tests.** `moves/{restore_after_remove_shards_repeats_id,setval_during_add_shards}.py`, `sql/adopted_types_and_sequences.py`,
-`adoption/shared_sequences.py`.
+`adoption/shared_sequences.py`, `BackupTest`.
 
-**Cost.** `setval` on a sharded sequence needs a metadata quorum. A new RPC, `GetResidueClass`.
+**Cost.** `setval` on a sharded sequence needs a metadata quorum. A new RPC, `GetResidueClass`. The manifest has the optional field
+`hasExactPositions`; without it, a restore scans each table that owns a sequence.

@@ -17,12 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs {@code SELECT setval(...)} and {@code ALTER SEQUENCE} on a {@link ShardedSequence}. */
 record SequenceExecutor(Session session, QueryExecutor queries) {
-  /**
-   * Returns the index of the argument list of the first call of setval, or -1. A bulk INSERT is not
-   * scanned.
-   */
+  /** Returns the index of the argument list of the first call of setval, or -1. */
   static int findSetvalArguments(TokenRange tokens) {
-    return tokens.get(0).isWord("insert") ? -1 : findNextCall(tokens, 0);
+    return findNextCall(tokens, 0);
   }
 
   private static int findNextCall(TokenRange tokens, int startIndex) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.cluster.ClusterLayout;
+import dev.lockstep.cluster.adoption.Adoption;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.external.Fleet;
+import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.testkit.CommandOutput;
 import dev.lockstep.testkit.TestCluster;
 import java.io.IOException;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Partitions and dependencies of an adopted table, which direct clients and gateways both modify.
@@ -357,6 +360,54 @@ class AdoptedCatalogTest {
               "DROP INDEX own_index; ALTER TABLE events_70 DROP CONSTRAINT own_key, DROP CONSTRAINT"
                   + " own_check");
     }
+  }
+
+  @Test
+  @ExpectedToFail("sql-18: setval inside a routine reaches one server")
+  void advancesASequenceOnAllServersOrNoneInARoutine() throws Exception {
+    for (PlainServer server : SERVERS) {
+      server.executeAsAdmin(
+          "CREATE FUNCTION skip_ids() RETURNS bigint SECURITY DEFINER RETURN"
+              + " setval('public.events_id_seq', 900000)");
+    }
+    try (Connection gateway = connectAsOperator()) {
+      Jdbc.execute(gateway, "SELECT skip_ids()");
+    } catch (SQLException refusal) {
+      assertThat(refusal.getSQLState()).isEqualTo("0A000");
+    }
+    assertThat(queryServers("SELECT last_value >= 900000 FROM public.events_id_seq"))
+        .isIn(List.of("t", "t", "t"), List.of("f", "f", "f"));
+  }
+
+  /** A recovery of the metadata reads the catalog from the servers. */
+  @Test
+  void storesAReleaseOnEveryServerBeforeItReturns() throws Exception {
+    for (int shardId = 0; shardId < SERVERS.size(); shardId++) {
+      SERVERS
+          .get(shardId)
+          .executeAsAdmin(
+              """
+              SET ROLE events_owner;
+              CREATE TABLE fees (id int PRIMARY KEY, amount int) PARTITION BY RANGE (id);
+              CREATE TABLE fees_%1$d PARTITION OF fees FOR VALUES FROM (%1$d) TO (%1$d + 1);
+              INSERT INTO fees VALUES (%1$d, 1); GRANT ALL ON fees TO lockstep_app
+              """
+                  .formatted(shardId));
+    }
+    runCli("adopt", shardFile.toString(), "fees");
+    new Adoption(cluster.getConnection()).releaseTable(new QualifiedName(null, "fees", 0, 0));
+    assertThat(queryServers("SELECT catalog -> 'tables' FROM lockstep.shard_state"))
+        .noneMatch(tables -> tables.contains("fees"));
+  }
+
+  private static List<String> queryServers(String sql) throws SQLException {
+    List<String> values = new ArrayList<>();
+    for (PlainServer server : SERVERS) {
+      try (Connection connection = server.connectAsAdmin()) {
+        values.add(Jdbc.queryOne(connection, sql, row -> row.getString(1)));
+      }
+    }
+    return values;
   }
 
   private static Connection connectAsOperator() throws SQLException {

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A row-level trigger fires once for each client write, and never for a copied row. */
 @Timeout(300)
@@ -60,6 +61,21 @@ class TriggerTest {
 
   private static String readAmounts(Connection connection, String table) throws SQLException {
     return queryText(connection, "SELECT string_agg(amount::text, ' ' ORDER BY id) FROM " + table);
+  }
+
+  @Test
+  @ExpectedToFail("replication2-5: the child is logged again, so its parent gets 42P16")
+  void setsAReferencedTableUnloggedInARoutine() throws SQLException {
+    try (Connection connection = GATEWAY.openConnection(0)) {
+      Jdbc.execute(
+          connection,
+          "CREATE TABLE bulk_parent (id int PRIMARY KEY); CREATE TABLE bulk_child (id int"
+              + " REFERENCES bulk_parent)");
+      Jdbc.execute(
+          connection,
+          "DO 'BEGIN ALTER TABLE bulk_child SET UNLOGGED; ALTER TABLE bulk_parent SET UNLOGGED;"
+              + " END'");
+    }
   }
 
   @Test
