@@ -6,6 +6,8 @@ waits for the holder's row. The holder scans the table, including day 4 on the s
 Expected (SQ1, SQ5): the scan completes, as in PostgreSQL, or one transaction gets 40P01 in about 2 s.
 Actual: all three wait for 30 s; the scan gets 40001 and the DROP 40003.
 With --control the holder also reads day 1 before the DROP.
+
+clients4-10: a transaction that used a table before a partition's DROP sees that partition's rows, or gets 40001.
 """
 
 import time
@@ -16,6 +18,20 @@ from trial_support import IS_CONTROL, Cluster, create_table, exit_with_verdict, 
 
 UPDATE_DAY = "UPDATE events SET amount = 1 WHERE day = {}"
 TIMEOUT_SECONDS = 10
+COUNT = "SELECT count(*) FROM {table}"
+# By table: the partition count, the isolation level, the first statement, and (query, accepted results) after the DROP.
+OPEN_TRANSACTION_CASES = {
+    "scanned": (3, "REPEATABLE READ", COUNT, [(COUNT + " WHERE day < 2", [20]), (COUNT, [30, "40001"])]),
+    "shared_shard": (6, "REPEATABLE READ", COUNT, [(COUNT, [30]), (COUNT + " WHERE day = 2", [10, "40001"])]),
+    "written": (
+        6,
+        "READ COMMITTED",
+        "INSERT INTO {table} VALUES (2, 99)",
+        [(COUNT, [31]), (COUNT + " WHERE day = 2", [11, "40001"])],
+    ),
+    "other_shard": (6, "REPEATABLE READ", COUNT + " WHERE day = 0", [(COUNT, [30, "40001"])]),
+    "read_committed": (3, "READ COMMITTED", COUNT + " WHERE day = 0", [(COUNT, [20, 30])]),
+}
 
 
 def execute_statement(connection, statement):
@@ -23,6 +39,37 @@ def execute_statement(connection, statement):
         return connection.execute(statement).statusmessage
     except psycopg.Error as error:
         return error.sqlstate
+
+
+def count_rows(connection, query):
+    try:
+        return connection.execute(query).fetchone()[0]
+    except psycopg.Error as error:
+        return error.sqlstate
+
+
+def check_open_transactions(executor, operator, client, monitor):
+    failures = []
+    for table, (partition_count, level, first_statement, queries) in OPEN_TRANSACTION_CASES.items():
+        create_table(operator, table, "id int", partition_count)
+        operator.execute(f"INSERT INTO {table} SELECT id % 3, id FROM generate_series(1, 30) id")
+        client.execute(f"BEGIN ISOLATION LEVEL {level}; {first_statement.format(table=table)}")
+        drop = executor.submit(operator.execute, f"DROP TABLE {table}_2")
+        if first_statement.endswith("day = 0"):
+            drop.result()  # The transaction has no lock on the partition's shard.
+        listed = f"SELECT FROM lockstep.partitions WHERE partition_name = '{table}_2'"
+        wait_until(lambda: not monitor.execute(listed).fetchall(), 20, "the record of the DROP", 0.05)
+        for query, expected in queries:
+            if (result := count_rows(client, query.format(table=table))) not in expected:
+                failures.append(f"{query.format(table=table)} gave {result}, expected one of {expected}")
+        client.execute("ROLLBACK")
+        drop.result()
+        # A repetition of the transaction follows the DROP.
+        client.execute(f"BEGIN ISOLATION LEVEL {level}; {COUNT.format(table=table)} WHERE day = 0")
+        if (result := count_rows(client, COUNT.format(table=table))) != 20:
+            failures.append(f"{table} has {result} rows after the DROP, expected 20")
+        client.execute("ROLLBACK")
+    return "; ".join(failures)
 
 
 def run_trial():
@@ -48,7 +95,7 @@ def run_trial():
         log_message("update:", update.result())
         waiter.execute("ROLLBACK")
         log_message("drop:", drop.result())
-    return None
+        return check_open_transactions(executor, operator, holder, monitor)
 
 
 exit_with_verdict(run_trial)

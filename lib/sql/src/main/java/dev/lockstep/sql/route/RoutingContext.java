@@ -48,6 +48,18 @@ public interface RoutingContext extends CatalogContext {
   /** Waits until the statement cannot reach {@code partition}, one of the dropped partitions. */
   default void awaitDrop(Table table, Partition partition) {}
 
+  /** Returns the partitions that were dropped after the transaction first used {@code table}. */
+  default List<Partition> listLostPartitions(Table table) {
+    return List.of();
+  }
+
+  /**
+   * Throws 40001 if the statement, which can match the lost {@code partition}, would miss its rows.
+   *
+   * @param readsShard whether the statement reads {@code table} on that partition's shard
+   */
+  default void checkLostPartition(Table table, Partition partition, boolean readsShard) {}
+
   /** Like {@link #mayHavePendingDrop}, but reads the metadata instead of the cached catalog. */
   default boolean confirmPendingDrop(Table table) {
     return false;

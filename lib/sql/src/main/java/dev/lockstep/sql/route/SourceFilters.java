@@ -105,10 +105,35 @@ final class SourceFilters {
       }
       shardIdsBySource.add(selection.shardIds());
     }
-    for (Source source : sources) {
-      awaitDrops(source, shardIdsBySource, evaluator, context);
+    for (int index = 0; index < sources.size(); index++) {
+      checkLostPartitions(sources.get(index), shardIdsBySource.get(index), evaluator, context);
+      awaitDrops(sources.get(index), shardIdsBySource, evaluator, context);
     }
     return shardIdsBySource;
+  }
+
+  private void checkLostPartitions(
+      Source source, BitSet shardIds, KeyEvaluator evaluator, RoutingContext context) {
+    Table table = source.relation().table();
+    for (Partition lost : context.listLostPartitions(table)) {
+      if (source.relation().partition() == null
+          && !createFilter(source, lost).selectShards(evaluator).shardIds().isEmpty()) {
+        context.checkLostPartition(table, lost, shardIds.get(lost.shardId()));
+      }
+    }
+  }
+
+  /** Returns the filter of {@code source} for a table that has only {@code partition}. */
+  private PartitionFilter createFilter(Source source, Partition partition) {
+    return analyzeCondition(
+        query,
+        source,
+        source
+            .relation()
+            .table()
+            .withPartitions(List.of(partition))
+            .withRejectedPartitions(List.of()),
+        findRepeatedParameters(query));
   }
 
   /** A dropped partition stays attached to its parent for as long as a reader delays the drop. */
@@ -126,12 +151,7 @@ final class SourceFilters {
       if (shardIds.isEmpty() ? dropped.shardId() != 0 : !shardIds.get(dropped.shardId())) {
         continue;
       }
-      PartitionFilter filter =
-          analyzeCondition(
-              query,
-              source,
-              table.withPartitions(List.of(dropped)).withRejectedPartitions(List.of()),
-              findRepeatedParameters(query));
+      PartitionFilter filter = createFilter(source, dropped);
       KeyAssignment assignment = KeyAssignment.findAssignment(source);
       if (!filter.selectShards(evaluator).shardIds().isEmpty()
           || (assignment != null

@@ -128,6 +128,20 @@ record StatementContext(Session session, Versions versions) implements QueryCont
   }
 
   @Override
+  public List<Partition> listLostPartitions(Table table) {
+    return session.getTransaction().getParticipants().getLostPartitions().listPartitions(table);
+  }
+
+  @Override
+  public void checkLostPartition(Table table, Partition partition, boolean readsShard) {
+    session
+        .getTransaction()
+        .getParticipants()
+        .getLostPartitions()
+        .checkStatement(table, partition, readsShard);
+  }
+
+  @Override
   public void awaitDrop(Table table, Partition partition) {
     // As in PostgreSQL, a transaction for which the drop may be waiting precedes it.
     if (!session.getTransaction().hasUsedTable(table.tableId())) {

@@ -63,6 +63,7 @@ public final class Participants {
       "SAVEPOINT \"lockstep_" + UUID.randomUUID() + "\"";
 
   private final Session session;
+  private final LostPartitions lostPartitions;
   private final Map<Integer, Participant> participants = new TreeMap<>();
   private final List<String> controlStatements = new ArrayList<>();
   private @Nullable IntPredicate attemptSequenceShards;
@@ -75,6 +76,11 @@ public final class Participants {
 
   Participants(Session session) {
     this.session = session;
+    this.lostPartitions = new LostPartitions(session);
+  }
+
+  public LostPartitions getLostPartitions() {
+    return lostPartitions;
   }
 
   /** Returns the session on a shard, in a transaction block if {@code needsTransaction}. */

@@ -290,6 +290,7 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
     for (retryCount = 0; ; retryCount++) {
       Router router = services.statements().getRouter();
       current.checkPinnedVersions(router.getCatalog());
+      current.getParticipants().getLostPartitions().observeCatalog(router.getCatalog());
       current.getParticipants().beginAttempt();
       try {
         return attempt.apply(router);
