@@ -62,9 +62,7 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
         editor.replaceToken(tokens.get(index), " NULL");
       }
     }
-    return CatalogFunctions.LOCAL
-        .rewriteCalls(ComputedNames.rewriteLookups(editor.renderTokens(), "NULL::text[]"))
-        .getSource();
+    return CatalogFunctions.LOCAL.rewriteCalls(editor.renderTokens()).getSource();
   }
 
   /** Returns the string constants of a query that denote relations. */

@@ -6,7 +6,6 @@ import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.core.model.TableSchema;
 import dev.lockstep.sql.SqlEditor;
-import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.Words;
 import dev.lockstep.sql.query.Expressions;
@@ -28,10 +27,9 @@ final class ComputedNames {
   private static final Pattern NAME_FUNCTION =
       Pattern.compile("pg_(relation|table|indexes|total_relation)_size");
 
-  private static final Set<String> TEXT_TYPES = Words.parseSet("text varchar name");
-  private static final Set<String> OUTPUT_KEYWORDS = Words.parseSet("select distinct");
-  private static final Set<String> OPERATOR_KEYWORDS =
-      Words.parseSet("is isnull notnull in not between");
+  /** An SQL literal that matches the names which parse_ident accepts. */
+  private static final String VALID_NAME =
+      "'^{part}([.]{part})*$'".replace("{part}", "(\"([^\"]|\"\")+\"|[[:alpha:]_][[:alnum:]_$]*)");
 
   private ComputedNames() {}
 
@@ -74,52 +72,23 @@ final class ComputedNames {
     for (TokenRange name : findNames(tokens)) {
       editor.replaceTokens(name, renderOid(name, nameArray, "(" + name + ")::regclass"));
     }
-    return rewriteLookups(editor.renderTokens(), nameArray);
-  }
-
-  /** Rewrites the calls of to_regclass on columns. A result that is printed gets the type text. */
-  static TokenRange rewriteLookups(TokenRange tokens, String nameArray) {
-    SqlEditor editor = new SqlEditor(tokens);
     for (RelationLookups.Lookup lookup : RelationLookups.findLookups(tokens)) {
-      if (!lookup.dependsOnRows()) {
-        continue;
+      if (lookup.dependsOnRows()) {
+        editor.replaceTokens(
+            lookup.call(), renderOid(lookup.name(), nameArray, lookup.call().getText()));
       }
-      TokenRange name = lookup.name();
-      String value = renderOid(name, nameArray, lookup.call().getText());
-      if (isPrinted(tokens, lookup.startIndex(), lookup.startIndex() + lookup.call().size())) {
-        value =
-            "CASE WHEN %s ~ '^[0-9]+$' THEN pg_catalog.quote_ident((%s)[1]) ELSE %s::text END"
-                .formatted(renderInput(name, nameArray), renderLastParts(name, 1), value);
-      }
-      editor.replaceTokens(lookup.call(), "(SELECT " + value + " AS to_regclass)");
     }
     return editor.renderTokens();
   }
 
-  /** Returns whether the expression is cast to text or is a whole output column. */
-  private static boolean isPrinted(TokenRange tokens, int start, int end) {
-    Token previous = tokens.get(start - 1);
-    Token next = tokens.get(end);
-    return next.isSymbol("::")
-        ? tokens.get(end + 1).isAnyWord(TEXT_TYPES)
-        : (previous.isSymbol(",") || previous.isAnyWord(OUTPUT_KEYWORDS))
-            && tokens.findTopLevel(index -> index == start) == start
-            && (next.isSymbol(",") || (next.isIdentifier() && !next.isAnyWord(OPERATOR_KEYWORDS)));
-  }
-
   private static String renderOid(TokenRange name, String nameArray, String localOid) {
-    return "COALESCE(pg_catalog.regclassin(pg_catalog.textout(%s)), %s)"
-        .formatted(renderInput(name, nameArray), localOid);
-  }
-
-  private static String renderInput(TokenRange name, String nameArray) {
-    return "((SELECT pg_catalog.jsonb_object(%s)) ->> pg_catalog.array_to_string(%s, '.'))"
-        .formatted(nameArray, renderLastParts(name, 2));
-  }
-
-  private static String renderLastParts(TokenRange name, int count) {
-    return "(pg_catalog.parse_ident(%1$s))[pg_catalog.cardinality(pg_catalog.parse_ident(%1$s)) - %2$d:]"
-        .formatted(name, count - 1);
+    return """
+    COALESCE(CASE WHEN (%2$s) ~ %3$s THEN pg_catalog.regclassin(pg_catalog.textout((SELECT pg_catalog.jsonb_object(%1$s))
+      ->> pg_catalog.array_to_string(
+        (pg_catalog.parse_ident(%2$s))[pg_catalog.cardinality(pg_catalog.parse_ident(%2$s)) - 1:], '.'))) END,
+      %4$s)
+    """
+        .formatted(nameArray, name, VALID_NAME, localOid);
   }
 
   /** Returns an array in which each client name is followed by its regclass input on the shard. */

@@ -21,8 +21,8 @@ import java.util.stream.IntStream;
 final class RelationLookups {
   private static final int TEXT_OID = 25;
 
-  /** A call, with its schema if it has one, and the index of its first token. */
-  record Lookup(int startIndex, TokenRange call, TokenRange name) {
+  /** A call, with its schema if it has one. */
+  record Lookup(TokenRange call, TokenRange name) {
     boolean dependsOnRows() {
       Node expression = Parser.parseExpression(name);
       return expression.containsKind(NodeKind.COLUMN) || expression.containsKind(NodeKind.SUBQUERY);
@@ -31,14 +31,26 @@ final class RelationLookups {
 
   private RelationLookups() {}
 
+  /**
+   * Omits a call that depends on rows unless it is compared or tested for NULL, because the virtual
+   * OID of another shard's partition cannot be printed.
+   */
   static List<Lookup> findLookups(TokenRange tokens) {
     List<Lookup> lookups = new ArrayList<>();
     for (int index = 0; index < tokens.size(); index++) {
       if (tokens.get(index).isWord("to_regclass") && Expressions.isCall(tokens, index)) {
         TokenRange name = tokens.getGroupContent(index + 1);
         int start = index - (tokens.get(index - 1).isSymbol(".") ? 2 : 0);
-        if (name.splitAtCommas().size() == 1 && (name.size() > 1 || name.get(0).isIdentifier())) {
-          lookups.add(new Lookup(start, tokens.slice(start, tokens.skipGroup(index + 1)), name));
+        int end = tokens.skipGroup(index + 1);
+        Lookup lookup = new Lookup(tokens.slice(start, end), name);
+        boolean isCompared =
+            tokens.get(end).isWord("is")
+                || tokens.get(end).isSymbol("=")
+                || (tokens.get(start - 1).isSymbol("=") && !tokens.get(end).isSymbol("::"));
+        if (name.splitAtCommas().size() == 1
+            && (name.size() > 1 || name.get(0).isIdentifier())
+            && (isCompared || !lookup.dependsOnRows())) {
+          lookups.add(lookup);
         }
       }
     }

@@ -96,6 +96,18 @@ class CatalogDifferentialTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "clients4-5: a printed to_regclass of a column is NULL for a sharded relation",
+      withExceptions = AssertionError.class)
+  void printsARelationThatAColumnNames() throws Exception {
+    try (Connection connection = FIXTURE.getGateway().openConnection()) {
+      String query =
+          "SELECT count(to_regclass('tickets_' || id)::text) FROM generate_series(0, 2) id";
+      assertThat(queryNumber(connection, query)).isEqualTo(3);
+    }
+  }
+
   private static long queryNumber(Connection connection, String query) throws SQLException {
     return Jdbc.queryOne(connection, query, row -> row.getLong(1));
   }

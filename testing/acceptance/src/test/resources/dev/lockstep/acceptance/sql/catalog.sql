@@ -63,6 +63,9 @@ SELECT relname FROM pg_class c WHERE relkind = 'S' AND c.oid IN (SELECT objid FR
 SELECT to_regclass(format('public.%I', 'events'))::text, to_regclass('events' || '_' || 2)::text
 SELECT to_regclass(CAST('events_9' AS text))
 SELECT to_regclass(quote_ident('Events 3')) IS NOT NULL, to_regclass(NULL || 'events')
-SELECT name, to_regclass(name)::text, pg_catalog.to_regclass(name) IS NULL FROM unnest(ARRAY['public.events', 'events_1', 'events_2', 'public.events_by_n', 'kinds', 'absent']) name
+SELECT name, pg_catalog.to_regclass(name) IS NULL FROM unnest(ARRAY['public.events', 'events_1', 'events_2', 'public.events_by_n', 'kinds', 'absent', 'events-1']) name
 SELECT number FROM generate_series(0, 4) number WHERE to_regclass('events_' || number) IS NOT NULL
-SELECT tablename, to_regclass(schemaname || '.' || quote_ident(tablename))::text FROM pg_tables WHERE schemaname = 'public'
+SELECT relname FROM pg_tables JOIN pg_class c ON c.oid = to_regclass(schemaname || '.' || quote_ident(tablename)) WHERE schemaname = 'public'
+SELECT x::text FROM unnest(ARRAY['kinds']) name, LATERAL to_regclass(name) x
+SELECT to_regclass(name) IS NULL, count(*) FROM unnest(ARRAY['kinds', 'events_1', 'absent']) name GROUP BY to_regclass(name) IS NULL
+SELECT DISTINCT to_regclass(name) FROM unnest(ARRAY['kinds']) name ORDER BY to_regclass(name)
