@@ -7,6 +7,7 @@
   script empties the search path.
 - **Fix:** The script runs with the path `public` if that schema has an `=` operator. It stays empty otherwise, because a
   later overload could capture the call of a polymorphic built-in function.
+- **Missed at first:** The constraints that a restore suspends were added again under the empty path; the round trip showed it.
 - **Stored damage:** `verify` names the differences of an added shard. Nothing records the operators of a restored definition.
 - **Tests:** `operator/verify_fails_after_add_shards.py`, `operator/round_trip_of_all_objects.py`.
 - **Cost:** None measured.

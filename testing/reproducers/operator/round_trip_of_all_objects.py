@@ -93,6 +93,18 @@ CREATE TRIGGER set_label BEFORE INSERT ON events FOR EACH ROW EXECUTE FUNCTION s
 
 CREATE TABLE labels (label text)
 
+CREATE EXTENSION hstore; CREATE DOMAIN login AS citext CHECK (VALUE IS DISTINCT FROM 'root');
+CREATE FUNCTION is_admin(name citext) RETURNS boolean IMMUTABLE RETURN CASE name WHEN 'admin' THEN true ELSE false END;
+CREATE TABLE users (email citext, tags hstore); INSERT INTO users VALUES ('Ann'), ('ann');
+CREATE VIEW user_pairs AS SELECT email FROM users JOIN users other USING (email);
+CREATE POLICY hide_root ON users USING (email IS DISTINCT FROM 'root');
+CREATE TRIGGER skip_update BEFORE UPDATE ON users FOR EACH ROW WHEN (OLD.tags IS DISTINCT FROM NEW.tags)
+  EXECUTE FUNCTION suppress_redundant_updates_trigger()
+
+CREATE FUNCTION find_user(int) RETURNS users LANGUAGE sql AS 'SELECT * FROM users ORDER BY email::text OFFSET $1'
+
+CREATE FUNCTION find_user(text) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM users WHERE email = $1::citext'
+
 INSERT INTO events (day, stage, label, code, json) SELECT n / 10, 'new', 'A', 'c1', '[]' FROM generate_series(5, 19) n;
 INSERT INTO accounts SELECT n, 'é' FROM generate_series(1, 9) n;
 INSERT INTO regions VALUES ('no'), ('it')
@@ -155,10 +167,11 @@ EXPECTED_DIFFERENCES = (
     r' constraint "low_size" of TABLE public.crates is NOT VALID[^;]*$'
 )
 RELATIONS = "crates loads depots hubs docks salaries bonuses journal depot_names depot_count".split()
-RELATIONS += ["events", "accounts", "regions"]
+RELATIONS += ["user_pairs", "events", "accounts", "regions"]
 QUERIES = [
     *(f"SELECT t::text FROM {relation} t" for relation in RELATIONS),
     "SELECT md5(lo_get(4711)), get_script(), pg_has_role('reader', 'auditor', 'USAGE')",
+    "SELECT is_admin('Admin'), find_user('ANN'::text)",
     "SELECT partition_name FROM lockstep.partitions",
     "SELECT table_name, column_name, udt_name, is_nullable, column_default, collation_name"
     " FROM information_schema.columns WHERE table_schema = 'public'",

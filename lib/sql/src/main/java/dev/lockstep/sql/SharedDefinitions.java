@@ -127,7 +127,8 @@ public final class SharedDefinitions {
         .toList();
   }
 
-  private static String getOverloadedRoutine(String row) {
+  /** Returns B of a row of {@link #OVERLOAD_QUERY}. */
+  public static String getOverloadedRoutine(String row) {
     return row.substring(row.indexOf(")" + OVERLOAD_SEPARATOR) + 1 + OVERLOAD_SEPARATOR.length());
   }
 

@@ -157,7 +157,11 @@ public final class BackupWriter implements AutoCloseable {
   /** Throws if a restore would lack data of the snapshot, or could not create a table. */
   private void checkRestorable() throws IOException, InterruptedException {
     Parallel.forEach(
-        snapshot.getShards(), shard -> shard.checkNoOmittedData(snapshot.getCatalog()));
+        snapshot.getShards(),
+        shard -> {
+          shard.checkNoOmittedData(snapshot.getCatalog());
+          shard.checkNoShardedReferences();
+        });
     for (TableEntry entry : tables) {
       // Closing the connection rolls the transaction back.
       try (Connection shard =

@@ -1,5 +1,6 @@
 package dev.lockstep.cluster.backup;
 
+import static dev.lockstep.postgres.definition.OperatorSchemas.SET_SEARCH_PATH;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.lockstep.sql.Lexer;
@@ -18,8 +19,6 @@ import java.util.List;
 final class RestoreScriptFilter {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int FLUSH_BYTES = 1 << 20;
-  private static final String SET_SEARCH_PATH =
-      "\nSELECT pg_catalog.set_config('search_path', '%s', false);\n";
   private static final String COPY_SUFFIX = " FROM stdin;\n";
   private static final String END_OF_ROWS = "\\.\n";
 

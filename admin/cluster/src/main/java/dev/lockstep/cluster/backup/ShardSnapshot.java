@@ -8,6 +8,7 @@ import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.postgres.Jdbc;
+import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.table.RoutineFlags;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -48,6 +49,17 @@ final class ShardSnapshot implements AutoCloseable {
                           WHERE p.relkind = 'p' AND s.nspname = ANY (?::text[]))
         AND c.oid::bigint <> ALL (?::bigint[])
       LIMIT 5
+      """;
+
+  /** Returns each regclass column of an unpartitioned table, and a query for its sharded values. */
+  private static final String QUERY_RELATION_COLUMNS =
+      """
+      SELECT format('%s.%I', attrelid::regclass, attname),
+        format('SELECT EXISTS (SELECT FROM ONLY %s WHERE %I::text ~ %L)', attrelid::regclass, attname,
+          '\\mlockstep_t[0-9]+[.]')
+      FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+      WHERE attrelid = ANY (?::text[]::regclass[]) AND NOT attisdropped
+        AND 'regclass'::regtype IN (t.oid, typelem, typbasetype)
       """;
 
   private final int shardId;
@@ -172,6 +184,22 @@ final class ShardSnapshot implements AutoCloseable {
       throw new IOException(
           "the backup would omit %s of shard %d; move that data into a table that was created through a gateway, or delete it"
               .formatted(String.join(", ", objects), shardId));
+    }
+  }
+
+  /** A dump has the internal name of a sharded relation, which a restored cluster lacks. */
+  void checkNoShardedReferences() throws SQLException, IOException {
+    for (Map.Entry<String, String> column :
+        Jdbc.queryList(
+            connection,
+            QUERY_RELATION_COLUMNS,
+            row -> Map.entry(row.getString(1), row.getString(2)),
+            (Object) unshardedTables.toArray(String[]::new))) {
+      if (VerbatimSql.queryOne(connection, column.getValue(), row -> row.getBoolean(1))) {
+        throw new IOException(
+            "a restore could not load column %s, which has the regclass of a sharded relation; alter its type to text"
+                .formatted(column.getKey()));
+      }
     }
   }
 

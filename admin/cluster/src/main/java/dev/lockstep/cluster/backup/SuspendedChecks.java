@@ -5,6 +5,7 @@ import dev.lockstep.cluster.ShardConnections;
 import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.VerbatimSql;
+import dev.lockstep.postgres.definition.OperatorSchemas;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -97,6 +98,9 @@ final class SuspendedChecks {
     for (Map.Entry<Check, List<Integer>> entry : shardIdsByCheck.entrySet()) {
       for (int shardId : entry.getValue()) {
         try (Connection shard = openConnection(shardId)) {
+          Jdbc.execute(
+              shard,
+              OperatorSchemas.SET_SEARCH_PATH.formatted(OperatorSchemas.readSearchPath(shard)));
           VerbatimSql.executeAll(shard, entry.getKey().buildAddStatements());
         }
       }

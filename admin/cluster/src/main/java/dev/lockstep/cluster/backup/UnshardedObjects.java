@@ -1,10 +1,12 @@
 package dev.lockstep.cluster.backup;
 
 import dev.lockstep.cluster.SqlEndpoint;
+import dev.lockstep.postgres.definition.OperatorSchemas;
 import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.table.RoutineRole;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,16 +28,17 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
   /** The objects that a gateway creates on every shard, or refuses if they need a superuser. */
   private static final Pattern SHARED_ENTRY =
       Pattern.compile(
-          "\\d+; \\d+ \\d+ (SCHEMA|EXTENSION|(SHELL )?TYPE|DOMAIN|CHECK"
+          "\\d+; \\d+ \\d+ (SCHEMA|(SHELL )?TYPE|DOMAIN|CHECK"
               + " CONSTRAINT|FUNCTION|PROCEDURE|CAST|COLLATION) .*");
 
   /**
    * The entries that call routines on rows or constants, including TABLE DATA. Those resolve names
-   * as for a client. Other definitions keep the empty search path for which they were printed.
+   * as for a client. Other definitions get the path of {@link OperatorSchemas}.
    */
   private static final Pattern EVALUATING_ENTRY =
       Pattern.compile("\\d+; \\d+ \\d+ (TABLE|DEFAULT|INDEX|CONSTRAINT) .*");
 
+  private static final Pattern EXTENSION_ENTRY = Pattern.compile("\\d+; \\d+ \\d+ EXTENSION .*");
   private static final Pattern ROWS_ENTRY = Pattern.compile("\\d+; \\d+ \\d+ TABLE DATA .*");
   private static final Pattern TRIGGER_ENTRY = Pattern.compile("\\d+; \\d+ \\d+ TRIGGER .*");
   private static final Pattern REFRESH_ENTRY =
@@ -49,6 +52,7 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
   };
 
   private enum EntryKind {
+    EXTENSION,
     SHARED,
     DEFINITION,
     EVALUATING,
@@ -90,13 +94,15 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
       List<String> group =
           entries.stream().skip(index).takeWhile(entry -> classifyEntry(entry) == kind).toList();
       switch (kind) {
-        case SHARED -> new DumpArchive(installation, file, gateway).restoreEntries(group, "");
-        case DEFINITION -> home.restoreEntries(group, "", HOME_OPTIONS);
+        case EXTENSION, SHARED ->
+            new DumpArchive(installation, file, gateway)
+                .restoreEntries(group, readDefinitionPath(homeShard));
+        case DEFINITION -> home.restoreEntries(group, readDefinitionPath(homeShard), HOME_OPTIONS);
         case EVALUATING -> home.restoreEntries(group, CLIENT_SEARCH_PATH, HOME_OPTIONS);
         case ROWS -> loadRows(home, group, checks);
         case TRIGGER -> {
           UnshardedPrivileges.grantTriggerFunctions(gateway, home.readPostDataScript());
-          home.restoreEntries(group, "", HOME_OPTIONS);
+          home.restoreEntries(group, readDefinitionPath(homeShard), HOME_OPTIONS);
         }
         case REFRESH -> refreshErrors.addAll(refreshViews(home, group));
       }
@@ -105,8 +111,16 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
     return refreshErrors;
   }
 
+  private static String readDefinitionPath(SqlEndpoint homeShard) throws SQLException {
+    try (Connection shard = ShardSnapshot.openConnection(homeShard)) {
+      return OperatorSchemas.readSearchPath(shard);
+    }
+  }
+
   private static EntryKind classifyEntry(String entry) {
-    if (SHARED_ENTRY.matcher(entry).matches()) {
+    if (EXTENSION_ENTRY.matcher(entry).matches()) {
+      return EntryKind.EXTENSION;
+    } else if (SHARED_ENTRY.matcher(entry).matches()) {
       return EntryKind.SHARED;
     } else if (ROWS_ENTRY.matcher(entry).matches()) {
       return EntryKind.ROWS;

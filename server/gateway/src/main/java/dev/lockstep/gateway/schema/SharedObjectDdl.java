@@ -3,6 +3,7 @@ package dev.lockstep.gateway.schema;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.client.MetadataClient;
+import dev.lockstep.core.Sql;
 import dev.lockstep.sql.SharedDefinitions;
 import dev.lockstep.sql.SharedObjectStatement;
 import dev.lockstep.sql.SqlException;
@@ -46,7 +47,9 @@ record SharedObjectDdl(List<ShardSession> shards, Versions versions, MetadataCli
     List<String> earlierOverloads = findShadowingOverloads();
     String commandTag = executeOnAllShards(statement);
     for (String overload : findShadowingOverloads()) {
-      if (!earlierOverloads.contains(overload)) {
+      if (!earlierOverloads.contains(overload)
+          && findShadowingOverloads().contains(overload)
+          && !dropUncheckedRoutine(overload)) {
         throw SqlException.createUnsupported(
             "the overload %s would exist on shard 0 only, so the other shards would call another routine"
                 .formatted(overload),
@@ -54,6 +57,25 @@ record SharedObjectDdl(List<ShardSession> shards, Versions versions, MetadataCli
       }
     }
     return commandTag;
+  }
+
+  /**
+   * Without check_function_bodies, as in a restore, the other shards accept an SQL routine that
+   * reads a table of shard 0. Drops it there if it is the routine that {@code overload} shadows.
+   * After false, the transactions must roll back.
+   */
+  private boolean dropUncheckedRoutine(String overload) {
+    String routine = SharedDefinitions.getOverloadedRoutine(overload);
+    PostgresException error =
+        executeOnOtherShards(
+            """
+            SELECT pg_catalog.set_config('check_function_bodies', 'on', true), pg_catalog.fmgr_sql_validator(oid)
+            FROM pg_catalog.pg_proc WHERE oid >= 16384 AND oid::pg_catalog.regprocedure::text =
+            """
+                + Sql.quoteLiteral(routine));
+    return error != null
+        && SharedDefinitions.isMissingDependency(error.getSqlState())
+        && executeOnOtherShards("DROP ROUTINE " + routine) == null;
   }
 
   private List<String> findShadowingOverloads() {

@@ -284,6 +284,7 @@ class BackupTest {
           """
           attachment | 1 | SELECT lo_create(4712) | SELECT lo_unlink(4712) | large object 4712
           extended   | 1 | CREATE TABLE %1$s.direct PARTITION OF %1$s.extended DEFAULT | DROP TABLE %s.direct | .direct
+          referenced | 0 | CREATE TABLE public.retention AS SELECT '%s.referenced'::regclass AS target | DROP TABLE public.retention | retention.target
           unstrided  | 0 | ALTER TABLE %s.unstrided ALTER id ADD GENERATED ALWAYS AS IDENTITY | ALTER TABLE %s.unstrided ALTER id DROP IDENTITY | INCREMENT must not be zero
           """)
   void failsOnWhatARestoreCouldNotRecreate(
