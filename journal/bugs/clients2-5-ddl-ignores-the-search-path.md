@@ -16,4 +16,5 @@ resolve the names of queries themselves. `SearchPath` parses the setting.
 **Cost.** One query on shard 0 for such a statement, if the path does not start with `public`.
 
 **routines2-4**, found by a model tester of this fix: `setval` and `ALTER SEQUENCE` also ignored the path, and now follow it. Test:
-`routines2/sequence_ignores_search_path.py`. VACUUM, ANALYZE, REINDEX, `regclass` constants and the names of types in DDL still ignore it.
+`routines2/sequence_ignores_search_path.py`. For maintenance and `regclass` constants, see [sql-13](sql-13-catalog-answered-for-one-shard.md). The names of
+types in DDL still ignore it.

@@ -23,4 +23,4 @@ routine that all shards have, a built-in one included. That covers both orders o
 |---|---|---|
 | routines2-2 | `age(users)` was refused, also in a restore, although no other shard has a value of that row type. | Such routines are exempt. `sql/nested_ddl_forms.py`; a backup of `cf2a13c9` was restored once. |
 | routines2-3 | A cast whose function is on shard 0 only: the other shards used the I/O conversion. | The same check covers casts. `routines2/cast_on_one_shard.py`. |
-| routines2-8 | A cluster of one shard has nothing to compare with, and `add-shards` does not check. | Open. A refusal in the copy would leave the shard JOINING, which refuses the DDL that corrects it. |
+| routines2-8 | A cluster of one shard has nothing to compare with, and `add-shards` did not check. | It [rehearses the copy first](moves-4-routines2-8-operator3-3-copied-routines.md). A refusal in the copy itself would leave the shard JOINING, which refuses the DDL that corrects it. |
