@@ -46,6 +46,10 @@ final class TransactionFinisher implements AutoCloseable {
       END$$;
       """;
 
+  /** PostgreSQL exempts the deferred checks of a COMMIT from statement_timeout. */
+  private static final String RUN_DEFERRED_CHECKS =
+      "SET LOCAL statement_timeout = 0; SET CONSTRAINTS ALL IMMEDIATE";
+
   private final ShardResources resources;
   private final GatedSession session;
 
@@ -126,7 +130,7 @@ final class TransactionFinisher implements AutoCloseable {
       // Deferred checks can wait for locks, and a commit cannot be cancelled. This round trip also
       // makes a backend that was terminated while idle a rollback, not an unknown outcome.
       session.beginRequest();
-      lease.getConnection().runScript("SET CONSTRAINTS ALL IMMEDIATE");
+      lease.getConnection().runScript(RUN_DEFERRED_CHECKS);
       lease.runCommit(command);
     } catch (PostgresException error) {
       if (lease.getConnection().isInTransaction()) {

@@ -286,6 +286,23 @@ class ShardIsolationTest {
   }
 
   @Test
+  void exemptsDeferredTriggersFromTheStatementTimeout() throws SQLException {
+    Jdbc.execute(
+        connection,
+        """
+        CREATE TABLE timeouts (value text);
+        CREATE FUNCTION record_timeout() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN PERFORM pg_sleep(6); UPDATE timeouts SET value = ''ended''; RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER record AFTER INSERT ON timeouts INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION record_timeout()
+        """);
+    Jdbc.execute(
+        connection,
+        "BEGIN; SET LOCAL statement_timeout = '5s'; INSERT INTO timeouts VALUES ('new'); COMMIT");
+    assertThat(queryText(connection, "TABLE timeouts")).isEqualTo("ended");
+  }
+
+  @Test
   void refusesAWriteInAMergeThatIsRolledBack() throws SQLException {
     Jdbc.execute(connection, GatewayFixture.getTableDdl("merged"));
     Jdbc.execute(
