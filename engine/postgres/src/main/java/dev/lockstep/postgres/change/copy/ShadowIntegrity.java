@@ -40,9 +40,9 @@ record ShadowIntegrity(TableLayout layout) {
 
   private static final String INDEX_TABLE = "function_indexes";
 
-  private static final String CREATE_INDEX_TABLE =
+  private static final String QUERY_FUNCTION_INDEXES =
       """
-      CREATE TABLE %s AS SELECT indrelid, indexrelid, relname, relfilenode
+      SELECT indrelid, indexrelid, relname, relfilenode
       FROM pg_partition_tree(%s::regclass) JOIN pg_index ON indrelid = relid JOIN pg_class c ON c.oid = indexrelid
       WHERE indisvalid AND EXISTS (SELECT FROM pg_depend WHERE classid = c.tableoid AND objid = c.oid
         AND refclassid = ANY ('{pg_proc,pg_operator}'::regclass[]))
@@ -51,8 +51,8 @@ record ShadowIntegrity(TableLayout layout) {
   /** REINDEX CONCURRENTLY keeps only the name of an index. */
   private static final String QUERY_REBUILT_INDEXES =
       """
-      SELECT c.relname FROM %s stored JOIN pg_index i USING (indrelid) JOIN pg_class c ON c.oid = i.indexrelid
-      WHERE (c.oid = stored.indexrelid OR c.relname = stored.relname) AND c.relfilenode <> stored.relfilenode
+      SELECT live.relname FROM %s stored JOIN (%s) live USING (indrelid)
+      WHERE (live.indexrelid = stored.indexrelid OR live.relname = stored.relname) AND live.relfilenode <> stored.relfilenode
       ORDER BY 1 LIMIT 10
       """;
 
@@ -64,10 +64,12 @@ record ShadowIntegrity(TableLayout layout) {
     if (layout.sharesNamespace()) {
       VerbatimSql.executeAll(
           connection,
-          List.of(
-              CREATE_INDEX_TABLE.formatted(
-                  layout.qualifyWork(INDEX_TABLE), Sql.quoteLiteral(layout.getLiveTable()))));
+          List.of("CREATE TABLE " + layout.qualifyWork(INDEX_TABLE) + " AS " + buildIndexQuery()));
     }
+  }
+
+  private String buildIndexQuery() {
+    return QUERY_FUNCTION_INDEXES.formatted(Sql.quoteLiteral(layout.getLiveTable()));
   }
 
   /**
@@ -91,8 +93,10 @@ record ShadowIntegrity(TableLayout layout) {
             indexTable)) {
       checkEmpty(
           "a session outside Lockstep rebuilt these indexes, whose function it may have replaced",
-          Jdbc.queryList(
-              connection, QUERY_REBUILT_INDEXES.formatted(indexTable), row -> row.getString(1)));
+          VerbatimSql.queryList(
+              connection,
+              QUERY_REBUILT_INDEXES.formatted(indexTable, buildIndexQuery()),
+              row -> row.getString(1)));
     }
     checkEmpty(
         "the copies of these partitions are unfinished or not attached",
