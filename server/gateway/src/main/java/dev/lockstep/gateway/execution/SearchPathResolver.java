@@ -153,6 +153,15 @@ record SearchPathResolver(Session session) {
         : router.getCatalog().findTableByIndex(name.name()).orElse(null);
   }
 
+  /** Returns whether an earlier schema of the search path than {@code schema} has {@code name}. */
+  boolean isHiddenName(String schema, String name) {
+    String searchPath = session.getSettings().get("search_path");
+    return searchPath != null
+        && !searchPath.equals(SessionSettings.DEFAULT_SEARCH_PATH)
+        && SearchPath.parseSchemas(searchPath).indexOf(schema) != 0
+        && !findSchema(name, schema).equals(schema);
+  }
+
   private String findSchema(String relationName, String tableSchema) {
     List<Parameter> parameters =
         List.of(Parameter.ofText(relationName), Parameter.ofText(tableSchema));

@@ -7,6 +7,7 @@ import dev.lockstep.client.ShardMethods;
 import dev.lockstep.core.ClientLogin;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.gateway.schema.MembershipCheck;
+import dev.lockstep.gateway.schema.QueuedSequence;
 import dev.lockstep.gateway.session.Backoff;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.rpc.RpcMethod;
@@ -14,12 +15,13 @@ import dev.lockstep.sql.Lexer;
 import dev.lockstep.sql.SearchPath;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 
 /** The sequence of a sharded table's column, of which each shard generates its own subset. */
 record ShardedSequence(Session session, String schema, String name) {
-  /** Resolves the text of a regclass value; empty for any other relation. */
+  /** Resolves a regclass text, also to a sequence of queued DDL; empty for any other relation. */
   static Optional<ShardedSequence> findSequence(Session session, String relationName) {
     List<Token> tokens = Lexer.tokenize(relationName);
     boolean qualified = tokens.size() == 3 && tokens.get(1).isSymbol(".");
@@ -33,13 +35,22 @@ record ShardedSequence(Session session, String schema, String name) {
             : SearchPath.parseSchemas(session.getSettings().getOrDefault("search_path", "public"));
     return schemas.stream()
         .map(schema -> new ShardedSequence(session, schema, tokens.getLast().value()))
+        .filter(sequence -> sequence.isCommitted() || sequence.getQueuedSequence().mayBeCreated())
+        .findFirst()
         .filter(
             sequence ->
-                sequence.callShard(
-                    Session.HOME_SHARD_ID,
-                    SequenceMethods.FIND_SEQUENCE,
-                    sequence.getName(Session.HOME_SHARD_ID)))
-        .findFirst();
+                qualified
+                    || !new SearchPathResolver(session)
+                        .isHiddenName(sequence.schema(), sequence.name()));
+  }
+
+  private boolean isCommitted() {
+    return callShard(
+        Session.HOME_SHARD_ID, SequenceMethods.FIND_SEQUENCE, getName(Session.HOME_SHARD_ID));
+  }
+
+  private QueuedSequence getQueuedSequence() {
+    return new QueuedSequence(session, schema, name);
   }
 
   /** Makes every shard continue beyond {@code value}, or from it unless {@code isCalled}. */
@@ -54,6 +65,12 @@ record ShardedSequence(Session session, String schema, String name) {
           SqlState.READ_ONLY_SQL_TRANSACTION,
           "cannot advance a sequence in a read-only transaction",
           null);
+    } else if (!session.getTransaction().getSchemaStatements().isEmpty()
+        && getQueuedSequence()
+            .tryRestart(
+                BigInteger.valueOf(value).add(isCalled ? BigInteger.ONE : BigInteger.ZERO),
+                isCommitted())) {
+      return;
     }
     List<Integer> shardIds = session.getServices().shards().listShardIds();
     if (session.getServices().shards().hasExternalShards()) {

@@ -11,6 +11,7 @@ import dev.lockstep.gateway.session.Participants;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.MaintenanceStatement;
 import dev.lockstep.sql.QualifiedName;
+import dev.lockstep.sql.SequenceDdl;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.TokenRange;
@@ -39,6 +40,8 @@ record UtilityExecutor(Session session) {
     new SchemaExecutor(session).prepareForDataAccess(statement);
     if (statement instanceof Statement.DropTable drop && drop.ifExists()) {
       new CatalogEditor(session).awaitPendingDrops(drop);
+    } else if (statement instanceof Statement.AlterTable alter) {
+      checkNoShardedSequence(alter);
     } else if (statement instanceof Statement.Utility utility) {
       Optional<Result> result =
           MaintenanceStatement.parseStatement(utility.tokens())
@@ -78,6 +81,20 @@ record UtilityExecutor(Session session) {
                   execution.rowLimit())
               .executeStatement();
         });
+  }
+
+  /** PostgreSQL accepts a sequence in ALTER TABLE. Shard 0 would skip it, or alter only its own. */
+  private void checkNoShardedSequence(Statement.AlterTable alter) {
+    QualifiedName name = alter.table();
+    if ((name.name().matches(".+_seq[0-9]*")
+            || session.getServices().statements().getRouter().getCatalog().tables().stream()
+                .anyMatch(table -> SequenceDdl.isSequenceOf(name, table)))
+        && ShardedSequence.findSequence(session, alter.sql().substring(name.start(), name.end()))
+            .isPresent()) {
+      throw SqlException.createUnsupported(
+          "ALTER TABLE cannot alter \"%s\", the sequence of a sharded table".formatted(name),
+          "It keeps its name and owner. ALTER SEQUENCE can widen or restart it.");
+    }
   }
 
   /**

@@ -32,6 +32,24 @@ record DdlOrder(Session session) {
     return findUsedName(statement, session.getTransaction().getModifications(), true) != null;
   }
 
+  /** Throws 0A000 if {@code statement} may use an object that only server 0 has modified. */
+  void checkAdoptedTableDdl(Statement statement) {
+    String name =
+        statement instanceof Statement.CreatePartition
+            ? null
+            : findUsedName(statement, session.getTransaction().getModifications(), false);
+    if (name != null) {
+      throw SqlException.createUnsupported(
+          "DDL on an adopted table cannot use \"%s\", which its transaction has modified on server 0 only"
+              .formatted(name),
+          "Modify the object directly on every server first.");
+    }
+  }
+
+  static boolean altersDefaultPrivileges(TokenRange tokens) {
+    return tokens.matchesWords(0, "alter", "default", "privileges");
+  }
+
   /** Throws 0A000 if {@code statement}, which runs at once, may use an object of queued DDL. */
   void checkImmediateStatement(Statement statement) {
     String name = findUsedName(statement, listQueuedModifications(), false);
@@ -40,7 +58,31 @@ record DdlOrder(Session session) {
           "the statement may use \"%s\", whose DDL waits for COMMIT with DDL on a sharded table"
               .formatted(name),
           "Use a later transaction.");
+    } else if (listQueuedSharedDdl().stream().anyMatch(ddl -> altersDefaultPrivileges(ddl.tokens()))
+        && mayCreateGrantableObject(statement)) {
+      throw SqlException.createUnsupported(
+          "the statement may create an object, but ALTER DEFAULT PRIVILEGES waits for COMMIT with"
+              + " DDL on a sharded table",
+          "Alter the default privileges in an earlier transaction.");
     }
+  }
+
+  private boolean mayCreateGrantableObject(Statement statement) {
+    if (statement instanceof Statement.CreateIndex || statement instanceof Statement.TriggerDdl) {
+      return false;
+    }
+    UsedObjects used = new UsedObjects(session, statement, listQueuedSharedDdl());
+    return switch (statement) {
+      case Statement.AlterTable _ ->
+          used.containsName("identity")
+              || QueuedSequence.SERIAL_TYPES.stream().anyMatch(used::containsName);
+      case Statement.Query query
+          when query.tokens().containsKeywords("into")
+              && !query.tokens().containsKeywords("insert")
+              && !query.tokens().containsKeywords("merge") ->
+          true;
+      default -> used.containsName("create");
+    };
   }
 
   /** Throws 0A000 if {@code ddl} modifies an object that queued DDL on a table may use. */
@@ -125,7 +167,8 @@ record DdlOrder(Session session) {
                 modification ->
                     switch (modification.kind()) {
                       case CREATION -> includesCreations;
-                      case NEUTRAL -> false;
+                      // On adopted servers, only server 0 gets the value or owner.
+                      case NEUTRAL -> session.getServices().shards().hasExternalShards();
                       // A trigger calls the body that its function has when it fires.
                       case DEFINITION -> !(statement instanceof Statement.TriggerDdl);
                       case ALTERATION -> true;

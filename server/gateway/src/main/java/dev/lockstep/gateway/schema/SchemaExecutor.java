@@ -3,7 +3,6 @@ package dev.lockstep.gateway.schema;
 import dev.lockstep.client.ChangeRequest;
 import dev.lockstep.client.DdlTransactionId;
 import dev.lockstep.client.MetadataUnavailableException;
-import dev.lockstep.core.Sql;
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.session.ClientErrors;
@@ -24,7 +23,6 @@ import dev.lockstep.sql.query.NameResolver;
 import dev.lockstep.sql.query.ParsedQuery;
 import dev.lockstep.sql.route.Router;
 import dev.lockstep.wire.PostgresException;
-import dev.lockstep.wire.link.ShardSession;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -33,7 +31,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -83,6 +80,11 @@ public record SchemaExecutor(Session session) {
           default -> true;
         };
     if (!managed) {
+      if (statement instanceof Statement.AlterTable alter && isManagedIndex(alter.table())) {
+        throw SqlException.createUnsupported(
+            "ALTER TABLE cannot alter \"%s\", an index of a sharded table".formatted(alter.table()),
+            "Use ALTER INDEX.");
+      }
       return Optional.empty();
     }
     String commandTag = getCommandTag(statement);
@@ -93,30 +95,15 @@ public record SchemaExecutor(Session session) {
           null);
     }
     switch (statement) {
-      case Statement.CreatePartitionedTable create -> checkNameUnmodified(create.table().name());
-      case Statement.CreatePartition create -> checkNameUnmodified(create.partition().name());
+      case Statement.CreatePartitionedTable create ->
+          new QueuedNames(session).checkNameUnmodified(create.table().name());
+      case Statement.CreatePartition create ->
+          new QueuedNames(session).checkNameUnmodified(create.partition().name());
       default -> {}
     }
     new SharedObjectExecutor(session).deferDependencies(statement);
     transaction.addSchemaStatement(statement);
     return Optional.of(commandTag);
-  }
-
-  /** Queued DDL does not see that its transaction has freed or taken {@code name} on shard 0. */
-  private void checkNameUnmodified(String name) {
-    String query =
-        "SELECT WHERE pg_catalog.to_regclass(%s) IS NOT NULL"
-            .formatted(Sql.quoteLiteral(Sql.qualifyName("public", name)));
-    for (ShardSession shard : session.getTransaction().getParticipants().getWrittenSessions()) {
-      if (shard.getShardId() == Session.HOME_SHARD_ID
-          && shard.executeSql(query).awaitCompletion().equals("SELECT 0")
-              != new CatalogEditor(session).findUnshardedNames(List.of(name)).isEmpty()) {
-        throw SqlException.createUnsupported(
-            "a sharded relation cannot have the name \"%s\" of a relation that its transaction has created, renamed or dropped"
-                .formatted(name),
-            "DDL on sharded tables takes effect at COMMIT. Use separate transactions.");
-      }
-    }
   }
 
   private static String getCommandTag(Statement statement) {
@@ -164,53 +151,7 @@ public record SchemaExecutor(Session session) {
             .findTableByIndex(name.name())
             .filter(name::isInSchemaOf)
             .isPresent()
-        || (name.isInPublicSchema()
-            && session.getTransaction().getSchemaStatements().stream()
-                .anyMatch(
-                    queued ->
-                        definesIndexName(queued, name.name())
-                            || (mayDefineIndexName(queued, name.name())
-                                && new CatalogEditor(session)
-                                    .findUnshardedNames(List.of(name.name()))
-                                    .isEmpty())));
-  }
-
-  /** Only the change's plan shows a generated name, and whether a constraint has an index. */
-  private static boolean mayDefineIndexName(Statement statement, String name) {
-    return switch (statement) {
-      case Statement.CreateIndex create ->
-          create.indexName() == null && isGeneratedName(name, create.table());
-      case Statement.AlterTable alter ->
-          alter.actions().stream()
-              .anyMatch(
-                  action ->
-                      (action.matchesWords(0, "rename", "constraint")
-                              && action.get(4).value().equals(name))
-                          || ((action.containsKeywords("unique")
-                                  || action.containsKeywords("primary"))
-                              && isGeneratedName(name, alter.table())));
-      default -> false;
-    };
-  }
-
-  private static boolean isGeneratedName(String indexName, QualifiedName table) {
-    return indexName.matches(Pattern.quote(table.name()) + "(_pkey|_.+_(idx|key))[0-9]*");
-  }
-
-  private static boolean definesIndexName(Statement statement, String name) {
-    return switch (statement) {
-      case Statement.CreateIndex create -> name.equals(create.indexName());
-      case Statement.AlterIndex alter ->
-          alter.action().matchesWords(0, "rename") && alter.action().get(2).value().equals(name);
-      case Statement.AlterTable alter ->
-          alter.actions().stream()
-              .anyMatch(
-                  action ->
-                      action.matchesWords(0, "add", "constraint")
-                          && action.get(2).value().equals(name)
-                          && action.get(3).isAnyWord(Set.of("unique", "primary")));
-      default -> false;
-    };
+        || (name.isInPublicSchema() && new QueuedNames(session).mayDefineIndex(name.name()));
   }
 
   private Set<String> getQueuedRelationNames() {
@@ -383,6 +324,7 @@ public record SchemaExecutor(Session session) {
         throw createMixedUseError(table.name());
       }
     }
+    new QueuedNames(session).checkIndexNamesUnmodified();
     return groupStatements(transaction.removeSchemaStatements());
   }
 

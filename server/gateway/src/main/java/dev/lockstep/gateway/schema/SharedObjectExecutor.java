@@ -41,12 +41,19 @@ public record SharedObjectExecutor(Session session) {
 
   /** Returns the command tag, or empty if the statement concerns no shared object. */
   public Optional<String> executeIfShared(Statement.Utility utility) {
-    return session.getServices().shards().hasExternalShards()
-        ? Optional.empty()
-        : SharedObjectStatement.parseStatement(utility.tokens())
-            .map(
-                parsed ->
-                    session.runWithRetry(router -> executeOrEnqueue(utility, parsed, router)));
+    if (session.getServices().shards().hasExternalShards()) {
+      // It runs at once, on server 0 only, and no queued DDL may depend on it.
+      if (utility.tokens().get(0).isAnyWord(DDL_COMMANDS)) {
+        new DdlOrder(session).checkSharedDdl(utility);
+        session
+            .getTransaction()
+            .getModifications()
+            .addAll(ObjectModification.listModifications(utility.tokens()));
+      }
+      return Optional.empty();
+    }
+    return SharedObjectStatement.parseStatement(utility.tokens())
+        .map(parsed -> session.runWithRetry(router -> executeOrEnqueue(utility, parsed, router)));
   }
 
   private String executeOrEnqueue(
@@ -111,6 +118,9 @@ public record SharedObjectExecutor(Session session) {
   }
 
   private static String getCommandTag(TokenRange tokens) {
+    if (DdlOrder.altersDefaultPrivileges(tokens)) {
+      return "ALTER DEFAULT PRIVILEGES";
+    }
     String command = tokens.get(0).value();
     String kind = tokens.get(tokens.matchesWords(1, "or", "replace") ? 3 : 1).value();
     return (command.matches("create|alter|drop") ? command + " " + kind : command)
@@ -119,6 +129,10 @@ public record SharedObjectExecutor(Session session) {
 
   /** Undoes and queues the directly preceding shared DDL if {@code dependent} may need it. */
   void deferDependencies(Statement dependent) {
+    if (session.getServices().shards().hasExternalShards()) {
+      new DdlOrder(session).checkAdoptedTableDdl(dependent);
+      return;
+    }
     Transaction transaction = session.getTransaction();
     DeferrableDdl deferrable = transaction.removeDeferrableDdl();
     if (!new DdlOrder(session).dependsOnExecutedDdl(dependent)) {

@@ -281,6 +281,12 @@ public final class Transaction {
     schemaStatements.add(new QueuedStatement(statement, session.getSessionSettings()));
   }
 
+  /** Keeps the settings of the statement at {@code index}. ROLLBACK TO does not undo this. */
+  public void replaceSchemaStatement(int index, Statement statement) {
+    schemaStatements.set(
+        index, new QueuedStatement(statement, schemaStatements.get(index).settings()));
+  }
+
   public @Nullable ReplayableDdl getReplayableDdl() {
     return replayableDdl;
   }

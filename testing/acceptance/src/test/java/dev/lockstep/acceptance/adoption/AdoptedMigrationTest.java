@@ -28,6 +28,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Transactions with DDL and a version row on adopted servers. */
 @Timeout(120)
@@ -149,6 +151,73 @@ class AdoptedMigrationTest {
 
     assertThat(startMigration(script, 2).get()).isEqualTo("23505");
     assertApplied("height", 2, false);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          301 | CREATE OR REPLACE FUNCTION get_@() RETURNS int STABLE RETURN 2; ALTER TABLE events ADD @ int DEFAULT get_@()
+          302 | ALTER TABLE events ADD @ @_type DEFAULT 'new'; ALTER TYPE @_type RENAME VALUE 'new' TO 'open'
+          303 | ALTER TYPE @_type ADD VALUE 'high'; ALTER TABLE events ADD @ @_type
+          304 | ALTER TABLE events ADD @ @_type; ALTER TYPE @_type ADD VALUE 'high'
+          """)
+  void refusesDdlThatUsesAnObjectModifiedOnOneServer(int version, String script) throws Exception {
+    String column = "level" + version;
+    createTypeAndFunction(column);
+
+    assertThat(startMigration(script.replace("@", column), version).get()).isEqualTo("0A000");
+
+    assertApplied(column, version, false);
+    assertThat(
+            hasRows(
+                "unnest(enum_range(NULL::@_type)) label WHERE label::text <> 'new' OR get_@() <> 1"
+                    .replace("@", column)))
+        .isFalse();
+  }
+
+  @Test
+  void commitsDdlWithAConditionalTypeAndAnUnusedFunction() throws Exception {
+    createTypeAndFunction("grade");
+    String script =
+        """
+        DO $$BEGIN CREATE TYPE grade_type AS ENUM ('new'); EXCEPTION WHEN duplicate_object THEN NULL; END$$;
+        CREATE OR REPLACE FUNCTION get_grade() RETURNS int STABLE RETURN 2;
+        ALTER TABLE events ADD grade grade_type
+        """;
+
+    assertThat(startMigration(script, 305).get()).isEqualTo(SUCCESS);
+    assertApplied("grade", 305, true);
+  }
+
+  @Test
+  void resolvesASequenceByTheSearchPath() throws Exception {
+    awaitFirstServer();
+    SERVERS.getFirst().executeAsAdmin("CREATE SCHEMA tenant AUTHORIZATION lockstep_app");
+    try (Connection connection = cluster.connectToGateway()) {
+      Jdbc.execute(connection, "CREATE TABLE tenant.events (id bigserial)");
+      Jdbc.execute(connection, "SET search_path = tenant, public");
+      String insert = "INSERT INTO events DEFAULT VALUES RETURNING id";
+
+      Jdbc.execute(connection, "SELECT setval('events_id_seq', 5000)");
+      assertThat(Jdbc.queryList(connection, insert, row -> row.getInt(1))).containsExactly(5001);
+      Jdbc.execute(connection, "ALTER SEQUENCE events_id_seq RESTART WITH 7000");
+      assertThat(Jdbc.queryList(connection, insert, row -> row.getInt(1))).containsExactly(7000);
+    }
+  }
+
+  private static void createTypeAndFunction(String name) throws SQLException {
+    awaitFirstServer();
+    for (PlainServer server : SERVERS) {
+      server.executeAsAdmin(
+          """
+          GRANT CREATE ON SCHEMA public TO lockstep_app; SET ROLE lockstep_app;
+          CREATE TYPE public.@_type AS ENUM ('new'); CREATE FUNCTION public.get_@() RETURNS int STABLE RETURN 1
+          """
+              .replace("@", name));
+    }
   }
 
   private static List<String> listCopyAndIndex(String column) {

@@ -1,0 +1,147 @@
+package dev.lockstep.gateway.schema;
+
+import dev.lockstep.core.Sql;
+import dev.lockstep.gateway.session.Session;
+import dev.lockstep.sql.QualifiedName;
+import dev.lockstep.sql.SqlException;
+import dev.lockstep.sql.Statement;
+import dev.lockstep.sql.Token;
+import dev.lockstep.sql.TokenRange;
+import dev.lockstep.wire.link.ShardSession;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Relates the names that queued DDL defines to those of the relations on shard 0. */
+record QueuedNames(Session session) {
+  private static final Set<String> INDEX_CONSTRAINTS = Set.of("unique", "primary");
+
+  /** Queued DDL does not see that its transaction has freed or taken {@code name} on shard 0. */
+  void checkNameUnmodified(String name) {
+    if (listHomeWriters().anyMatch(shard -> hasRelation(shard, name) != isCommittedName(name))) {
+      throw SqlException.createUnsupported(
+          "a sharded relation cannot have the name \"%s\" of a relation that its transaction has created, renamed or dropped"
+              .formatted(name),
+          "DDL on sharded tables takes effect at COMMIT. Use separate transactions.");
+    }
+  }
+
+  /** Must follow the last statement that runs before the queued ones. */
+  void checkIndexNamesUnmodified() {
+    session.getTransaction().getSchemaStatements().stream()
+        .flatMap(QueuedNames::listIndexNames)
+        .distinct()
+        .forEach(this::checkNameUnmodified);
+  }
+
+  /** Returns whether {@code name} can denote only an index that queued DDL creates or renames. */
+  boolean mayDefineIndex(String name) {
+    return session.getTransaction().getSchemaStatements().stream()
+            .anyMatch(
+                queued ->
+                    listIndexNames(queued).anyMatch(name::equals)
+                        || mayDefineIndexName(queued, name))
+        && isUnusedName(name);
+  }
+
+  /** Returns whether schema public of shard 0 lacks {@code name}, in the transaction's view. */
+  boolean isUnusedName(String name) {
+    return listHomeWriters()
+        .findFirst()
+        .map(shard -> !hasRelation(shard, name))
+        .orElseGet(() -> !isCommittedName(name));
+  }
+
+  /** Returns the columns and constraints of {@code create}. */
+  static List<TokenRange> listElements(Statement.CreatePartitionedTable create) {
+    TokenRange tokens = TokenRange.tokenize(create.sql());
+    int listIndex = tokens.findTopLevel(index -> tokens.get(index).isSymbol("("));
+    return tokens.getGroupContent(listIndex).splitAtCommas();
+  }
+
+  private Stream<ShardSession> listHomeWriters() {
+    return session.getTransaction().getParticipants().getWrittenSessions().stream()
+        .filter(shard -> shard.getShardId() == Session.HOME_SHARD_ID);
+  }
+
+  private static boolean hasRelation(ShardSession shard, String name) {
+    String query =
+        "SELECT WHERE pg_catalog.to_regclass(%s) IS NOT NULL"
+            .formatted(Sql.quoteLiteral(Sql.qualifyName("public", name)));
+    return !shard.executeSql(query).awaitCompletion().equals("SELECT 0");
+  }
+
+  private boolean isCommittedName(String name) {
+    return !new CatalogEditor(session).findUnshardedNames(List.of(name)).isEmpty();
+  }
+
+  /** Returns the index names that {@code statement} gives explicitly. */
+  private static Stream<String> listIndexNames(Statement statement) {
+    return switch (statement) {
+      case Statement.CreateIndex create -> Stream.ofNullable(create.indexName());
+      case Statement.AlterIndex alter when alter.action().matchesWords(0, "rename") ->
+          Stream.of(alter.action().get(2).value());
+      case Statement.AlterTable alter ->
+          alter.actions().stream().flatMap(QueuedNames::listConstraintIndexNames);
+      case Statement.CreatePartitionedTable create ->
+          listElements(create).stream().flatMap(QueuedNames::listConstraintIndexNames);
+      default -> Stream.empty();
+    };
+  }
+
+  private static Stream<String> listConstraintIndexNames(TokenRange definition) {
+    return IntStream.range(0, definition.size())
+        .filter(
+            index ->
+                definition.get(index).isWord("constraint")
+                    && definition.get(index + 2).isAnyWord(INDEX_CONSTRAINTS))
+        .mapToObj(index -> definition.get(index + 1).value());
+  }
+
+  /** Only the change's plan shows a generated name, and whether a constraint has an index. */
+  private static boolean mayDefineIndexName(Statement statement, String name) {
+    return switch (statement) {
+      case Statement.CreateIndex create ->
+          create.indexName() == null && isGeneratedName(name, create.table());
+      case Statement.AlterTable alter ->
+          alter.actions().stream()
+              .anyMatch(
+                  action ->
+                      (action.matchesWords(0, "rename", "constraint")
+                              && action.get(4).value().equals(name))
+                          || ((action.containsKeywords("unique")
+                                  || action.containsKeywords("primary"))
+                              && isGeneratedName(name, alter.table())));
+      // A change that names only an absent index fails, so this match must be exact.
+      case Statement.CreatePartitionedTable create ->
+          listElements(create).stream()
+              .filter(element -> listConstraintIndexNames(element).findAny().isEmpty())
+              .flatMap(QueuedNames::listGeneratedSuffixes)
+              .anyMatch(suffix -> name.equals(create.table().name() + "_" + suffix));
+      default -> false;
+    };
+  }
+
+  private static Stream<String> listGeneratedSuffixes(TokenRange element) {
+    if (element.containsKeywords("primary", "key")) {
+      return Stream.of("pkey");
+    } else if (!element.containsKeywords("unique")) {
+      return Stream.empty();
+    } else if (!element.get(0).isWord("unique")) {
+      return Stream.of(element.get(0).value() + "_key");
+    }
+    int listIndex = element.findTopLevel(index -> element.get(index).isSymbol("("));
+    return Stream.of(
+        element.getGroupContent(listIndex).asList().stream()
+            .filter(Token::isIdentifier)
+            .map(Token::value)
+            .collect(Collectors.joining("_", "", "_key")));
+  }
+
+  private static boolean isGeneratedName(String indexName, QualifiedName table) {
+    return indexName.matches(Pattern.quote(table.name()) + "(_pkey|_.+_(idx|key))[0-9]*");
+  }
+}
