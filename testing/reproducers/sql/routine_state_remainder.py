@@ -1,23 +1,29 @@
-"""The settings and advisory locks of triggers, and of routines in statements on a sharded table, hold on one shard.
+"""The settings and advisory locks of routines in statements on a sharded table hold on one shard.
 
-Expected (WP7, SQ1): PostgreSQL's result, or 0A000.
+Expected (WP7, SQ1): PostgreSQL's result, or 0A000. A trigger, a string or a comment causes no refusal (gateway4-1),
+and a plain write does not scan the routines (gateway4-2).
 Actual: the other shards do not see the setting, and two transactions hold one lock.
+
+--indirect runs the cases in which a trigger or dynamic SQL assigns the setting or takes the lock.
 """
+
+import sys
 
 from comparison import compare_cases, create_table, execute_all, forbid_refusal, open_connection
 
+ROUTINE_COUNT = 500
 COUNT_JOBS = "SELECT count(*) FROM jobs WHERE id::text = current_setting('app.job', true)"
 
 
-def create_trigger(table, statement):
+def create_trigger(table, statement, event="BEFORE INSERT"):
     return (
         f"CREATE FUNCTION on_{table}() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN {statement}; RETURN NEW; END$$",
-        f"CREATE TRIGGER on_{table} BEFORE INSERT ON {table} FOR EACH ROW EXECUTE FUNCTION on_{table}()",
+        f"CREATE TRIGGER on_{table} {event} ON {table} FOR EACH ROW EXECUTE FUNCTION on_{table}()",
     )
 
 
 def create_schema(connection):
-    for name in ("jobs", "runs", "claims"):
+    for name in ("jobs", "runs", "claims", "tasks", "notes"):
         create_table(connection, name, "id int")
     execute_all(
         connection,
@@ -29,6 +35,12 @@ def create_schema(connection):
         "CREATE FUNCTION try_lock(id int) RETURNS boolean RETURN pg_try_advisory_xact_lock(id)",
         "CREATE FUNCTION try_job(id int) RETURNS boolean LANGUAGE sql AS 'SELECT try_lock(id)'",
         "CREATE FUNCTION double_id(id int) RETURNS int LANGUAGE sql AS 'SELECT 2 * id -- set local variables'",
+        "CREATE FUNCTION check_id(id int) RETURNS int LANGUAGE plpgsql AS $$BEGIN /* pg_advisory_xact_lock(id) */"
+        " IF id < 0 THEN RAISE 'SET LOCAL app.id = 1, set_config(name, value, true) or try_lock(id)'; END IF;"
+        " RETURN id; END$$",
+        "CREATE FUNCTION scope_id(id int) RETURNS int LANGUAGE plpgsql SET search_path = pg_catalog"
+        " AS $$BEGIN SET LOCAL search_path = public; RETURN id; END$$",
+        "CREATE TABLE messages (id int)",
         "CREATE PROCEDURE keep_lock() LANGUAGE plpgsql AS $$BEGIN PERFORM pg_advisory_lock(7); COMMIT; END$$",
         "CREATE PROCEDURE use_lock() LANGUAGE plpgsql"
         " AS $$BEGIN PERFORM pg_advisory_lock(8); COMMIT; PERFORM pg_advisory_unlock(8); END$$",
@@ -36,6 +48,8 @@ def create_schema(connection):
         *create_trigger("leases", "PERFORM pg_advisory_lock(NEW.id)"),
         *create_trigger("runs", "SET LOCAL app.job = '1'"),
         *create_trigger("claims", "PERFORM pg_advisory_xact_lock(NEW.id)"),
+        *create_trigger("tasks", "PERFORM pg_advisory_xact_lock(OLD.id)", "AFTER DELETE"),
+        *create_trigger("notes", "IF NEW.id < 0 THEN RAISE 'SET LOCAL app.id = 1 or set_config(name, 1)'; END IF"),
     )
 
 
@@ -107,9 +121,15 @@ def lock_in_sharded_copy(connection, url):
 
 
 @forbid_refusal
-def lock_in_autocommit_statements(connection, url):
-    execute_all(connection, "INSERT INTO leases VALUES (5)", "DO $$BEGIN PERFORM pg_advisory_lock(6); END$$")
-    return is_lock_free(url, 5), is_lock_free(url, 6)
+def lock_in_autocommit_trigger(connection, url):
+    execute_all(connection, "INSERT INTO leases VALUES (5)")
+    return is_lock_free(url, 5)
+
+
+@forbid_refusal
+def lock_in_autocommit_block(connection, url):
+    execute_all(connection, "DO $$BEGIN PERFORM pg_advisory_lock(6); END$$")
+    return is_lock_free(url, 6)
 
 
 def lock_in_committing_procedure(connection, url):
@@ -122,21 +142,59 @@ def run_other_routines(connection, _):
     return execute_all(connection, "CALL use_lock()", "SELECT sum(double_id(id)) FROM jobs")
 
 
-compare_cases(
-    create_schema,
-    [
-        read_computed_setting,
-        read_setting_of_dynamic_sql,
-        read_computed_setting_on_its_shard,
-        read_setting_of_one_shard,
-        read_setting_of_several_shards,
-        read_settings_of_triggers,
-        read_setting_of_copy,
-        lock_through_two_rows,
-        lock_in_sharded_trigger,
-        lock_in_sharded_copy,
-        lock_in_autocommit_statements,
-        lock_in_committing_procedure,
-        run_other_routines,
-    ],
-)
+@forbid_refusal
+def call_routines_without_effect(connection, _):
+    return execute_all(connection, "SELECT sum(check_id(id) + scope_id(id) + public.double_id(id)) FROM jobs")
+
+
+@forbid_refusal
+def write_tables_with_triggers(connection, _):
+    results = []
+    for table in ("runs", "claims", "tasks", "notes"):
+        execute_all(connection, f"INSERT INTO {table} VALUES (0, 10), (1, 11), (2, 12)")
+        execute_all(connection, f"INSERT INTO {table} VALUES (1, 13)")
+        copy_row(connection, table, [2, 14])
+        execute_all(connection, f"UPDATE {table} SET id = id + 10", f"DELETE FROM {table} WHERE id < 22")
+        results.append(execute_all(connection, f"SELECT * FROM {table} ORDER BY day, id"))
+    return results
+
+
+@forbid_refusal
+def write_without_routine_scan(connection, _):
+    query = (
+        "SELECT pg_stat_get_xact_tuples_returned('pg_proc'::regclass)"
+        " + pg_stat_get_xact_tuples_returned('pg_proc_oid_index'::regclass)"
+    )
+    execute_all(
+        connection,
+        f"DO $$BEGIN FOR i IN 1..{ROUTINE_COUNT} LOOP"
+        " EXECUTE format('CREATE FUNCTION unrelated_%s() RETURNS int RETURN 1', i); END LOOP; END$$",
+    )
+    [(initial_row_count,)] = execute_all(connection, "BEGIN", "LOCK TABLE messages", query)
+    [(final_row_count,)] = execute_all(connection, "INSERT INTO messages VALUES (1)", query)
+    return int(final_row_count) - int(initial_row_count) < ROUTINE_COUNT
+
+
+DIRECT_CASES = [
+    read_computed_setting,
+    read_computed_setting_on_its_shard,
+    read_setting_of_one_shard,
+    read_setting_of_several_shards,
+    lock_through_two_rows,
+    lock_in_autocommit_block,
+    lock_in_committing_procedure,
+    run_other_routines,
+    call_routines_without_effect,
+    write_tables_with_triggers,
+    write_without_routine_scan,
+]
+INDIRECT_CASES = [
+    read_setting_of_dynamic_sql,
+    read_settings_of_triggers,
+    read_setting_of_copy,
+    lock_in_sharded_trigger,
+    lock_in_sharded_copy,
+    lock_in_autocommit_trigger,
+]
+
+compare_cases(create_schema, INDIRECT_CASES if "--indirect" in sys.argv else DIRECT_CASES)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.core.SqlState;
 import dev.lockstep.core.model.Partition;
+import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.routing.PlannedQuery;
 import dev.lockstep.gateway.session.CommandTags;
 import dev.lockstep.gateway.session.MemoryBudget;
@@ -82,6 +83,11 @@ public final class CopyIn {
 
   /** Runs the COPY to its end and returns the command tag. */
   public static String executeCopy(Session session, Statement.CopyFrom copy) {
+    if (session.getServices().statements().getRouter().getCatalog().tables().stream()
+        .anyMatch(Table::awaitsConvergence)) {
+      // The router would refuse the table before any shard could report the catalog as stale.
+      session.refreshCatalog();
+    }
     return session
         .runWithRetry(router -> new CopyIn(session, copy, router).startFirstShard())
         .transferData();

@@ -348,7 +348,6 @@ final class QueryExecutor {
     } else if (execution.pipelined()
         && !traits.returnsRows()
         && !traits.callsUnknownFunction()
-        && !followsRoutines
         && participants.hasWritten(shardId)) {
       // The first write on each shard is not deferred, so that it can be retried.
       deferWrite(shardId, statement);
@@ -378,7 +377,9 @@ final class QueryExecutor {
     if (traits.takesSessionLock()) {
       session.pinShardSession(shardSession);
     }
-    boolean followsState = followsRoutines;
+    // Dynamic SQL can call any routine.
+    boolean followsState =
+        followsRoutines || (traits.callsUserRoutine() && shardId == Session.HOME_SHARD_ID);
     return new ShardResult(
         shardSession,
         statement,

@@ -1,7 +1,6 @@
 package dev.lockstep.gateway.execution;
 
 import dev.lockstep.core.SqlState;
-import dev.lockstep.core.model.Table;
 import dev.lockstep.gateway.copy.CopyIn;
 import dev.lockstep.gateway.routing.AnalyzedStatement;
 import dev.lockstep.gateway.schema.SchemaExecutor;
@@ -127,7 +126,7 @@ public final class StatementExecutor {
       case Statement.Discard discard -> executeDiscard(discard);
       case Statement.CopyFrom copy -> {
         new SchemaExecutor(session).prepareForDataAccess(copy);
-        yield executeCopyFrom(copy);
+        yield CopyIn.executeCopy(session, copy);
       }
       case Statement.CopyTo copy -> {
         new SchemaExecutor(session).prepareForDataAccess(copy);
@@ -135,24 +134,6 @@ public final class StatementExecutor {
       }
       default -> new TransactionExecutor(session).executeControl(statement);
     };
-  }
-
-  private String executeCopyFrom(Statement.CopyFrom copy) {
-    if (session.getServices().statements().getRouter().getCatalog().tables().stream()
-        .anyMatch(Table::awaitsConvergence)) {
-      // The router would refuse the table before any shard could report the catalog as stale.
-      session.refreshCatalog();
-    }
-    boolean followsRoutines =
-        session.runWithRetry(router -> queries.getRoutineGuard().checkCopy(copy, router));
-    String commandTag = CopyIn.executeCopy(session, copy);
-    if (followsRoutines) {
-      new RoutineStateFollower(
-              session,
-              session.getTransaction().getParticipants().getSession(Session.HOME_SHARD_ID, true))
-          .adoptState("");
-    }
-    return commandTag;
   }
 
   private String executeDiscard(Statement.Discard discard) {
