@@ -17,19 +17,31 @@ It then deparsed every SQL-standard body, which locks that body's tables, so any
 model tester of this fix; `swap2/routine_call_locks_unrelated_tables.py`). Only a body that calls `set_config` is deparsed now. An autocommit call
 adopts no setting, because a value over the limit of 4,096 characters failed it (swap2-5; `swap2/large_routine_setting_fails_call.py`).
 
-**Second fix.** PostgreSQL does not list custom settings, so a computed name was missed. So was state from a trigger, from a statement on
-another shard, and a lock of a committing procedure. `RoutineEffects` now reads which routines and triggers can reach such code, by their
-source. `RoutineStateGuard` has the follower run after them, or refuses: a lock in a statement on a sharded table, a setting in one on
-several shards, a sharded table after a computed name, and a committing routine that takes a session lock and releases none.
+**Second fix.** PostgreSQL does not list custom settings, so a computed name was missed. So was state from a statement on
+another shard, and a lock of a committing procedure. `RoutineEffects` looks up the routines that a statement calls by name, and their
+callees, and examines their tokens. `RoutineStateGuard` has the follower run after them, or refuses: a lock in a statement on a sharded table,
+a setting in one on several shards, a sharded table after a computed name, and a committing routine that takes a session lock and releases none.
+
+**Failed attempt: triggers.** That fix first covered triggers and dynamic SQL too, with patterns over the source of all routines. A model tester
+of the gateway found three regressions:
+
+- gateway4-1: a trigger with an advisory lock made its sharded table unwritable, even by statements that did not fire it. Text in a `RAISE` message,
+  and a setting that the routine's `SET` clause restores, caused refusals.
+- gateway4-2: each transaction's first write scanned all routines once per table with such a trigger. An `INSERT` took 230 ms instead of 10 ms.
+- gateway4-5: a routine of the same name in another schema caused a refusal.
+
+An unwritable table is worse than the bug, so triggers and strings are no longer examined.
 
 The query first carried the catalog version. The access check of adopted servers then refused it in `AdoptedRoutineTest`. Without it, the query
 must not take a REPEATABLE READ snapshot, which the agent would not compare with later swaps.
 
-**Still open.** A routine that is reached only through a view, default, constraint, policy, operator, cast, cascading foreign key, deferred trigger or
-computed routine name is not examined. `QueryDifferentialTest.followsTheSettingOfAView` is expected to fail. Examining every read of
+**Still open.** A routine that is reached only through a trigger, dynamic SQL, view, default, constraint, policy, operator, cast or another routine's own
+`search_path` is not examined. `sql/routine_state_remainder.py --indirect` is listed as open.
+`QueryDifferentialTest.followsTheSettingOfAView` is expected to fail. Examining every read of
 an unpartitioned relation would add a round trip to each.
 
 **Tests.** `sql/routine_local_setting.py`, `clients/routine_session_state.py`, `sql/advisory_lock_per_shard.py`, `sql/routine_state_remainder.py`.
 
-**Cost.** Four refusals. One catalog query for each transaction and shard that calls a routine, or writes an unpartitioned table or one with
-triggers, and a second after each statement that can change the state. Not measured.
+**Cost.** Four refusals. A statement that calls a routine costs one indexed catalog query per nesting level, cached for the transaction.
+The follower's query, which scans the routines, runs after each call on shard 0 that has not committed yet, and elsewhere if the routine can change
+the state. Not measured.
