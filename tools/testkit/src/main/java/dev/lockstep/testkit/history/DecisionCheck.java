@@ -141,7 +141,8 @@ record DecisionCheck(History history, List<Violation> violations) {
                 .filter(other -> getOverlapNanos(other.interval(), interval) > 0)
                 .count();
         if (fault.nodes().size() == 1 && overlapCount == 1) {
-          outages.add(new Interval(interval.startNanos(), interval.startNanos() + RECOVERY_NANOS));
+          long endNanos = Math.min(interval.endNanos(), interval.startNanos() + RECOVERY_NANOS);
+          outages.add(new Interval(interval.startNanos(), endNanos));
           outages.add(new Interval(interval.endNanos(), interval.endNanos()));
         } else {
           outages.add(interval);

@@ -174,6 +174,17 @@ class HistoryCheckerTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"111,", "112, P4"})
+  void excusesAShortFaultAndOneRecovery(int endSecond, String promise) {
+    history
+        .addShardFault(50, 51, "shard-0")
+        .addReply(3, 40, State.RUNNING, Scenario.CANCELLED, true)
+        .addReply(3, 70, State.RUNNING)
+        .addReply(3, endSecond, State.ABORTED);
+    assertViolatedPromises(Stream.ofNullable(promise).toArray(String[]::new));
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "94, shard 0 had no reachable primary for 45000 ms, P9",
     "95, shard 0 had no reachable primary for 45000 ms,",
