@@ -43,6 +43,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BackupTest {
   @RegisterExtension static final GatewayFixture GATEWAY = new GatewayFixture();
 
+  private static final String VERSION_1_BACKUP = "src/test/resources/formats/v1/backup";
+
   private static final int WRITER_COUNT = 6;
   private static final List<String> SOURCE_STATEMENTS =
       List.of(
@@ -196,22 +198,28 @@ class BackupTest {
     try (TestCluster target = TestCluster.startMinimal(1);
         Connection restored = target.connectToGateway()) {
       assertRefusal("require 2 shards", target.runCli("restore", writeBackupWithLeaves()));
-      assertSuccess(target.runCli("restore", copyBackupWithStalePosition(oldDirectory)));
-      assertThat(
-              queryText(
-                  restored,
-                  "SELECT string_agg(note || weight, ' ' ORDER BY note) FROM events WHERE day = 1"))
-          .isEqualTo("b7 c7");
-      assertThat(queryText(restored, "SELECT count(*) FROM events")).isEqualTo("3");
-      assertThat(queryText(restored, "SELECT name FROM carriers")).isEqualTo("north");
-      assertThat(queryText(restored, "INSERT INTO events (day, weight) VALUES (1, 8) RETURNING id"))
-          .isEqualTo("5");
+      for (String backup : List.of(VERSION_1_BACKUP, copyBackupWithStalePosition(oldDirectory))) {
+        assertSuccess(target.runCli("restore", backup));
+        assertThat(
+                queryText(
+                    restored,
+                    "SELECT string_agg(note || weight, ' ' ORDER BY note) FROM events WHERE day ="
+                        + " 1"))
+            .isEqualTo("b7 c7");
+        assertThat(queryText(restored, "SELECT count(*) FROM events")).isEqualTo("3");
+        assertThat(queryText(restored, "SELECT name FROM carriers")).isEqualTo("north");
+        assertThat(
+                queryText(restored, "INSERT INTO events (day, weight) VALUES (1, 8) RETURNING id"))
+            .isEqualTo("5");
+        Jdbc.execute(restored, "DROP TABLE events");
+        Jdbc.execute(restored, "DROP TABLE carriers");
+      }
     }
   }
 
   /** After remove-shards, 0.2.0 recorded a position before the removed shard's last id. */
   private static String copyBackupWithStalePosition(Path target) throws IOException {
-    try (Stream<Path> files = Files.list(Path.of("src/test/resources/formats/v1/backup"))) {
+    try (Stream<Path> files = Files.list(Path.of(VERSION_1_BACKUP))) {
       for (Path file : files.toList()) {
         Files.copy(file, target.resolve(file.getFileName()));
       }
