@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cutover of an adopted table, whose clients bypass the gate. */
 class AdoptedCutoverTest {
@@ -334,7 +333,6 @@ class AdoptedCutoverTest {
   }
 
   @Test
-  @ExpectedToFail("snapshot-imports: a migration's drain follows only two successive imports")
   void snapshotThatIsImportedThreeTimesDuringAMigrationMissesNoRow() throws Exception {
     table.openTransaction(
         "SELECT pg_current_xact_id(); SET application_name = "
@@ -357,7 +355,11 @@ class AdoptedCutoverTest {
 
     Throwable failure = catchThrowable(() -> change.swap(NO_HOOK, SwapGate.NONE));
 
-    assertThat(countRows(reader)).as("after a swap with failure %s", failure).isEqualTo(ROW_COUNT);
+    long rowCount = countRows(reader);
+    OpenBug.expectFailure(
+        "snapshot-imports: a migration's drain follows only two successive imports",
+        AssertionError.class,
+        () -> assertThat(rowCount).as("after a swap with failure %s", failure).isEqualTo(ROW_COUNT));
   }
 
   private void waitForOlderTransactions() throws SQLException {

@@ -5,7 +5,6 @@ import static dev.lockstep.postgres.change.TableFixture.waitForFailure;
 import static dev.lockstep.postgres.change.TableFixture.waitUntil;
 import static dev.lockstep.postgres.change.TableFixture.waitUntilReady;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.core.model.ChangeControls;
@@ -22,7 +21,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The known ways in which capture, copy and replay lose or corrupt rows. */
 class CaptureHazardTest {
@@ -140,17 +138,16 @@ class CaptureHazardTest {
   }
 
   @Test
-  @ExpectedToFail("core4-5: the xmax of a rolled-back write prevents the eviction, so 23505")
   void repeatableReadInsertsAFreedKeyAfterARolledBackUpdate() throws Exception {
     table.buildChange(DDL).prepare(NO_HOOK);
     table.openTransaction("UPDATE t SET n = 1 WHERE id = 3").rollback();
     String write =
         buildNestedWrite("DELETE FROM t WHERE id = 3", "INSERT INTO t VALUES (0, $1, $1)");
 
-    assertThatCode(
-            () ->
-                table.openTransaction("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; " + write))
-        .doesNotThrowAnyException();
+    OpenBug.expectFailure(
+        "core4-5: the xmax of a rolled-back write prevents the eviction, so 23505",
+        "23505",
+        () -> table.openTransaction("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; " + write));
   }
 
   @Test

@@ -1,7 +1,6 @@
 package dev.lockstep.postgres.change;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.core.model.ChangePlan;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy stores the values that PostgreSQL would, or it fails without an effect. */
 @SuppressWarnings("InlineFormatString") // The SQL template is too long to inline.
@@ -194,15 +192,16 @@ class ComputedValueTest {
   }
 
   @Test
-  @ExpectedToFail("windows-3: the mirror refuses writes while a conversion's function is replaced")
   void writeSucceedsAfterAFunctionIsReplacedBetweenVoteAndSwap() throws Exception {
     try (TableFixture table = createTable(false)) {
       table.prepareChange(
           table.beginChange("ALTER TABLE t ALTER id TYPE bigint USING add_offset(id)"));
       defineOffset(3000);
 
-      assertThatCode(() -> table.executeIn(table.getLiveNamespace(), "DELETE FROM t"))
-          .doesNotThrowAnyException();
+      OpenBug.expectFailure(
+          "windows-3: the mirror refuses writes while a conversion's function is replaced",
+          "22P02",
+          () -> table.executeIn(table.getLiveNamespace(), "DELETE FROM t"));
     }
   }
 

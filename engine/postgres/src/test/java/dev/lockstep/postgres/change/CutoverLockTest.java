@@ -4,7 +4,7 @@ import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
 import static dev.lockstep.postgres.change.TableFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.postgres.Jdbc;
@@ -25,7 +25,6 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** Prepare, swap, abort and cleanup against the locks and snapshots of other sessions. */
@@ -78,21 +77,24 @@ class CutoverLockTest extends CutoverTestBase {
   }
 
   @Test
-  @ExpectedToFail("known-13: overlapping long readers delay the cleanup without limit")
   void cleanupEndsBesideOverlappingReaders() throws Exception {
     ChangeExecution change = table.buildChange(DDL);
     change.abort(NO_HOOK);
     Connection reader = table.openTransaction("SELECT count(*) FROM t");
-    Throwable failure = null;
-    // The fourth attempt would terminate writers.
-    for (int generation = 0; generation < 4; generation++) {
+    for (int generation = 0; generation < 3; generation++) {
       Thread.sleep(2_000);
-      failure = catchThrowable(change::cleanUp);
+      SQLException failure = catchThrowableOfType(SQLException.class, change::cleanUp);
+      assertThat(failure == null ? null : failure.getSQLState()).isIn(null, "55P03");
       Connection successor = table.openTransaction("SELECT count(*) FROM t");
       reader.close();
       reader = successor;
     }
-    assertThat(failure).isNull();
+    Thread.sleep(2_000);
+    // The fourth attempt would terminate writers.
+    OpenBug.expectFailure(
+        "known-13: overlapping long readers delay the cleanup without limit",
+        "55P03",
+        change::cleanUp);
   }
 
   @Test

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** DDL that direct clients run on an adopted table between the vote and the swap. */
 class DirectDdlTest {
@@ -283,7 +282,6 @@ class DirectDdlTest {
   }
 
   @Test
-  @ExpectedToFail("adoption-12: the index build of a partition uses the definitions of its start")
   void partitionBuildOmitsAUniqueIndexThatWasDroppedAfterItsStart() throws Exception {
     table.executeOnBoth(
         "INSERT INTO t SELECT 0, -i, -i FROM generate_series(1, 60000) i;"
@@ -302,7 +300,15 @@ class DirectDdlTest {
     ChangeExecution resumed = table.reopenChange();
     resumed.startBuild();
 
-    assertThat(TableFixture.waitForOutcome(resumed).failure()).isNull();
+    var failure = TableFixture.waitForOutcome(resumed).failure();
+    OpenBug.expectFailure(
+        "adoption-12: the index build of a partition uses the definitions of its start",
+        "23505",
+        () -> {
+          if (failure != null) {
+            throw new SQLException(failure.message(), failure.sqlState());
+          }
+        });
   }
 
   @ParameterizedTest

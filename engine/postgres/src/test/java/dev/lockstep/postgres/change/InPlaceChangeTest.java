@@ -3,7 +3,6 @@ package dev.lockstep.postgres.change;
 import static dev.lockstep.postgres.change.TableFixture.NO_HOOK;
 import static dev.lockstep.postgres.change.TableFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -29,7 +28,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The in-place strategy under concurrent clients, restarts and partition changes. */
 class InPlaceChangeTest {
@@ -101,12 +99,13 @@ class InPlaceChangeTest {
   }
 
   @Test
-  @ExpectedToFail("LE3: a constraint is enforced from its validation, before the vote")
   void undecidedConstraintRejectsNoWrite() throws Exception {
     table.buildChange("ALTER TABLE t ADD CHECK (n >= 0)");
 
-    assertThatCode(() -> table.openTransaction("UPDATE t SET n = -1 WHERE id = 3"))
-        .doesNotThrowAnyException();
+    OpenBug.expectFailure(
+        "LE3: a constraint is enforced from its validation, before the vote",
+        "23514",
+        () -> table.openTransaction("UPDATE t SET n = -1 WHERE id = 3"));
   }
 
   @Test

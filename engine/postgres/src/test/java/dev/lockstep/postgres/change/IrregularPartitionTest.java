@@ -12,9 +12,8 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.TemporaryPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,7 +21,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes an adopted table that has a DEFAULT partition and a partition in another schema. */
 class IrregularPartitionTest {
@@ -36,6 +34,9 @@ class IrregularPartitionTest {
   private static final String WRITES =
       "UPDATE t SET n = n + 1 WHERE id % 50 < 3; UPDATE t SET day = day + 20 WHERE id = (SELECT"
           + " min(id) FROM t WHERE day = 0)";
+
+  private static final String BEGIN_WRITE =
+      "BEGIN; SET LOCAL statement_timeout = '60s'; LOCK t IN ROW EXCLUSIVE MODE";
 
   /** Moves the rows of day 5 from the DEFAULT partition to a new one. */
   private static final String SPLIT_DEFAULT =
@@ -139,33 +140,60 @@ class IrregularPartitionTest {
   }
 
   @Test
-  @ExpectedToFail("vote-deadlock: the vote deadlocks with a direct writer that then runs DDL")
   void voteThatWaitsForAWriterDoesNotDeadlockItsDdl() throws Exception {
     ChangeExecution change = table.buildChange(DDL);
-    Connection job = table.openSession(POSTGRES.getAgentLogin());
-    Jdbc.execute(
-        job,
-        "SET search_path = " + table.getLiveNamespace() + "; BEGIN; LOCK t IN ROW EXCLUSIVE MODE");
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      Future<Throwable> vote =
-          executor.submit(() -> catchThrowable(() -> change.prepare(TableFixture.NO_HOOK)));
-      // Each round releases its lock. Several are needed, because the vote's request can time out.
-      Throwable failure =
-          catchThrowable(
-              () ->
-                  Jdbc.execute(
-                      job,
-                      """
-                      DO $$ BEGIN FOR round IN 1..20 LOOP
-                        WHILE NOT EXISTS (SELECT FROM pg_locks WHERE relation = 't'::regclass AND NOT granted) LOOP
-                        END LOOP;
-                        BEGIN LOCK ONLY t; RAISE 'unlock'; EXCEPTION WHEN raise_exception THEN NULL; END;
-                      END LOOP; END $$
-                      """));
-      job.close();
-      assertThat(failure).isNull();
-      assertThat(vote.get()).isNull();
+    FutureTask<Throwable> vote =
+        new FutureTask<>(() -> catchThrowable(() -> change.prepare(TableFixture.NO_HOOK)));
+    try (Connection first = table.openSession(POSTGRES.getAgentLogin());
+        Connection second = table.openSession(POSTGRES.getAgentLogin())) {
+      Jdbc.execute(first, BEGIN_WRITE);
+      Thread.startVirtualThread(vote);
+      OpenBug.expectFailure(
+          "vote-deadlock: the vote deadlocks with a direct writer that then runs DDL",
+          "40P01",
+          () ->
+              TableFixture.waitUntil(
+                  () ->
+                      tryLockDuringRequest(first, second) || tryLockDuringRequest(second, first)));
+    } finally {
+      assertThat(vote.get(TableFixture.TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isNull();
     }
+  }
+
+  /**
+   * Returns whether {@code writer} got an exclusive lock while one request of the vote was waiting
+   * both before and afterwards. The vote repeats a request that timed out once its blocker has
+   * ended, so {@code successor} replaces {@code writer}.
+   */
+  private static boolean tryLockDuringRequest(Connection writer, Connection successor)
+      throws SQLException {
+    Jdbc.execute(
+        writer,
+        """
+        DO $$ DECLARE
+          deadline timestamptz = clock_timestamp() + '100 ms';
+          waiter text;
+          overlapped boolean = false;
+        BEGIN
+          WHILE waiter IS NULL AND clock_timestamp() < deadline LOOP
+            SELECT virtualtransaction INTO waiter FROM pg_locks WHERE relation = 't'::regclass AND NOT granted;
+          END LOOP;
+          IF waiter IS NOT NULL THEN
+            BEGIN
+              LOCK ONLY t;
+              overlapped = EXISTS (
+                SELECT FROM pg_locks WHERE relation = 't'::regclass AND NOT granted AND virtualtransaction = waiter);
+              RAISE 'unlock';
+            EXCEPTION WHEN raise_exception THEN NULL;
+            END;
+          END IF;
+          PERFORM set_config('test.overlapped', overlapped::text, true);
+        END $$
+        """);
+    boolean overlapped = Jdbc.queryOne(writer, "SHOW test.overlapped", row -> row.getBoolean(1));
+    Jdbc.execute(successor, BEGIN_WRITE);
+    Jdbc.execute(writer, "ROLLBACK");
+    return overlapped;
   }
 
   @Test

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A vote, a swap and a cleanup keep every row, whatever has happened to the shadow. */
 class SwapSafetyTest extends CutoverTestBase {
@@ -259,7 +258,6 @@ class SwapSafetyTest extends CutoverTestBase {
   }
 
   @Test
-  @ExpectedToFail("adoption-7: only a running agent enables the row security of the copy")
   void copyIsHiddenAsSoonAsRowSecurityIsEnabled() throws Exception {
     TableFixture adopted = table.registerResource(TableFixture.createAdoptedTable(POSTGRES, 300));
     adopted.buildChange(DDL).close();
@@ -269,7 +267,10 @@ class SwapSafetyTest extends CutoverTestBase {
     adopted.executeOnBoth("ALTER TABLE p0 ENABLE ROW LEVEL SECURITY");
 
     String query = "TABLE " + adopted.getLayout().qualifyShadow("p0");
-    assertThat(Jdbc.queryList(reader, query, _ -> true)).isEmpty();
+    OpenBug.expectFailure(
+        "adoption-7: only a running agent enables the row security of the copy",
+        AssertionError.class,
+        () -> assertThat(Jdbc.queryList(reader, query, _ -> true)).isEmpty());
   }
 
   @Test

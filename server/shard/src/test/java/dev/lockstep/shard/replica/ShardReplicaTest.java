@@ -1,7 +1,7 @@
 package dev.lockstep.shard.replica;
 
+import static dev.lockstep.postgres.change.OpenBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,7 +36,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShardReplicaTest {
   private static final String FIRST = "shard-0";
@@ -105,18 +105,16 @@ class ShardReplicaTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "protocol-8: a quorum loss after the primary has resigned stops the shard",
-      withExceptions = AssertionError.class)
   void servesAgainIfTheQuorumIsLostAfterAResignation() {
     await()
         .atMost(ReplicaSetFixture.TIMEOUT)
         .until(() -> shard.requestResignation(FIRST) == ReplicaState.RESIGNED);
     List.of(FIRST, SECOND, THIRD).forEach(shard::isolateAgent);
 
-    assertThatCode(
-            () -> await().atMost(Duration.ofSeconds(2)).until(shard.getServer(FIRST)::isRunning))
-        .doesNotThrowAnyException();
+    expectFailure(
+        "protocol-8: a quorum loss after the primary has resigned stops the shard",
+        ConditionTimeoutException.class,
+        () -> await().atMost(Duration.ofSeconds(10)).until(shard.getServer(FIRST)::isRunning));
   }
 
   @Test
@@ -315,6 +313,25 @@ class ShardReplicaTest {
     shard.startNodes(FIRST);
     assertAllReplicasContain(1);
     assertThat(readDataInode(FIRST)).isEqualTo(inode);
+  }
+
+  @Test
+  void clonesADivergedPrimaryWhoseRewindFails() throws Exception {
+    shard.stopNodes(SECOND, THIRD);
+    commitLocally(FIRST, "INSERT INTO events VALUES (-1)");
+    shard.stopNodes(FIRST);
+    Object inode = readDataInode(FIRST);
+    shard.startNodes(SECOND, THIRD);
+    String elected = shard.runElection().orElseThrow();
+    executeOnPrimary("INSERT INTO events VALUES (1)");
+    // pg_rewind fails on a path that has different file types in its source and its target.
+    Files.createFile(shard.getServer(elected).getDataDirectory().resolve("conflict"));
+    Files.createDirectory(shard.getServer(FIRST).getDataDirectory().resolve("conflict"));
+
+    shard.startNodes(FIRST);
+
+    assertAllReplicasContain(1);
+    assertThat(readDataInode(FIRST)).isNotEqualTo(inode);
   }
 
   /** The source has the port of {@code stopped} itself, on which nothing listens. */

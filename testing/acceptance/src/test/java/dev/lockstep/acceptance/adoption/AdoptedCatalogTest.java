@@ -1,7 +1,9 @@
 package dev.lockstep.acceptance.adoption;
 
+import static dev.lockstep.postgres.change.OpenBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.cluster.ClusterLayout;
@@ -31,7 +33,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Partitions and dependencies of an adopted table, which direct clients and gateways both modify.
@@ -363,20 +364,34 @@ class AdoptedCatalogTest {
   }
 
   @Test
-  @ExpectedToFail("sql-18: setval inside a routine reaches one server")
   void advancesASequenceOnAllServersOrNoneInARoutine() throws Exception {
     for (PlainServer server : SERVERS) {
       server.executeAsAdmin(
           "CREATE FUNCTION skip_ids() RETURNS bigint SECURITY DEFINER RETURN"
               + " setval('public.events_id_seq', 900000)");
     }
+    List<String> positions =
+        queryServers("SELECT last_value || ', ' || is_called FROM public.events_id_seq");
     try (Connection gateway = connectAsOperator()) {
-      Jdbc.execute(gateway, "SELECT skip_ids()");
-    } catch (SQLException refusal) {
-      assertThat(refusal.getSQLState()).isEqualTo("0A000");
+      SQLException refusal =
+          catchThrowableOfType(
+              SQLException.class, () -> Jdbc.execute(gateway, "SELECT skip_ids()"));
+      assertThat(refusal == null ? null : refusal.getSQLState()).isIn(null, "0A000");
+      expectFailure(
+          "sql-18: setval inside a routine reaches one server",
+          AssertionError.class,
+          () ->
+              assertThat(queryServers("SELECT last_value >= 900000 FROM public.events_id_seq"))
+                  .isIn(List.of("t", "t", "t"), List.of("f", "f", "f")));
+    } finally {
+      for (int shardId = 0; shardId < SERVERS.size(); shardId++) {
+        SERVERS
+            .get(shardId)
+            .executeAsAdmin(
+                "DROP FUNCTION skip_ids; SELECT setval('public.events_id_seq', %s)"
+                    .formatted(positions.get(shardId)));
+      }
     }
-    assertThat(queryServers("SELECT last_value >= 900000 FROM public.events_id_seq"))
-        .isIn(List.of("t", "t", "t"), List.of("f", "f", "f"));
   }
 
   /** A recovery of the metadata reads the catalog from the servers. */

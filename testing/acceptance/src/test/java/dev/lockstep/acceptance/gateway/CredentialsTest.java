@@ -1,8 +1,10 @@
 package dev.lockstep.acceptance.gateway;
 
+import static dev.lockstep.postgres.change.OpenBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.client.MetadataMethods;
@@ -34,6 +36,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,7 +55,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The authority of certificates and passwords on a running cluster. */
 @Timeout(180)
@@ -222,17 +224,19 @@ class CredentialsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "revocation-1: PostgreSQL accepts a login with a revoked certificate",
-      withExceptions = AssertionError.class)
   void postgresRefusesARevokedCertificate(@TempDir Path directory) throws Exception {
     Credentials spare = issueSpareCertificate("shard-1", directory);
     revokeCertificate(spare);
 
+    List<SQLException> refusals = new ArrayList<>();
     // The agent ends such sessions after a revocation, which can interrupt a login.
     for (int attempt = 0; attempt < 10; attempt++) {
-      assertThatThrownBy(() -> connectToPrimary(spare).close()).isInstanceOf(SQLException.class);
+      refusals.add(catchThrowableOfType(SQLException.class, () -> connectToPrimary(spare).close()));
     }
+    expectFailure(
+        "revocation-1: PostgreSQL accepts a login with a revoked certificate",
+        AssertionError.class,
+        () -> assertThat(refusals).doesNotContainNull());
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.lockstep.acceptance.gateway;
 
 import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
+import static dev.lockstep.postgres.change.OpenBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -22,7 +23,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A row-level trigger fires once for each client write, and never for a copied row. */
 @Timeout(300)
@@ -64,17 +64,20 @@ class TriggerTest {
   }
 
   @Test
-  @ExpectedToFail("replication2-5: the child is logged again, so its parent gets 42P16")
   void setsAReferencedTableUnloggedInARoutine() throws SQLException {
     try (Connection connection = GATEWAY.openConnection(0)) {
       Jdbc.execute(
           connection,
           "CREATE TABLE bulk_parent (id int PRIMARY KEY); CREATE TABLE bulk_child (id int"
               + " REFERENCES bulk_parent)");
-      Jdbc.execute(
-          connection,
-          "DO 'BEGIN ALTER TABLE bulk_child SET UNLOGGED; ALTER TABLE bulk_parent SET UNLOGGED;"
-              + " END'");
+      expectFailure(
+          "replication2-5: the child is logged again, so its parent gets 42P16",
+          "42P16",
+          () ->
+              Jdbc.execute(
+                  connection,
+                  "DO 'BEGIN ALTER TABLE bulk_child SET UNLOGGED; ALTER TABLE bulk_parent SET"
+                      + " UNLOGGED; END'"));
     }
   }
 

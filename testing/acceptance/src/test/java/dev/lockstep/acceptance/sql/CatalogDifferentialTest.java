@@ -1,6 +1,7 @@
 package dev.lockstep.acceptance.sql;
 
 import static dev.lockstep.acceptance.sql.DifferentialSession.formatRows;
+import static dev.lockstep.postgres.change.OpenBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lockstep.postgres.Jdbc;
@@ -11,6 +12,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
@@ -18,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Catalog queries through a gateway have the results of one PostgreSQL. */
 class CatalogDifferentialTest {
@@ -82,29 +83,31 @@ class CatalogDifferentialTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "clients4-6: a result has the table OIDs of its shard",
-      withExceptions = AssertionError.class)
   void describesTheTableOfAResultColumnOnEveryShard() throws Exception {
     try (Connection connection = FIXTURE.getGateway().openConnection()) {
+      List<String> tableNames = new ArrayList<>();
       for (int id = 0; id < 30; id += 10) {
         try (Statement statement = connection.createStatement();
             ResultSet rows = statement.executeQuery("SELECT note FROM tickets WHERE id = " + id)) {
-          assertThat(rows.getMetaData().getTableName(1)).isEqualTo("tickets");
+          tableNames.add(rows.getMetaData().getTableName(1));
         }
       }
+      expectFailure(
+          "clients4-6: a result has the table OIDs of its shard",
+          AssertionError.class,
+          () -> assertThat(tableNames).containsOnly("tickets"));
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "clients4-5: a printed to_regclass of a column is NULL for a sharded relation",
-      withExceptions = AssertionError.class)
   void printsARelationThatAColumnNames() throws Exception {
     try (Connection connection = FIXTURE.getGateway().openConnection()) {
       String query =
           "SELECT count(to_regclass('tickets_' || id)::text) FROM generate_series(0, 2) id";
-      assertThat(queryNumber(connection, query)).isEqualTo(3);
+      expectFailure(
+          "clients4-5: a printed to_regclass of a column is NULL for a sharded relation",
+          AssertionError.class,
+          () -> assertThat(queryNumber(connection, query)).isEqualTo(3));
     }
   }
 

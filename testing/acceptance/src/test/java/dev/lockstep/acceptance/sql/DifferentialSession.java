@@ -82,6 +82,20 @@ final class DifferentialSession implements AutoCloseable {
     return !isError(expected);
   }
 
+  /**
+   * Like {@link #compareSql}, but fails at once: with the gateway's SQLException, or with an
+   * AssertionError for another result. PostgreSQL must accept {@code sql}.
+   */
+  void assertSameResult(String sql) throws SQLException {
+    List<String> expected = runOperation(reference, connection -> executeSql(connection, sql));
+    if (isError(expected) || !differences.isEmpty()) {
+      throw new IllegalStateException(
+          "PostgreSQL answers %s with %s; earlier differences: %s"
+              .formatted(sql, expected, differences));
+    }
+    assertThat(executeSql(gateway, sql)).as(sql).isEqualTo(expected);
+  }
+
   int getRefusalCount() {
     return refusalCount;
   }

@@ -1,5 +1,6 @@
 package dev.lockstep.acceptance.sql;
 
+import static dev.lockstep.postgres.change.OpenBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,7 +29,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -219,67 +219,95 @@ class QueryDifferentialTest {
       session.compareUnlessRefused(
           "DECLARE other CURSOR WITH HOLD FOR SELECT nextval('public.tickets') FROM events");
       assertThat(session.compareSql("SELECT nextval('missing') FROM events")).isFalse();
+    } finally {
+      compareStatements("DROP SEQUENCE IF EXISTS tickets");
     }
   }
 
   @Test
-  @ExpectedToFail("known-8: each shard evaluates a volatile overload in an uncorrelated subquery")
   void evaluatesAVolatileOverloadOnce() throws Exception {
     try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
       executeAll(
           session, "CREATE FUNCTION cbrt(uuid) RETURNS float8 VOLATILE RETURN random()", "BEGIN");
-      if (session.compareUnlessRefused("UPDATE events SET ratio = (SELECT cbrt(md5('')::uuid))")) {
-        executeAll(session, "SELECT count(DISTINCT ratio) FROM events");
-      }
+      boolean updated =
+          session.compareUnlessRefused("UPDATE events SET ratio = (SELECT cbrt(md5('')::uuid))");
+      expectFailure(
+          "known-8: each shard evaluates a volatile overload in an uncorrelated subquery",
+          AssertionError.class,
+          () -> {
+            if (updated) {
+              session.assertSameResult("SELECT count(DISTINCT ratio) FROM events");
+            }
+          });
     }
   }
 
   @Test
-  @ExpectedToFail("sql-14: a cast of a text column reads the clock of its shard")
   void givesACastOfAColumnTheTransactionTime() throws Exception {
-    compareStatements(
-        "SELECT DISTINCT left('no' || 'w' || id, 3)::timestamptz = now() FROM events");
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      expectFailure(
+          "sql-14: a cast of a text column reads the clock of its shard",
+          AssertionError.class,
+          () ->
+              session.assertSameResult(
+                  "SELECT DISTINCT left('no' || 'w' || id, 3)::timestamptz = now() FROM events"));
+    }
   }
 
   @Test
-  @ExpectedToFail("sql-13: pg_stats omits the partitions of other shards")
   void listsTheStatisticsOfAllPartitions() throws Exception {
-    compareStatements(
-        "ANALYZE events",
-        "SELECT tablename FROM pg_stats WHERE tablename ILIKE 'events%' AND attname = 'day' AND NOT"
-            + " inherited");
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      executeAll(session, "ANALYZE events");
+      expectFailure(
+          "sql-13: pg_stats omits the partitions of other shards",
+          AssertionError.class,
+          () ->
+              session.assertSameResult(
+                  "SELECT tablename FROM pg_stats WHERE tablename ILIKE 'events%' AND attname ="
+                      + " 'day' AND NOT inherited"));
+    }
   }
 
   @Test
-  @ExpectedToFail("sql-3: a setting that a view's routine assigns holds on shard 0 only")
   void followsTheSettingOfAView() throws Exception {
-    compareStatements(
-        "CREATE FUNCTION set_viewer() RETURNS text RETURN set_config('app.viewer', 'a', true)",
-        "CREATE VIEW viewer AS SELECT set_viewer()",
-        "BEGIN",
-        "TABLE viewer",
-        "SELECT count(*) FROM events WHERE current_setting('app.viewer', true) = 'a'");
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      executeAll(
+          session,
+          "CREATE FUNCTION set_viewer() RETURNS text RETURN set_config('app.viewer', 'a', true)",
+          "CREATE VIEW viewer AS SELECT set_viewer()",
+          "BEGIN",
+          "TABLE viewer");
+      expectFailure(
+          "sql-3: a setting that a view's routine assigns holds on shard 0 only",
+          AssertionError.class,
+          () ->
+              session.assertSameResult(
+                  "SELECT count(*) FROM events WHERE current_setting('app.viewer', true) = 'a'"));
+    }
   }
 
   @Test
-  @ExpectedToFail("gateway3-2: a merge checks a stored value against its domain again, with 23514")
   void mergesAValueThatViolatesItsDomain() throws Exception {
-    compareStatements(
-        "CREATE DOMAIN level AS int",
-        "CREATE FUNCTION is_low(level) RETURNS boolean IMMUTABLE RETURN $1 < 5",
-        "CREATE FUNCTION get_limit() RETURNS int RETURN 9",
-        "ALTER DOMAIN level ADD CHECK (VALUE < get_limit())",
-        "CREATE TABLE tanks (id int PRIMARY KEY, level level) PARTITION BY RANGE (id)",
-        "CREATE TABLE tanks_0 PARTITION OF tanks FOR VALUES FROM (0) TO (1)",
-        "CREATE TABLE tanks_1 PARTITION OF tanks FOR VALUES FROM (1) TO (2)",
-        "INSERT INTO tanks VALUES (0, 7), (1, 7)",
-        "CREATE OR REPLACE FUNCTION get_limit() RETURNS int RETURN 1",
-        "SELECT is_low(level), count(*) OVER () FROM tanks");
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      executeAll(
+          session,
+          "CREATE DOMAIN level AS int",
+          "CREATE FUNCTION is_low(level) RETURNS boolean IMMUTABLE RETURN $1 < 5",
+          "CREATE FUNCTION get_limit() RETURNS int RETURN 9",
+          "ALTER DOMAIN level ADD CHECK (VALUE < get_limit())",
+          "CREATE TABLE tanks (id int PRIMARY KEY, level level) PARTITION BY RANGE (id)",
+          "CREATE TABLE tanks_0 PARTITION OF tanks FOR VALUES FROM (0) TO (1)",
+          "CREATE TABLE tanks_1 PARTITION OF tanks FOR VALUES FROM (1) TO (2)",
+          "INSERT INTO tanks VALUES (0, 7), (1, 7)",
+          "CREATE OR REPLACE FUNCTION get_limit() RETURNS int RETURN 1");
+      expectFailure(
+          "gateway3-2: a merge checks a stored value against its domain again, with 23514",
+          "23514",
+          () -> session.assertSameResult("SELECT is_low(level), count(*) OVER () FROM tanks"));
+    }
   }
 
   @Test
-  @ExpectedToFail(
-      "clients3-2: a merge does not see a type that its transaction has created again (22P02)")
   void sortsByATypeOfItsTransaction() throws Exception {
     try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
       executeAll(
@@ -288,12 +316,15 @@ class QueryDifferentialTest {
           "BEGIN",
           "DROP TYPE phase",
           "CREATE TYPE phase AS ENUM ('z')");
-      session.compareUnlessRefused("SELECT 'z'::phase, id FROM events ORDER BY 1, 2");
+      // A refusal with 0A000 would also be correct.
+      expectFailure(
+          "clients3-2: a merge does not see a type that its transaction has created again (22P02)",
+          "22P02",
+          () -> session.assertSameResult("SELECT 'z'::phase, id FROM events ORDER BY 1, 2"));
     }
   }
 
   @Test
-  @ExpectedToFail("clients3-2: the function of a trigger whose DROP waits for COMMIT gets 2BP01")
   void dropsATriggerAndItsFunction() throws Exception {
     try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
       executeAll(
@@ -303,7 +334,11 @@ class QueryDifferentialTest {
           "CREATE TRIGGER stamp BEFORE INSERT ON stamps FOR EACH ROW EXECUTE FUNCTION stamp()",
           "BEGIN",
           "DROP TRIGGER stamp ON stamps");
-      session.compareUnlessRefused("DROP FUNCTION stamp");
+      // A refusal with 0A000 would also be correct.
+      expectFailure(
+          "clients3-2: the function of a trigger whose DROP waits for COMMIT gets 2BP01",
+          "2BP01",
+          () -> session.assertSameResult("DROP FUNCTION stamp"));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.lockstep.acceptance.sql;
 
+import static dev.lockstep.postgres.change.OpenBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -22,7 +23,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 import org.postgresql.util.PSQLException;
@@ -116,18 +116,25 @@ class SchemaDifferentialTest {
   }
 
   @Test
-  @ExpectedToFail("change-6: a short INSERT ... SELECT * into a partition gets 42601")
   void insertsAShortWildcardIntoAPartitionWhileAColumnIsHidden() throws Exception {
     try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
       createParcels(session);
-      FIXTURE.startPostponedChange(
-          "wildcard",
-          "in-place",
-          "ALTER TABLE parcels ADD priority int; CREATE INDEX ON parcels (priority)");
-      session.compareSql("INSERT INTO parcels_1 SELECT * FROM (SELECT 10, 'a' WHERE false) source");
-      FIXTURE.runCommand(0, "cancel", "wildcard");
-      FIXTURE.waitForCleanup();
-      session.compareSql(DROP_PARCELS);
+      try {
+        FIXTURE.startPostponedChange(
+            "wildcard",
+            "in-place",
+            "ALTER TABLE parcels ADD priority int; CREATE INDEX ON parcels (priority)");
+        expectFailure(
+            "change-6: a short INSERT ... SELECT * into a partition gets 42601",
+            "42601",
+            () ->
+                session.assertSameResult(
+                    "INSERT INTO parcels_1 SELECT * FROM (SELECT 10, 'a' WHERE false) source"));
+      } finally {
+        FIXTURE.runCommand(0, "cancel", "wildcard");
+        FIXTURE.waitForCleanup();
+        session.assertSameResult(DROP_PARCELS);
+      }
     }
   }
 
