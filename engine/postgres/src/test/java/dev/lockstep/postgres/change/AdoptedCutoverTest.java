@@ -359,7 +359,8 @@ class AdoptedCutoverTest {
     OpenBug.expectFailure(
         "snapshot-imports: a migration's drain follows only two successive imports",
         AssertionError.class,
-        () -> assertThat(rowCount).as("after a swap with failure %s", failure).isEqualTo(ROW_COUNT));
+        () ->
+            assertThat(rowCount).as("after a swap with failure %s", failure).isEqualTo(ROW_COUNT));
   }
 
   private void waitForOlderTransactions() throws SQLException {

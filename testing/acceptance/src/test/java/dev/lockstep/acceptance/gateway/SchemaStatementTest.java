@@ -2,8 +2,8 @@ package dev.lockstep.acceptance.gateway;
 
 import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
+import static dev.lockstep.postgres.change.OpenBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -28,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import liquibase.command.CommandScope;
+import org.awaitility.core.ConditionTimeoutException;
 import org.flywaydb.core.Flyway;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,7 +36,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** DDL through a gateway, and its effect on the sessions of another gateway. */
@@ -911,20 +911,20 @@ class SchemaStatementTest {
   }
 
   @Test
-  @ExpectedToFail("clients2-6: a statement that was only prepared counts as a use of its table")
   void altersATableOnWhichAStatementWasOnlyPrepared() throws Exception {
     try (Connection connection = GATEWAY.createTable("described");
         PreparedStatement query = connection.prepareStatement("SELECT note FROM described")) {
       Jdbc.execute(connection, GatewayFixture.getTableDdl("unrelated"));
       Jdbc.execute(connection, "BEGIN; SELECT * FROM unrelated");
       assertThat(query.getMetaData().getColumnCount()).isEqualTo(1);
-      assertThatCode(() -> Jdbc.execute(connection, "ALTER TABLE described ADD extra int; COMMIT"))
-          .doesNotThrowAnyException();
+      expectFailure(
+          "clients2-6: a statement that was only prepared counts as a use of its table",
+          "0A000",
+          () -> Jdbc.execute(connection, "ALTER TABLE described ADD extra int; COMMIT"));
     }
   }
 
   @Test
-  @ExpectedToFail("gateway3-1: a cycle through a scan's wait for a DROP lasts 30 s")
   void endsACycleThroughAScanThatWaitsForADrop() throws Exception {
     String update = "UPDATE counter SET value = 1";
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -949,7 +949,13 @@ class SchemaStatementTest {
       Future<String> scan =
           executor.submit(() -> queryText(scanner, "SELECT count(*) FROM rotated"));
       try {
-        await().atMost(Duration.ofSeconds(5)).until(() -> scan.isDone() || write.isDone());
+        expectFailure(
+            "gateway3-1: a cycle through a scan's wait for a DROP lasts 30 s",
+            ConditionTimeoutException.class,
+            () ->
+                await()
+                    .atMost(Duration.ofSeconds(10))
+                    .until(() -> scan.isDone() || write.isDone()));
       } finally {
         writer.unwrap(PGConnection.class).cancelQuery();
         await().atMost(Duration.ofMinutes(1)).until(drop::isDone);
@@ -958,8 +964,6 @@ class SchemaStatementTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "shared-ddl-lock: a migration keeps the lock of shared DDL until its change has ended")
   void createsATypeWhileAnotherMigrationAwaitsItsChange() throws Exception {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
         Connection migration = GATEWAY.createTable("awaited");
@@ -977,8 +981,10 @@ class SchemaStatementTest {
         String count = "SELECT count(*) FROM lockstep.changes WHERE \"table\" = 'awaited'";
         await().atMost(Duration.ofMinutes(1)).until(() -> queryText(other, count).equals("1"));
         Jdbc.execute(other, "SET lock_timeout = '500ms'");
-        assertThatCode(() -> Jdbc.execute(other, "CREATE TYPE second_kind AS ENUM ()"))
-            .doesNotThrowAnyException();
+        expectFailure(
+            "shared-ddl-lock: a migration keeps the lock of shared DDL until its change has ended",
+            "55P03",
+            () -> Jdbc.execute(other, "CREATE TYPE second_kind AS ENUM ()"));
       } finally {
         coordinator.resume();
         commit.get();
