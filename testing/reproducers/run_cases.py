@@ -21,7 +21,7 @@ ROOT_DIRECTORY = SCRIPT_DIRECTORY.parents[1]
 PORTS_PER_JOB = 400
 TIMEOUT_SECONDS = 900
 SKIPPED_EXIT_CODE = 77
-MIN_IDLE_FRACTION = 0.25
+MIN_IDLE_FRACTION = 0.2
 IDLE_SAMPLE_SECONDS = 4
 # Like those of the Java tests, the clusters are too short-lived for the optimizing compiler.
 DEFAULT_ENVIRONMENT = {

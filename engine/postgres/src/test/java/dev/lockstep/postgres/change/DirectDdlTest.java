@@ -345,6 +345,40 @@ class DirectDdlTest {
   }
 
   @Test
+  void rebuiltIndexOfADetachedPartitionDoesNotFailTheCopy() throws Exception {
+    Connection admin = table.openSession(POSTGRES.getAdminLogin());
+    Jdbc.execute(
+        admin,
+        "CREATE FUNCTION public.get_archive_code(int) RETURNS int LANGUAGE plpgsql IMMUTABLE"
+            + " SET search_path = public AS 'BEGIN RETURN $1; END'");
+    table.executeOnBoth("CREATE INDEX ON t (public.get_archive_code(id))");
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+
+    table.executeOnBoth("ALTER TABLE t DETACH PARTITION p1");
+    table.executeOnBoth("REINDEX TABLE p1");
+
+    table.swapAndCompare(change);
+  }
+
+  @Test
+  void followsAnOptionOfAPartitionsFunctionIndex() throws Exception {
+    Jdbc.execute(
+        table.openSession(POSTGRES.getAdminLogin()),
+        "CREATE FUNCTION public.get_region(int) RETURNS int LANGUAGE plpgsql IMMUTABLE"
+            + " SET search_path = public AS 'BEGIN RETURN $1; END'");
+    table.executeOnBoth("CREATE INDEX ON t (public.get_region(id))");
+    ChangeExecution change = table.buildChange(DDL);
+
+    table.executeOnBoth("ALTER INDEX p0_get_region_idx SET (fillfactor = 70)");
+
+    OpenBug.expectFailure(
+        "replication4-2: an option of a partition's function index aborts the copy",
+        "0A000",
+        () -> change.prepare(NO_HOOK));
+  }
+
+  @Test
   void renamedKeyColumnFailsTheCopyBeforeItsVote() throws Exception {
     ChangeExecution change = table.buildChange(DDL);
 

@@ -993,6 +993,24 @@ class SchemaStatementTest {
   }
 
   @Test
+  void hidesAnUncommittedTypeThatBothKindsOfTableUse() throws Exception {
+    try (Connection migration = GATEWAY.createTable("graded");
+        Connection other = GATEWAY.openConnection(1)) {
+      Jdbc.execute(
+          migration,
+          "BEGIN; CREATE TYPE early_grade AS ENUM (); ALTER TABLE graded ADD grade early_grade;"
+              + " CREATE TABLE grade_names (grade early_grade)");
+      String count = queryText(other, "SELECT count(*) FROM pg_type WHERE typname = 'early_grade'");
+      Jdbc.execute(migration, "ROLLBACK");
+
+      expectFailure(
+          "early-types: a type that both kinds of table use commits before its transaction",
+          AssertionError.class,
+          () -> assertThat(count).isEqualTo("0"));
+    }
+  }
+
+  @Test
   void sharesRoles() throws Exception {
     try (Connection connection = GATEWAY.createTable("audited")) {
       Jdbc.execute(
