@@ -22,3 +22,7 @@ A session cannot set its transaction's start, so a value that only the shard see
 **Cost.** One refusal, and a scan of each COPY row of a table with a time column.
 
 **Test.** `sql/small_key_differences.py`, `QueryDifferentialTest.givesTheDefaultsOfACopyTheTransactionTime`.
+
+**Regression (gateway4-5, found by a model tester of the gateway).** A listed column needs the `INSERT` privilege, so a COPY under column grants got 42501.
+`ClockDefaults` now leaves out a column without that privilege on the server that evaluates the default; it reads each shard's clock.
+Test: `sql/adopted_types_and_sequences.py`.

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.lockstep.core.Sql;
 import dev.lockstep.gateway.session.Session;
 import dev.lockstep.sql.Lexer;
+import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.Statement;
 import dev.lockstep.sql.query.Calls;
 import dev.lockstep.sql.query.ClockFunctions;
@@ -64,7 +65,11 @@ record ClockDefaults(Map<String, byte[]> valuesByColumn) {
                 String query =
                     (isBinary ? BINARY_QUERY : TEXT_QUERY)
                         .formatted("(" + expression + ")::" + type);
-                String text = session.evaluateQuery(query, List.of(), false).getFirst();
+                List<Parameter> parameters =
+                    List.of(
+                        Parameter.ofText(relation.getQualifiedName()), Parameter.ofText(column));
+                String text =
+                    session.evaluateQuery(addPrivilegeCheck(query), parameters, false).getFirst();
                 if (text != null) {
                   values.put(
                       column, isBinary ? HexFormat.of().parseHex(text) : text.getBytes(UTF_8));
@@ -72,6 +77,15 @@ record ClockDefaults(Map<String, byte[]> valuesByColumn) {
               }
             });
     return new ClockDefaults(values);
+  }
+
+  /** A column in the list of a COPY needs the INSERT privilege, which an omitted one does not. */
+  private static String addPrivilegeCheck(String query) {
+    return """
+    SELECT CASE WHEN pg_catalog.has_column_privilege(
+      pg_catalog.to_regclass($1), $2::pg_catalog.text, 'INSERT') THEN (%s) END
+    """
+        .formatted(query);
   }
 
   private static String formatConstant(Instant time) {
