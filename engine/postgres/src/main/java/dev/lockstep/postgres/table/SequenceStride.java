@@ -12,7 +12,8 @@ import java.sql.SQLException;
 public record SequenceStride(int shardId, int shardCount) {
   /**
    * Restricts the unused sequence with the quoted, qualified name {@code sequence}. It continues at
-   * the first of this shard's values from its position, which the option RESTART can have set.
+   * the first of this shard's values from its position, which the option RESTART can have set. The
+   * skipped values count as drawn, because only then does pg_sequences show the position.
    */
   public void restrictSequence(Connection connection, String sequence) throws SQLException {
     Jdbc.execute(
@@ -20,10 +21,11 @@ public record SequenceStride(int shardId, int shardCount) {
         Jdbc.queryOne(
             connection,
             """
-            SELECT format('ALTER SEQUENCE %s INCREMENT %s START %s RESTART %s', seqrelid::regclass, step, start,
-                          last_value + mod(mod(start - last_value, step) + step, step))
+            SELECT format('ALTER SEQUENCE %s INCREMENT %s START %s RESTART %s;', seqrelid::regclass, step, start, position)
+              || format('SELECT setval(%s, %s) WHERE %L', seqrelid, position - step, (position - start) / step > 0)
             FROM {name} state JOIN pg_sequence ON seqrelid = state.tableoid,
-              LATERAL (SELECT seqincrement * ?, seqstart::numeric + seqincrement * ?) stride (step, start)
+              LATERAL (SELECT seqincrement * ?, seqstart::numeric + seqincrement * ?) stride (step, start),
+              LATERAL (SELECT last_value + mod(mod(start - last_value, step) + step, step)) target (position)
             """
                 .replace("{name}", sequence),
             row -> row.getString(1),

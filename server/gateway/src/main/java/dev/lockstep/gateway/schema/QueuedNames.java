@@ -67,10 +67,13 @@ record QueuedNames(Session session) {
         .filter(shard -> shard.getShardId() == Session.HOME_SHARD_ID);
   }
 
+  /** Unlike to_regclass, this needs no USAGE on the schema. */
   private static boolean hasRelation(ShardSession shard, String name) {
     String query =
-        "SELECT WHERE pg_catalog.to_regclass(%s) IS NOT NULL"
-            .formatted(Sql.quoteLiteral(Sql.qualifyName("public", name)));
+        """
+        SELECT FROM pg_catalog.pg_class WHERE relname = %s AND relnamespace = pg_catalog.to_regnamespace('public')
+        """
+            .formatted(Sql.quoteLiteral(name));
     return !shard.executeSql(query).awaitCompletion().equals("SELECT 0");
   }
 

@@ -59,6 +59,12 @@ class CatalogDifferentialTest {
           CREATE TABLE numbered_1 PARTITION OF numbered FOR VALUES FROM (1) TO (2)
           """);
       try {
+        // Backups and added shards take the position from this view.
+        assertThat(
+                queryNumber(
+                    connection,
+                    "SELECT last_value FROM pg_sequences WHERE sequencename = 'numbered_id_seq'"))
+            .isEqualTo(8999);
         for (int day = 0; day < 2; day++) {
           Jdbc.execute(
               connection,
