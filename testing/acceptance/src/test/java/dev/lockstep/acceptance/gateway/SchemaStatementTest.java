@@ -994,11 +994,11 @@ class SchemaStatementTest {
 
   @Test
   void hidesAnUncommittedTypeThatBothKindsOfTableUse() throws Exception {
-    try (Connection migration = GATEWAY.createTable("graded");
+    try (Connection migration = GATEWAY.createTable("scored");
         Connection other = GATEWAY.openConnection(1)) {
       Jdbc.execute(
           migration,
-          "BEGIN; CREATE TYPE early_grade AS ENUM (); ALTER TABLE graded ADD grade early_grade;"
+          "BEGIN; CREATE TYPE early_grade AS ENUM (); ALTER TABLE scored ADD grade early_grade;"
               + " CREATE TABLE grade_names (grade early_grade)");
       String count = queryText(other, "SELECT count(*) FROM pg_type WHERE typname = 'early_grade'");
       Jdbc.execute(migration, "ROLLBACK");
