@@ -21,3 +21,15 @@ machine and method.
 |---|--:|--:|
 | `bench writes --partitions 6 --connections 200 --rates 5000,10000 --seconds 10`, at 10,000: p99, ms | 9.3, 8.5, 8.8 | 9.2, 9.4, 8.7 |
 | A copy of 3 million rows, s | 7.0, 5.1, 5.1 | 5.9, 5.0, 4.8 |
+
+`cf2a13c9` against `0cb031fc`, which has all fixes above, runs deferred checks as a statement of their own, and looks up the routines
+that a transaction calls. The same machine and method; `pgbench -M prepared -c 16 -j 4 -T 8` updates one random row of the 3 million in a transaction block.
+
+| Measure | `cf2a13c9` | `0cb031fc` |
+|---|--:|--:|
+| `bench writes` as above, at 10,000: p99, ms | 8.6, 8.1, 8.1 | 7.8, 9.1, 8.2 |
+| A copy of 3 million rows, s | 6.3, 5.0, 4.6 | 6.1, 4.9, 5.0 |
+| `pgbench`: mean latency, ms | 4.5, 4.4, 4.2 | 4.8, 4.9, 5.0 |
+| The same, if the update calls a PL/pgSQL function | 4.2, 4.1, 4.4 | 6.6, 6.5, 7.1 |
+
+Autocommit writes and the copy are unchanged. A transaction block takes 12% longer, and 57% if it calls a user-defined function.
