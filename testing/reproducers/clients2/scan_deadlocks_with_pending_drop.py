@@ -8,6 +8,7 @@ Actual: all three wait for 30 s; the scan gets 40001 and the DROP 40003.
 With --control the holder also reads day 1 before the DROP.
 
 clients4-10: a transaction that used a table before a partition's DROP sees that partition's rows, or gets 40001.
+gateway5-1: that also holds after a partition with the same name has been created.
 """
 
 import time
@@ -69,7 +70,26 @@ def check_open_transactions(executor, operator, client, monitor):
         if (result := count_rows(client, COUNT.format(table=table))) != 20:
             failures.append(f"{table} has {result} rows after the DROP, expected 20")
         client.execute("ROLLBACK")
-    return "; ".join(failures)
+    return failures
+
+
+def check_recreated_partition(operator, client):
+    failures = []
+    create_table(operator, "recreated", "id int")
+    for level, query, expected in [
+        ("REPEATABLE READ", "SELECT count(*) FROM recreated_2", [2, "40001"]),
+        ("REPEATABLE READ", "SELECT count(*) FROM recreated", [2, "40001"]),
+        ("READ COMMITTED", "SELECT count(*) FROM recreated_2", [1]),
+    ]:
+        operator.execute("INSERT INTO recreated VALUES (2, 1)")
+        client.execute(f"BEGIN ISOLATION LEVEL {level}; SELECT FROM recreated WHERE day = 0")
+        operator.execute("DROP TABLE recreated_2")
+        operator.execute("CREATE TABLE recreated_2 PARTITION OF recreated FOR VALUES FROM (2) TO (3)")
+        client.execute("INSERT INTO recreated VALUES (2, 2)")  # This locks the new partition.
+        if (result := count_rows(client, query)) not in expected:
+            failures.append(f"{query} gave {result} in {level}, expected one of {expected}")
+        client.execute("ROLLBACK")
+    return failures
 
 
 def run_trial():
@@ -95,7 +115,8 @@ def run_trial():
         log_message("update:", update.result())
         waiter.execute("ROLLBACK")
         log_message("drop:", drop.result())
-        return check_open_transactions(executor, operator, holder, monitor)
+        failures = check_open_transactions(executor, operator, holder, monitor)
+        return "; ".join(failures + check_recreated_partition(operator, holder))
 
 
 exit_with_verdict(run_trial)

@@ -115,9 +115,11 @@ final class SourceFilters {
   private void checkLostPartitions(
       Source source, BitSet shardIds, KeyEvaluator evaluator, RoutingContext context) {
     Table table = source.relation().table();
+    Partition named = source.relation().partition();
     for (Partition lost : context.listLostPartitions(table)) {
-      if (source.relation().partition() == null
-          && !createFilter(source, lost).selectShards(evaluator).shardIds().isEmpty()) {
+      if (named == null
+          ? !createFilter(source, lost).selectShards(evaluator).shardIds().isEmpty()
+          : named.name().equals(lost.name())) {
         context.checkLostPartition(table, lost, shardIds.get(lost.shardId()));
       }
     }

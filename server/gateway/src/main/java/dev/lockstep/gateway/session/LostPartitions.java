@@ -84,7 +84,11 @@ public final class LostPartitions {
 
   private boolean delaysDrop(Table table, Partition partition) {
     Participants participants = session.getTransaction().getParticipants();
-    if (!participants.hasBegun(partition.shardId())) {
+    // After the drop, a new partition can have the name that the query below resolves.
+    boolean isPending =
+        lastCatalog.drops().stream()
+            .anyMatch(drop -> drop.pending() && drop.getRelationId() == partition.partitionId());
+    if (!isPending || !participants.hasBegun(partition.shardId())) {
       return false;
     }
     participants.completeDeferredWrites();
