@@ -28,6 +28,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -209,16 +211,21 @@ final class ExtendedProtocol {
     if (pipelined) {
       session.getTransaction().markMultiStatement();
     }
+    checkRunnable(portal, name);
     if (!portal.started) {
       startPortal(portal, rowLimit, describes, pipelined);
-    } else if (portal.result == null && portal.exhaustedTag != null) {
-      channel.sendCompletion(portal.exhaustedTag);
     } else if (portal.result == null) {
-      throw new PostgresException(
-          SqlState.NOT_IN_PREREQUISITE_STATE, "portal \"" + name + "\" cannot be run");
+      channel.sendCompletion(requireNonNull(portal.exhaustedTag));
     }
     if (portal.result != null) {
       sendRows(portal, portal.result, rowLimit);
+    }
+  }
+
+  private static void checkRunnable(Portal portal, String name) {
+    if (portal.started && portal.result == null && portal.exhaustedTag == null) {
+      throw new PostgresException(
+          SqlState.NOT_IN_PREREQUISITE_STATE, "portal \"" + name + "\" cannot be run");
     }
   }
 
@@ -304,20 +311,53 @@ final class ExtendedProtocol {
   }
 
   private void sendRows(Portal portal, Result result, int rowLimit) {
-    session.completeDeferredWrites();
-    String commandTag = result.readRows(rowLimit, channel::sendMessage);
+    String commandTag = readRows(portal, result, rowLimit, channel::sendMessage);
     if (commandTag == null) {
       channel.sendEmptyMessage(BackendType.PORTAL_SUSPENDED);
       return;
     }
-    portal.result = null;
-    portal.exhaustedTag =
-        result.getRowDescription() == null ? null : CommandTags.clearRowCount(commandTag);
-    result.close();
     if (session.getTransaction().isSingleStatement()) {
       executor.commitImplicitTransaction();
     }
     channel.sendCompletion(commandTag);
+  }
+
+  /** Returns the command tag, or null if {@code portal} is suspended after {@code rowLimit}. */
+  private @Nullable String readRows(
+      Portal portal, Result result, int rowLimit, Consumer<Message> consumer) {
+    session.completeDeferredWrites();
+    String commandTag = result.readRows(rowLimit, consumer);
+    if (commandTag != null) {
+      portal.result = null;
+      portal.exhaustedTag =
+          result.getRowDescription() == null ? null : CommandTags.clearRowCount(commandTag);
+      result.close();
+    }
+    return commandTag;
+  }
+
+  /** Returns the command tag, or null unless {@code statement} is a MOVE in a query's portal. */
+  @Nullable String tryMovePortal(Statement statement) {
+    if (!(statement instanceof Statement.FetchCursor fetch) || !fetch.move()) {
+      return null;
+    }
+    Portal portal = portals.get(fetch.name());
+    if (portal == null
+        || !portal.prepared.statement.getTraits().returnsRows()
+        || !session.getTransaction().isExplicit()) {
+      return null;
+    }
+    executor.checkTransactionState(statement);
+    checkRunnable(portal, fetch.name());
+    AtomicLong rowCount = new AtomicLong();
+    while (rowCount.get() < fetch.rowCount() && (!portal.started || portal.result != null)) {
+      int rowLimit = Math.clamp(fetch.rowCount() - rowCount.get(), 1, Integer.MAX_VALUE);
+      if (!portal.started) {
+        startPortal(portal, rowLimit, false, false);
+      }
+      readRows(portal, requireNonNull(portal.result), rowLimit, _ -> rowCount.incrementAndGet());
+    }
+    return "MOVE " + rowCount;
   }
 
   void handleClose(PayloadReader payload) {

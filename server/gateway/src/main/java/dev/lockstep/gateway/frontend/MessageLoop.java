@@ -184,20 +184,27 @@ final class MessageLoop {
   }
 
   private void executeStatement(AnalyzedStatement statement, boolean isLast) {
-    String commandTag;
-    try (Result result =
-        requireNonNull(executor.executeStatement(Execution.ofStatement(statement, Formats.TEXT)))) {
-      Message rowDescription = result.getRowDescription();
-      if (rowDescription != null) {
-        channel.sendMessage(rowDescription);
-      }
-      commandTag = requireNonNull(result.readRows(0, channel::sendMessage));
+    String commandTag = extended.tryMovePortal(statement.getStatement());
+    if (commandTag == null) {
+      commandTag = sendResult(statement);
     }
     extended.applyDeallocation(statement.getStatement());
     if (isLast) {
       executor.commitImplicitTransaction();
     }
     channel.sendCompletion(commandTag);
+  }
+
+  /** Executes {@code statement}, sends its rows, and returns its command tag. */
+  private String sendResult(AnalyzedStatement statement) {
+    try (Result result =
+        requireNonNull(executor.executeStatement(Execution.ofStatement(statement, Formats.TEXT)))) {
+      Message rowDescription = result.getRowDescription();
+      if (rowDescription != null) {
+        channel.sendMessage(rowDescription);
+      }
+      return requireNonNull(result.readRows(0, channel::sendMessage));
+    }
   }
 
   private void reportError(RuntimeException failure) {

@@ -16,6 +16,8 @@ import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends the same messages to a gateway and to one PostgreSQL, and compares every reply. */
 class ProtocolDifferentialTest {
@@ -346,6 +348,27 @@ class ProtocolDifferentialTest {
               .sendClose('P', "r")
               .runSync();
           client.runQueries("COMMIT");
+        });
+  }
+
+  /** asyncpg's Cursor.forward() sends MOVE with the name of a portal. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM t ORDER BY id",
+        "SELECT id FROM t WHERE id BETWEEN 0 AND 999 ORDER BY id",
+        "SELECT id FROM t WHERE id BETWEEN 0 AND 999 ORDER BY id FOR UPDATE",
+        "SELECT generate_series(1, 9)"
+      })
+  void movesInAPortal(String query) throws Exception {
+    assertSameReplies(
+        client -> {
+          client.runQueries("BEGIN").sendParse("s", query);
+          client.sendBind("p", "s", Formats.BINARY).sendBind("q", "s", Formats.TEXT).runSync();
+          client.runQueries("MOVE FORWARD 1 p").sendExecute("p", 1).runSync();
+          client.runQueries("MOVE FORWARD 2 p").sendExecute("p", 1).runSync();
+          client.runQueries("MOVE FORWARD 1000 p\nMOVE p").sendExecute("p", 1).runSync();
+          client.runQueries("MOVE ALL q\nSELECT 1 / 0\nMOVE q\nROLLBACK");
         });
   }
 
