@@ -13,10 +13,12 @@ import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.Words;
 import dev.lockstep.wire.link.ShardSession;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,8 @@ import org.slf4j.LoggerFactory;
 record EarlyTypeCommit(Session session) {
   private static final Logger LOG = LoggerFactory.getLogger(EarlyTypeCommit.class);
   private static final String SAVEPOINT = "lockstep_replayable_ddl";
+  private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Set<String> TYPE_KINDS = Words.parseSet("type domain");
   private static final Set<String> REPLAYABLE_COMMANDS =
       Words.parseSet("alter comment create drop");
@@ -44,6 +48,18 @@ record EarlyTypeCommit(Session session) {
       """
       SELECT pg_catalog.format('%%s.%%I', typnamespace::regnamespace, typname)
       FROM pg_catalog.pg_type WHERE typname = ANY (%s::name[])
+      """;
+
+  private static final String QUERY_TABLE_USE =
+      """
+      SELECT FROM pg_catalog.pg_type t
+      JOIN pg_catalog.pg_depend ON refclassid = t.tableoid AND refobjid IN (t.oid, t.typarray)
+      WHERE t.oid IN (SELECT pg_catalog.to_regtype(name) FROM pg_catalog.unnest(%s::text[]) name)
+        AND (classid, objid) IN (
+          SELECT tableoid, oid FROM pg_catalog.pg_class WHERE relkind <> 'c'
+          UNION ALL SELECT tableoid, oid FROM pg_catalog.pg_constraint WHERE conrelid <> 0
+          UNION ALL SELECT tableoid, oid FROM pg_catalog.pg_attrdef)
+      LIMIT 1
       """;
 
   /** Must precede {@code ddl}, which runs on {@code shards} in the client's transaction. */
@@ -141,24 +157,46 @@ record EarlyTypeCommit(Session session) {
     String query = QUERY_TYPES.formatted(names);
     List<@Nullable String> earlierTypes = session.evaluateQuery(query, List.of(), true);
     commitStatements(creations);
-    String newTypes =
+    List<String> newTypes =
         session.evaluateQuery(query, List.of(), true).stream()
             .filter(type -> !earlierTypes.contains(type))
-            .collect(Collectors.joining(", "));
+            .map(Objects::requireNonNull)
+            .toList();
     if (!newTypes.isEmpty()) {
       SessionSettings settings = creations.getFirst().settings();
       session.getTransaction().addRollbackAction(() -> dropTypes(newTypes, settings));
     }
   }
 
-  private void dropTypes(String names, SessionSettings settings) {
-    String sql = "DROP TYPE IF EXISTS " + names;
+  private void dropTypes(List<String> names, SessionSettings settings) {
+    String sql = "DROP TYPE IF EXISTS " + String.join(", ", names);
     try {
+      awaitCleanup(names);
       commitStatements(
           List.of(
               new QueuedStatement(new Statement.Utility(sql, TokenRange.tokenize(sql)), settings)));
     } catch (RuntimeException failure) {
       LOG.warn("a rollback could not drop the new types {}: {}", names, failure.toString());
+    }
+  }
+
+  /**
+   * An abort is reported before the shards have dropped the change's columns. Until then DROP TYPE
+   * would lock their tables and fail.
+   */
+  private void awaitCleanup(List<String> names) {
+    String query = QUERY_TABLE_USE.formatted(Sql.quoteLiteral(Sql.formatArray(names)));
+    long deadlineNanos = System.nanoTime() + CLEANUP_TIMEOUT.toNanos();
+    for (int shardId : session.getServices().shards().listShardIds()) {
+      try (ShardSession shard = session.openShardSession(shardId)) {
+        while (shard.executeSql(query).awaitCompletion().equals("SELECT 1")) {
+          if (System.nanoTime() - deadlineNanos >= 0) {
+            throw new IllegalStateException(
+                "a table of shard %d still uses them after %s".formatted(shardId, CLEANUP_TIMEOUT));
+          }
+          LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+      }
     }
   }
 

@@ -331,11 +331,10 @@ public record SchemaExecutor(Session session) {
   /** Each group is atomic; the sequence of groups is not. */
   private void applyGroups(List<Group> groups, List<String> commandIds) {
     SessionSettings currentSettings = session.getSessionSettings();
-    // A change can outlive a failure of this session, and needs its types.
-    session.getTransaction().discardRollbackActions();
     int appliedCount = 0;
     for (int index = 0; index < groups.size(); index++) {
       Group group = groups.get(index);
+      boolean isRejected = false;
       try {
         session.setSessionSettings(group.settings());
         applyGroup(group, commandIds.get(index));
@@ -343,6 +342,11 @@ public record SchemaExecutor(Session session) {
           | PostgresException
           | MetadataUnavailableException
           | RpcException failure) {
+        // Catalog DDL can fail after the metadata has recorded it.
+        isRejected =
+            group.isChange()
+                && (failure instanceof SqlException || failure instanceof PostgresException)
+                && !ClientErrors.isUnknownOutcome(failure);
         throw appliedCount == 0
             ? failure
             : ClientErrors.translateFailure(failure)
@@ -352,6 +356,10 @@ public record SchemaExecutor(Session session) {
                         .formatted(appliedCount));
       } finally {
         session.setSessionSettings(currentSettings);
+        if (!isRejected) {
+          // A change can outlive a failure of this session, and needs its types.
+          session.getTransaction().discardRollbackActions();
+        }
       }
       appliedCount += group.statements().size();
       session.getTransaction().markDdlApplied();

@@ -1010,6 +1010,48 @@ class SchemaStatementTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          undone_in_place | ALTER TABLE @ ADD c @_type; CREATE TABLE @_names (c @_type); CREATE UNIQUE INDEX ON @ (id); ALTER TABLE @ ADD CHECK (id <> 1)
+          undone_copy     | CREATE TABLE @_names (c @_type); ALTER TABLE @ ADD c @_type[], ALTER note TYPE int USING 1 / (id - 1)
+          """)
+  void dropsTheNewTypesOfAnAbortedMigration(String name, String statements) throws Exception {
+    String script = "CREATE TYPE @_type AS ENUM ('a'); " + statements;
+    try (Connection connection = GATEWAY.createTable(name)) {
+      Jdbc.execute(connection, "INSERT INTO " + name + " VALUES (1), (1001), (2001)");
+
+      assertSqlState(
+          name.endsWith("copy") ? "22012" : "23514", () -> runMigration(connection, name, script));
+
+      assertThat(queryText(connection, "SELECT to_regtype('" + name + "_type') IS NULL"))
+          .isEqualTo("t");
+      Jdbc.execute(connection, "DELETE FROM " + name + " WHERE id = 1");
+      runMigration(connection, name, script);
+      assertThat(queryText(connection, "SELECT count(c) FROM " + name)).isEqualTo("0");
+    }
+  }
+
+  @Test
+  void tagsQueuedDefaultPrivileges() throws Exception {
+    try (Connection connection = GATEWAY.createTable("tagged_privileges");
+        ProtocolClient client =
+            new ProtocolClient(
+                GATEWAY.getEndpoint(0).openConnection(ProtocolClient.DRIVER_PROPERTIES))) {
+      client.runQueries(
+          """
+          BEGIN
+          CREATE DOMAIN tagged_domain int
+          ALTER TABLE tagged_privileges ADD c tagged_domain
+          ALTER DEFAULT PRIVILEGES REVOKE SELECT ON TABLES FROM reader
+          ROLLBACK
+          """);
+      assertThat(client.getTranscript()).contains("C ALTER DEFAULT PRIVILEGES\\0");
+    }
+  }
+
   @Test
   void sharesRoles() throws Exception {
     try (Connection connection = GATEWAY.createTable("audited")) {
