@@ -1,6 +1,8 @@
 package dev.lockstep.sql.route;
 
+import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.TableSchema;
+import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.query.Calls;
 import dev.lockstep.sql.query.Command;
@@ -13,13 +15,21 @@ import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
 import dev.lockstep.sql.tree.Parser;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Refuses a write unless running a part of it on each shard has the effect of running it once. */
 public final class SplitWriteChecker {
+  private static final String VOLATILE_OVERLOAD_QUERY =
+      """
+      SELECT proname FROM pg_catalog.pg_proc
+      WHERE proname = ANY ($1::pg_catalog.text::pg_catalog.name[]) AND oid >= 16384 AND provolatile = 'v'
+        AND prokind = 'f' AND pg_catalog.pg_function_is_visible(oid)
+      """;
+
   private SplitWriteChecker() {}
 
-  static void checkWrite(ResolvedQuery query, int shardCount) {
+  static void checkWrite(ResolvedQuery query, int shardCount, RoutingContext context) {
     ParsedQuery syntax = query.syntax();
     Node write = syntax.tree();
     if (syntax.isExplain()
@@ -43,17 +53,44 @@ public final class SplitWriteChecker {
       }
     }
     String targetName = syntax.relations().getFirst().getExposedName();
+    List<Node> subqueries = new ArrayList<>();
     // Each row of VALUES is evaluated on only one shard.
     for (Node clause :
         write.hasKind(NodeKind.INSERT)
             ? InsertStatement.fromNode(write).getSuffixClauses()
             : write.getChildren()) {
-      if (mayEvaluateVolatileCallOnce(clause, targetName)) {
-        throw SqlException.createUnsupported(
-            "a write on several shards cannot call a volatile or user-defined function in FROM,"
-                + " USING or an uncorrelated subquery",
-            "Pass its value as a parameter, or qualify its references to the table's columns.");
-      }
+      subqueries.addAll(findUncorrelatedNodes(clause, targetName));
+    }
+    if (subqueries.stream().anyMatch(Calls::containsVolatileCall)) {
+      throw SqlException.createUnsupported(
+          "a write on several shards cannot call a volatile or user-defined function in FROM,"
+              + " USING or an uncorrelated subquery",
+          "Pass its value as a parameter, or qualify its references to the table's columns.");
+    }
+    checkOverloads(subqueries, context);
+  }
+
+  /** The result is not cached, because no version changes when a routine is created. */
+  private static void checkOverloads(List<Node> subqueries, RoutingContext context) {
+    List<String> names =
+        subqueries.stream()
+            .flatMap(subquery -> subquery.findNodes(NodeKind.CALL).stream())
+            .filter(call -> call.getNames().size() == 1)
+            .map(Node::getName)
+            .distinct()
+            .toList();
+    if (names.isEmpty()) {
+      return;
+    }
+    var overloads =
+        context.evaluateQuery(
+            VOLATILE_OVERLOAD_QUERY, List.of(Parameter.ofText(Sql.formatArray(names))), false);
+    if (!overloads.isEmpty()) {
+      throw SqlException.createUnsupported(
+          "a write on several shards cannot call %s, which has a volatile overload, in FROM, USING or an uncorrelated subquery"
+              .formatted(overloads.getFirst()),
+          "Qualify the call with pg_catalog, declare the overload STABLE or IMMUTABLE, or pass its"
+              + " value as a parameter.");
     }
   }
 
@@ -106,13 +143,14 @@ public final class SplitWriteChecker {
     }
   }
 
-  private static boolean mayEvaluateVolatileCallOnce(Node clause, String targetName) {
+  /** Returns the parts of {@code clause} that PostgreSQL may evaluate once for all rows. */
+  private static List<Node> findUncorrelatedNodes(Node clause, String targetName) {
     boolean targetHidden =
         clause.findNodes(NodeKind.ALIAS, NodeKind.WITH_QUERY).stream()
             .anyMatch(alias -> alias.getNames().getFirst().equals(targetName));
     return clause.findNodes(NodeKind.FROM, NodeKind.WITH, NodeKind.SUBQUERY).stream()
-        .filter(Calls::containsVolatileCall)
-        .anyMatch(node -> targetHidden || !isCorrelatedSelect(node, targetName));
+        .filter(node -> targetHidden || !isCorrelatedSelect(node, targetName))
+        .toList();
   }
 
   private static boolean isCorrelatedSelect(Node node, String targetName) {
