@@ -10,6 +10,8 @@ import dev.lockstep.sql.key.KeyTypes;
 import dev.lockstep.sql.query.Calls;
 import dev.lockstep.sql.query.ClockFunctions;
 import dev.lockstep.sql.query.InsertStatement;
+import dev.lockstep.sql.query.ManagedRelation;
+import dev.lockstep.sql.query.QueryBlock;
 import dev.lockstep.sql.query.ResolvedQuery;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
@@ -19,6 +21,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -139,10 +142,65 @@ final class ClockResolver implements RouteResolver {
       } else if (target.relation().partition() != null) {
         appendDefaults(new InsertTarget(insert, target.relation()), defaults, editor);
       }
+    } else if (write.hasKind(NodeKind.MERGE) && !target.relation().table().isAdopted()) {
+      // On an adopted server, a login can lack the privilege to list a column.
+      for (Node action : write.getChildren(NodeKind.OTHER)) {
+        replaceAssignedDefaults(action, defaults, editor);
+        if (action.hasChild(NodeKind.VALUES)) {
+          expandMergeInsert(action, target.relation(), defaults, editor);
+        }
+      }
     }
-    target
-        .reference()
-        .block()
+    replaceAssignedDefaults(write, defaults, editor);
+  }
+
+  /** Gives the INSERT {@code action} of a MERGE the {@code defaults} that it uses. */
+  private static void expandMergeInsert(
+      Node action, ManagedRelation relation, Map<String, String> defaults, SqlEditor editor) {
+    InsertStatement insert = InsertStatement.fromNode(action);
+    if (insert.rows().size() != 1) {
+      return;
+    }
+    List<Node> values = insert.rows().getFirst();
+    List<String> columns = insert.getColumnNames(relation.table(), values.size());
+    if (columns.size() != values.size()) {
+      return;
+    }
+    for (int index = 0; index < values.size(); index++) {
+      String expression = defaults.get(columns.get(index));
+      if (expression != null && values.get(index).hasKind(NodeKind.DEFAULT)) {
+        editor.replaceTokens(values.get(index).getTokens(), "(" + expression + ")");
+      }
+    }
+    List<String> addedColumns =
+        defaults.keySet().stream().filter(column -> !columns.contains(column)).toList();
+    if (addedColumns.isEmpty()) {
+      return;
+    }
+    String addedNames = Sql.joinIdentifiers(addedColumns);
+    String addedValues = addedColumns.stream().map(defaults::get).collect(Collectors.joining(", "));
+    if (values.isEmpty()) {
+      editor.replaceTokens(
+          insert.query().getTokens(), "(%s) VALUES (%s)".formatted(addedNames, addedValues));
+      return;
+    }
+    if (insert.getColumnList().isEmpty()) {
+      int offset =
+          Objects.requireNonNullElse(action.findChild(NodeKind.OVERRIDING), insert.query())
+              .getTokens()
+              .getStartOffset();
+      editor.replaceText(
+          offset, offset, "(%s, %s) ".formatted(Sql.joinIdentifiers(columns), addedNames));
+    } else {
+      editor.insertAfter(insert.getColumnList(), ", " + addedNames);
+    }
+    editor.replaceToken(
+        insert.query().getChild(0).getTokens().asList().getLast(), ", " + addedValues + ")");
+  }
+
+  private static void replaceAssignedDefaults(
+      Node write, Map<String, String> defaults, SqlEditor editor) {
+    new QueryBlock(write)
         .findAssignedValues()
         .forEach(
             (column, value) -> {
