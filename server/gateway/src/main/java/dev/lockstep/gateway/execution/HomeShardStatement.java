@@ -76,9 +76,15 @@ record HomeShardStatement(Session session, BoundStatement statement, int rowLimi
     return Lexer.readFirstToken(statement.template().sql()).isAnyWord(Set.of("do", "call"));
   }
 
-  /** A single statement that runs in a block leaves only locks, which the follower finds. */
+  /**
+   * A single statement that runs in a block leaves only locks, which the follower finds, and the
+   * position of an adopted server's sequence.
+   */
   private void checkRoutineState(boolean commitsItself) {
-    if (isInvocation() && (commitsItself || !session.getTransaction().isSingleStatement())) {
+    if (isInvocation()
+        && (commitsItself
+            || !session.getTransaction().isSingleStatement()
+            || session.getServices().shards().hasExternalShards())) {
       new RoutineStateGuard(session)
           .checkInvocation(TokenRange.tokenize(statement.template().sql()), commitsItself);
     }

@@ -1,7 +1,9 @@
 package dev.lockstep.gateway.execution;
 
+import dev.lockstep.core.model.Catalog;
 import dev.lockstep.gateway.schema.SchemaExecutor;
 import dev.lockstep.gateway.session.Session;
+import dev.lockstep.sql.Lexer;
 import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.SequenceDdl;
 import dev.lockstep.sql.SqlException;
@@ -49,7 +51,7 @@ record SequenceExecutor(Session session, QueryExecutor queries) {
         : name;
   }
 
-  private boolean isUnshardedLiteral(TokenRange name) {
+  private static boolean isUnshardedLiteral(Session session, TokenRange name) {
     return name.size() == 1
         && name.get(0).kind() == Token.Kind.STRING
         && ShardedSequence.findSequence(session, name.get(0).value()).isEmpty();
@@ -58,12 +60,38 @@ record SequenceExecutor(Session session, QueryExecutor queries) {
   /** An adopted server would run such a call by itself; Lockstep's own deny it. */
   private void checkNoShardedCall(TokenRange tokens) {
     for (int index = findNextCall(tokens, 0); index >= 0; index = findNextCall(tokens, index)) {
-      if (!isUnshardedLiteral(getSequenceArgument(tokens, index))) {
+      if (!isUnshardedLiteral(session, getSequenceArgument(tokens, index))) {
         throw SqlException.createUnsupported(
             "this call of setval could modify a sharded sequence on one server only",
             "Make it the only output column, without an alias.");
       }
     }
+  }
+
+  /** Like {@link #checkNoShardedCall}, for the body of a routine or DO block. */
+  static void checkRoutineCode(Session session, TokenRange code) {
+    for (int index = findNextCall(code, 0); index >= 0; index = findNextCall(code, index)) {
+      TokenRange name = getSequenceArgument(code, index);
+      if (!isUnshardedLiteral(session, name) && !isUnshardedSerial(session, name)) {
+        throw SqlException.createUnsupported(
+            "setval in a routine or DO block could modify a sharded sequence on one server only",
+            "Send SELECT setval(...) as a statement, or name an unsharded sequence by a constant.");
+      }
+    }
+  }
+
+  /** Returns whether {@code name} is pg_get_serial_sequence of a constant, unsharded table. */
+  private static boolean isUnshardedSerial(Session session, TokenRange name) {
+    int index = name.get(1).isSymbol(".") ? 2 : 0;
+    if (!name.get(index).isWord("pg_get_serial_sequence")
+        || name.get(index + 2).kind() != Token.Kind.STRING
+        || !name.get(index + (name.get(index + 3).isSymbol("::") ? 5 : 3)).isSymbol(",")) {
+      return false;
+    }
+    session.refreshCatalog();
+    Catalog catalog = session.getServices().statements().getRouter().getCatalog();
+    return Lexer.tokenize(name.get(index + 2).value()).stream()
+        .allMatch(token -> catalog.findTable(token.value()).isEmpty());
   }
 
   /**
@@ -79,7 +107,7 @@ record SequenceExecutor(Session session, QueryExecutor queries) {
     }
     List<TokenRange> arguments = tokens.getGroupContent(listIndex).splitAtCommas();
     TokenRange name = getSequenceArgument(tokens, listIndex);
-    if ((arguments.size() != 2 && arguments.size() != 3) || isUnshardedLiteral(name)) {
+    if ((arguments.size() != 2 && arguments.size() != 3) || isUnshardedLiteral(session, name)) {
       return queries.executeQuery(execution);
     }
     String argumentQuery =

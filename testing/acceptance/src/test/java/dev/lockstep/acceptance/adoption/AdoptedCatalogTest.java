@@ -1,9 +1,7 @@
 package dev.lockstep.acceptance.adoption;
 
-import static dev.lockstep.postgres.change.OpenBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.cluster.ClusterLayout;
@@ -373,16 +371,27 @@ class AdoptedCatalogTest {
     List<String> positions =
         queryServers("SELECT last_value || ', ' || is_called FROM public.events_id_seq");
     try (Connection gateway = connectAsOperator()) {
-      SQLException refusal =
-          catchThrowableOfType(
-              SQLException.class, () -> Jdbc.execute(gateway, "SELECT skip_ids()"));
-      assertThat(refusal == null ? null : refusal.getSQLState()).isIn(null, "0A000");
-      expectFailure(
-          "sql-18: setval inside a routine reaches one server",
-          AssertionError.class,
-          () ->
-              assertThat(queryServers("SELECT last_value >= 900000 FROM public.events_id_seq"))
-                  .isIn(List.of("t", "t", "t"), List.of("f", "f", "f")));
+      for (String sql :
+          List.of(
+              "SELECT skip_ids()",
+              "DO 'BEGIN PERFORM skip_ids(); END'",
+              "DO $$ DECLARE name text := 'events_id_seq'; BEGIN PERFORM setval(name, 900000); END"
+                  + " $$")) {
+        assertThatThrownBy(() -> Jdbc.execute(gateway, sql))
+            .hasFieldOrPropertyWithValue("SQLState", "0A000")
+            .hasMessageContaining("setval");
+      }
+      assertThat(queryServers("SELECT last_value || ', ' || is_called FROM public.events_id_seq"))
+          .isEqualTo(positions);
+      Jdbc.execute(
+          gateway,
+          """
+          CREATE TABLE counters (id serial);
+          DO $$ BEGIN
+            PERFORM setval('counters_id_seq', 5), setval(pg_get_serial_sequence('counters', 'id'), 7);
+          END $$;
+          DROP TABLE counters
+          """);
     } finally {
       for (int shardId = 0; shardId < SERVERS.size(); shardId++) {
         SERVERS
