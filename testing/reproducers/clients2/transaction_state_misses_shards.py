@@ -69,6 +69,16 @@ CASES = [
         ],
         "INSERT 0 2",
     ),
+    (
+        "qualified constraint of a sharded table",
+        [
+            "BEGIN",
+            "SET CONSTRAINTS public.events_key DEFERRED",
+            "INSERT INTO events (day, id, code) VALUES (1, 3, 7), (1, 4, 7), (2, 3, 7), (2, 4, 7)",
+        ],
+        "INSERT 0 4",
+    ),
+    ("unknown qualified constraint", ["BEGIN", "SET CONSTRAINTS public.missing DEFERRED"], "42704"),
     ("unknown constraint", ["BEGIN", "SET CONSTRAINTS missing DEFERRED"], "42704"),
     (
         "open cursor",

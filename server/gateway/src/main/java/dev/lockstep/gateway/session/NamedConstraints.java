@@ -1,13 +1,20 @@
 package dev.lockstep.gateway.session;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lockstep.core.Sql;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.wire.DataRows;
+import dev.lockstep.wire.Message;
 import dev.lockstep.wire.link.LinkException;
+import dev.lockstep.wire.link.Response;
 import dev.lockstep.wire.link.ShardSession;
 import dev.lockstep.wire.link.TransactionAction;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A SET CONSTRAINTS statement with names. Only the home shard has the constraints of unpartitioned
@@ -55,8 +62,11 @@ record NamedConstraints(List<TokenRange> names, String mode) {
   Optional<String> restrictToShard(Session session, int shardId) {
     List<String> shardNames = new ArrayList<>();
     for (TokenRange name : names) {
-      if (hasConstraint(session, shardId, name)
-          || (shardId == Session.HOME_SHARD_ID && !isOnOtherShard(session, name))) {
+      List<String> foundNames = findShardNames(session, shardId, name);
+      shardNames.addAll(foundNames);
+      if (foundNames.isEmpty()
+          && shardId == Session.HOME_SHARD_ID
+          && !isOnOtherShard(session, name)) {
         shardNames.add(name.getText());
       }
     }
@@ -68,7 +78,7 @@ record NamedConstraints(List<TokenRange> names, String mode) {
   private static boolean isOnOtherShard(Session session, TokenRange name) {
     for (int shardId : session.getServices().shards().listShardIds()) {
       try {
-        if (shardId != Session.HOME_SHARD_ID && hasConstraint(session, shardId, name)) {
+        if (shardId != Session.HOME_SHARD_ID && !findShardNames(session, shardId, name).isEmpty()) {
           return true;
         }
       } catch (LinkException unavailable) {
@@ -78,21 +88,30 @@ record NamedConstraints(List<TokenRange> names, String mode) {
     return false;
   }
 
-  private static boolean hasConstraint(Session session, int shardId, TokenRange name) {
+  /** Returns what {@code name} denotes on a shard, where public includes the sharded tables. */
+  private static List<String> findShardNames(Session session, int shardId, TokenRange name) {
+    Set<String> names = new LinkedHashSet<>();
     try (ShardSession shard = session.openShardSession(shardId)) {
-      return !shard.executeSql(buildQuery(name)).awaitCompletion().equals("SELECT 0");
+      Response response = shard.executeSql(buildQuery(name));
+      for (Message row = response.readRow(); row != null; row = response.readRow()) {
+        names.add(name.size() == 3 ? requireNonNull(DataRows.decodeText(row, 0)) : name.getText());
+      }
+      response.awaitCompletion();
     }
+    return List.copyOf(names);
   }
 
   private static String buildQuery(TokenRange name) {
     return """
-    SELECT FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_namespace n ON n.oid = connamespace
-    WHERE conname = %s AND nspname = %s
+    SELECT pg_catalog.format('%%I.%%I', nspname, conname)
+    FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_namespace n ON n.oid = connamespace
+    WHERE conname = %s AND (nspname = %s OR %b AND nspname ~ '^lockstep_t[0-9]+$')
     """
         .formatted(
             Sql.quoteLiteral(name.get(name.size() - 1).value()),
             name.size() < 3
                 ? "ANY (pg_catalog.current_schemas(true))"
-                : Sql.quoteLiteral(name.get(name.size() - 3).value()));
+                : Sql.quoteLiteral(name.get(name.size() - 3).value()),
+            name.size() == 3 && name.get(0).value().equals("public"));
   }
 }
