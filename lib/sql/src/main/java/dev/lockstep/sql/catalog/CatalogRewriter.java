@@ -127,6 +127,9 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
         new RemoteRelations(catalog)
             .findIndexNames(scope.findUnknownNames(catalog), shardId, context);
     scope = new CatalogScope(scope.query(), clientParameters, names, remoteIndexNames);
+    resolved =
+        ComputedNames.rewritePrintedNames(
+            resolved, catalog, shardId, array -> addParameter(parameters, TEXT_ARRAY_OID, array));
     boolean computesNames = ComputedNames.hasNames(resolved);
     if (computesNames) {
       resolved =
@@ -149,7 +152,11 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
     SqlEditor editor = new SqlEditor(query.tokens());
     for (RelationReference reference : query.relations()) {
       if (isCatalogRelation(reference) && CatalogView.isCatalogView(reference.name())) {
-        CatalogView view = new CatalogView(reference, parameters, sequences);
+        StatisticsColumns statistics =
+            StatisticsColumns.isStatisticsView(reference.name())
+                ? StatisticsColumns.readColumns(findStoredColumns(scope), context)
+                : null;
+        CatalogView view = new CatalogView(reference, parameters, sequences, statistics);
         String remoteRows = view.readRemoteRows(catalog, shardId, context);
         reference.replaceSource(
             editor, view.renderSource(addParameter(parameters, JSON_OID, remoteRows)));

@@ -49,8 +49,7 @@ final class CatalogTables {
 
   static boolean isCatalogTable(QualifiedName name) {
     return isInPgCatalog(name)
-        && (RELATION_COLUMNS.containsKey(name.name())
-            || Set.of("pg_namespace", "pg_stats").contains(name.name()));
+        && (RELATION_COLUMNS.containsKey(name.name()) || name.name().equals("pg_namespace"));
   }
 
   /**
@@ -161,9 +160,6 @@ final class CatalogTables {
             pg_catalog.jsonb_populate_record(p, pg_catalog.jsonb_build_object('typnamespace', %s)) AS t%s
           """
               .formatted(mapNamespace("p.typnamespace"), filter);
-      case "pg_stats" ->
-          "SELECT * FROM pg_catalog.pg_stats WHERE NOT (schemaname ~ %1$s OR tablename ~ %1$s OR attname ~ %2$s)"
-              .formatted("'^lockstep_t[0-9]+_'", EARLY_NAME);
       case "pg_trigger" ->
           "SELECT * FROM pg_catalog.pg_trigger" + filter + " AND tgname !~ '^lockstep_'";
       default -> "SELECT * FROM pg_catalog." + table + filter;

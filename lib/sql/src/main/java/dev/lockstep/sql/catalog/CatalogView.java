@@ -55,9 +55,15 @@ final class CatalogView {
   private final SequenceOptions sequences;
   private final @Nullable String tableColumn;
   private final List<String> tableNames;
+  private final @Nullable StatisticsColumns statistics;
 
-  CatalogView(RelationReference reference, List<Parameter> parameters, SequenceOptions sequences) {
+  CatalogView(
+      RelationReference reference,
+      List<Parameter> parameters,
+      SequenceOptions sequences,
+      @Nullable StatisticsColumns statistics) {
     QualifiedName name = reference.name();
+    this.statistics = statistics;
     this.sequences = sequences;
     this.relationName = name.name();
     this.viewName =
@@ -96,7 +102,7 @@ final class CatalogView {
       return INFORMATION_SCHEMA_TABLE_VIEWS.contains(view.name()) ? "table_name" : null;
     } else if (!CatalogTables.isInPgCatalog(view)) {
       return null;
-    } else if (view.name().equals("pg_tables") || view.name().equals("pg_indexes")) {
+    } else if (view.name().matches("pg_(tables|indexes|stats)")) {
       return "tablename";
     }
     return view.name().matches("pg_stat(io)?_(all|user)_(tables|indexes)") ? "relname" : null;
@@ -112,6 +118,9 @@ final class CatalogView {
             .collect(
                 Collectors.groupingBy(
                     Partition::shardId, Collectors.mapping(Partition::name, Collectors.toList())));
+    if (statistics != null) {
+      statistics.checkPartitionCount(namesByShardId.values().stream().mapToInt(List::size).sum());
+    }
     Map<Integer, String> queries = new HashMap<>();
     namesByShardId.forEach(
         (shardId, names) ->
@@ -122,6 +131,9 @@ final class CatalogView {
 
   /** Returns a subquery with the local rows and those of the JSON array {@code remoteRows}. */
   String renderSource(String remoteRows) {
+    if (statistics != null) {
+      return statistics.renderSource(renderJsonQuery(tableNames, sequences), remoteRows);
+    }
     return """
     (SELECT v.* FROM (%1$s) AS local (document),
        pg_catalog.json_populate_record(NULL::%2$s, document::json) AS v
@@ -143,7 +155,10 @@ final class CatalogView {
 pg_catalog.replace(pg_catalog.json_strip_nulls(pg_catalog.to_json(%s))::text,
   'owner":"lockstep_routine"', 'owner":"operator"')
 """
-                    .formatted(shardSequences.renderRow(relationName, "v"))),
+                    .formatted(
+                        statistics == null
+                            ? shardSequences.renderRow(relationName, "v")
+                            : statistics.renderRow("v"))),
             relationName.equals("constraint_column_usage") ? CONSTRAINT_COLUMNS : viewName,
             renderVisibilityFilter()
                 + (names.isEmpty() ? "" : " AND " + tableColumn + " IN (" + nameList + ")"));
@@ -159,6 +174,7 @@ pg_catalog.replace(pg_catalog.json_strip_nulls(pg_catalog.to_json(%s))::text,
     }
     return (tableColumn.equals("table_name") ? "table_schema" : "schemaname")
         + " !~ '^lockstep_t[0-9]+_'"
+        + (statistics == null ? "" : " AND tablename !~ '^lockstep_t[0-9]+_'")
         + (viewName.endsWith("pg_indexes\"") ? " AND indexname !~ '^lockstep_'" : "")
         + (relationName.equals("table_constraints") ? EXCLUDE_EARLY_NOT_NULL : "");
   }

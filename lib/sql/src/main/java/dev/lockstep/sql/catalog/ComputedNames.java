@@ -14,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /**
@@ -24,19 +26,24 @@ import java.util.regex.Pattern;
 final class ComputedNames {
   private static final Set<String> TEXT_FUNCTIONS =
       Words.parseSet("format concat concat_ws quote_ident");
-  private static final Pattern NAME_FUNCTION =
+  static final Pattern NAME_FUNCTION =
       Pattern.compile("pg_(relation|table|indexes|total_relation)_size");
 
   /** An SQL literal that matches the names which parse_ident accepts. */
   private static final String VALID_NAME =
       "'^{part}([.]{part})*$'".replace("{part}", "(\"([^\"]|\"\")+\"|[[:alpha:]_][[:alnum:]_$]*)");
 
+  /** As a database and a schema, these make to_regclass fail with 0A000 and print them. */
+  private static final String REFUSED_NAME_PREFIX =
+      "\"to_regclass cannot return a partition of another shard\".\" Pass a constant, or compare"
+          + " the result\".";
+
   private ComputedNames() {}
 
   static boolean hasNames(TokenRange tokens) {
     return !findNames(tokens).isEmpty()
         || RelationLookups.findLookups(tokens).stream()
-            .anyMatch(RelationLookups.Lookup::dependsOnRows);
+            .anyMatch(lookup -> lookup.acceptsVirtualOid() && lookup.dependsOnRows());
   }
 
   /** Returns the text expressions that are converted to regclass, unless the result is printed. */
@@ -73,7 +80,7 @@ final class ComputedNames {
       editor.replaceTokens(name, renderOid(name, nameArray, "(" + name + ")::regclass"));
     }
     for (RelationLookups.Lookup lookup : RelationLookups.findLookups(tokens)) {
-      if (lookup.dependsOnRows()) {
+      if (lookup.acceptsVirtualOid() && lookup.dependsOnRows()) {
         editor.replaceTokens(
             lookup.call(), renderOid(lookup.name(), nameArray, lookup.call().getText()));
       }
@@ -81,18 +88,63 @@ final class ComputedNames {
     return editor.renderTokens();
   }
 
+  /**
+   * Gives to_regclass the shard's name of a sharded relation where its result may be printed.
+   *
+   * @param parameterAdder returns an expression for a text array
+   */
+  static TokenRange rewritePrintedNames(
+      TokenRange tokens, Catalog catalog, int localShardId, UnaryOperator<String> parameterAdder) {
+    List<TokenRange> names =
+        RelationLookups.findLookups(tokens).stream()
+            .filter(lookup -> !lookup.acceptsVirtualOid() && lookup.dependsOnRows())
+            .map(RelationLookups.Lookup::name)
+            .toList();
+    if (names.isEmpty()) {
+      return tokens;
+    }
+    String nameArray =
+        parameterAdder.apply(
+            formatNameArray(
+                catalog,
+                localShardId,
+                partition -> REFUSED_NAME_PREFIX + Sql.quoteIdentifier(partition.name())));
+    SqlEditor editor = new SqlEditor(tokens);
+    for (TokenRange name : names) {
+      String text = "(" + name + ")::pg_catalog.text";
+      editor.replaceTokens(
+          name,
+          "COALESCE(CASE WHEN %1$s ~ %2$s THEN %3$s END, %1$s)"
+              .formatted(text, VALID_NAME, renderInput(text, nameArray)));
+    }
+    return editor.renderTokens();
+  }
+
+  private static String renderInput(String name, String nameArray) {
+    return """
+    (SELECT pg_catalog.jsonb_object(%1$s)) ->> pg_catalog.array_to_string(
+      (pg_catalog.parse_ident(%2$s))[pg_catalog.cardinality(pg_catalog.parse_ident(%2$s)) - 1:], '.')
+    """
+        .formatted(nameArray, name);
+  }
+
   private static String renderOid(TokenRange name, String nameArray, String localOid) {
     return """
-    COALESCE(CASE WHEN (%2$s) ~ %3$s THEN pg_catalog.regclassin(pg_catalog.textout((SELECT pg_catalog.jsonb_object(%1$s))
-      ->> pg_catalog.array_to_string(
-        (pg_catalog.parse_ident(%2$s))[pg_catalog.cardinality(pg_catalog.parse_ident(%2$s)) - 1:], '.'))) END,
-      %4$s)
+    COALESCE(CASE WHEN (%2$s) ~ %3$s THEN pg_catalog.regclassin(pg_catalog.textout(%1$s)) END, %4$s)
     """
-        .formatted(nameArray, name, VALID_NAME, localOid);
+        .formatted(renderInput(name.toString(), nameArray), name, VALID_NAME, localOid);
   }
 
   /** Returns an array in which each client name is followed by its regclass input on the shard. */
   static String formatNameArray(Catalog catalog, int localShardId) {
+    return formatNameArray(
+        catalog,
+        localShardId,
+        partition -> Long.toString(RemoteRelations.getVirtualOid(partition)));
+  }
+
+  private static String formatNameArray(
+      Catalog catalog, int localShardId, Function<Partition, String> remoteInput) {
     List<String> elements = new ArrayList<>();
     for (Table table : catalog.tables()) {
       String schema = table.isAdopted() ? table.getNamespace() : "public";
@@ -107,7 +159,7 @@ final class ComputedNames {
             partition.name(),
             partition.shardId() == localShardId
                 ? Sql.qualifyName(table.getNamespace(), partition.name())
-                : Long.toString(RemoteRelations.getVirtualOid(partition)),
+                : remoteInput.apply(partition),
             (_, _) -> Sql.quoteIdentifier("ambiguous partition " + partition.name()));
       }
       for (String prefix :

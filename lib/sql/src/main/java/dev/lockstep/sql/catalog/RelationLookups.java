@@ -6,6 +6,7 @@ import dev.lockstep.sql.ParameterMapper;
 import dev.lockstep.sql.SqlEditor;
 import dev.lockstep.sql.Token;
 import dev.lockstep.sql.TokenRange;
+import dev.lockstep.sql.query.Calls;
 import dev.lockstep.sql.query.Expressions;
 import dev.lockstep.sql.tree.Node;
 import dev.lockstep.sql.tree.NodeKind;
@@ -21,8 +22,13 @@ import java.util.stream.IntStream;
 final class RelationLookups {
   private static final int TEXT_OID = 25;
 
-  /** A call, with its schema if it has one. */
-  record Lookup(TokenRange call, TokenRange name) {
+  /**
+   * A call, with its schema if it has one.
+   *
+   * @param acceptsVirtualOid false if the result may be printed, which is impossible for the
+   *     virtual OID of another shard's partition
+   */
+  record Lookup(TokenRange call, TokenRange name, boolean acceptsVirtualOid) {
     boolean dependsOnRows() {
       Node expression = Parser.parseExpression(name);
       return expression.containsKind(NodeKind.COLUMN) || expression.containsKind(NodeKind.SUBQUERY);
@@ -31,10 +37,7 @@ final class RelationLookups {
 
   private RelationLookups() {}
 
-  /**
-   * Omits a call that depends on rows unless it is compared or tested for NULL, because the virtual
-   * OID of another shard's partition cannot be printed.
-   */
+  /** Omits a call whose rows come from a set-returning argument, which no CASE can contain. */
   static List<Lookup> findLookups(TokenRange tokens) {
     List<Lookup> lookups = new ArrayList<>();
     for (int index = 0; index < tokens.size(); index++) {
@@ -42,14 +45,20 @@ final class RelationLookups {
         TokenRange name = tokens.getGroupContent(index + 1);
         int start = index - (tokens.get(index - 1).isSymbol(".") ? 2 : 0);
         int end = tokens.skipGroup(index + 1);
-        Lookup lookup = new Lookup(tokens.slice(start, end), name);
         boolean isCompared =
             tokens.get(end).isWord("is")
                 || tokens.get(end).isSymbol("=")
                 || (tokens.get(start - 1).isSymbol("=") && !tokens.get(end).isSymbol("::"));
+        boolean isSizeArgument =
+            tokens.get(start - 1).isSymbol("(")
+                && tokens.get(end).isSymbol(")")
+                && ComputedNames.NAME_FUNCTION.matcher(tokens.get(start - 2).value()).matches();
+        Lookup lookup = new Lookup(tokens.slice(start, end), name, isCompared || isSizeArgument);
         if (name.splitAtCommas().size() == 1
             && (name.size() > 1 || name.get(0).isIdentifier())
-            && (isCompared || !lookup.dependsOnRows())) {
+            && (isCompared
+                || !lookup.dependsOnRows()
+                || !Parser.parseExpression(name).containsNode(Calls::returnsSet))) {
           lookups.add(lookup);
         }
       }

@@ -3,6 +3,7 @@ package dev.lockstep.acceptance.sql;
 import static dev.lockstep.acceptance.sql.DifferentialSession.formatRows;
 import static dev.lockstep.postgres.change.OpenBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.server.PostgresInstallation;
@@ -110,10 +111,24 @@ class CatalogDifferentialTest {
     try (Connection connection = FIXTURE.getGateway().openConnection()) {
       String query =
           "SELECT count(to_regclass('tickets_' || id)::text) FROM generate_series(0, 2) id";
-      expectFailure(
-          "clients4-5: a printed to_regclass of a column is NULL for a sharded relation",
-          AssertionError.class,
-          () -> assertThat(queryNumber(connection, query)).isEqualTo(3));
+      assertThatThrownBy(() -> queryNumber(connection, query))
+          .hasFieldOrPropertyWithValue("SQLState", "0A000")
+          .hasMessageContaining("to_regclass");
+    }
+    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+      String names =
+          " FROM unnest(ARRAY['public.events', 'events', 'public.events_by_n', 'kinds', 'absent',"
+              + " NULL]) name";
+      session.assertSameResult("SELECT name, to_regclass(name)" + names);
+      session.assertSameResult(
+          "SELECT to_regclass(name)::text, count(*)" + names + " GROUP BY to_regclass(name)");
+      session.assertSameResult(
+          "SELECT name, found::text" + names + ", LATERAL to_regclass(name) found");
+      session.assertSameResult(
+          "SELECT to_regclass(unnest(names)) FROM (SELECT ARRAY['kinds']) source (names)");
+      session.assertSameResult(
+          "SELECT id, pg_total_relation_size(to_regclass('public.tickets_' || id)) > 0 FROM"
+              + " generate_series(0, 3) id");
     }
   }
 

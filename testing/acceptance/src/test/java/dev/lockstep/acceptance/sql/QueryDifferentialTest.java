@@ -147,8 +147,19 @@ class QueryDifferentialTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"text", "csv, DELIMITER ':'", "binary"})
-  void givesTheDefaultsOfACopyTheTransactionTime(String format) throws Exception {
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          readings     | 2019 | text
+          readings     | 2019 | csv, DELIMITER ':'
+          readings     | 2019 | binary
+          readings_new | 2021 | text
+          readings_new | 2021 | csv, HEADER
+          readings_new | 2021 | binary
+          """)
+  void givesTheDefaultsOfACopyTheTransactionTime(String target, int firstYear, String format)
+      throws Exception {
     try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
       executeAll(session, "BEGIN");
       assertThat(
@@ -161,11 +172,11 @@ class QueryDifferentialTest {
                     try {
                       copies.copyOut(
                           "COPY (SELECT -77, make_timestamptz(n, 6, 1, 0, 0, 0) FROM"
-                              + " generate_series(2019, 2021) n) TO STDOUT"
+                              + " generate_series(%1$d, %1$d + 2) n) TO STDOUT".formatted(firstYear)
                               + options,
                           data);
                       copies.copyIn(
-                          "COPY readings (id, at) FROM STDIN" + options,
+                          "COPY " + target + " (id, at) FROM STDIN" + options,
                           new ByteArrayInputStream(data.toByteArray()));
                     } catch (IOException failure) {
                       throw new UncheckedIOException(failure);
@@ -226,20 +237,53 @@ class QueryDifferentialTest {
 
   @Test
   void evaluatesAVolatileOverloadOnce() throws Exception {
-    try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
+    try (DifferentialSession session = FIXTURE.openSession(Map.of());
+        Connection gateway = FIXTURE.getGateway().openConnection(Map.of())) {
+      executeAll(session, "CREATE FUNCTION cbrt(uuid) RETURNS float8 VOLATILE RETURN random()");
+      gateway.setAutoCommit(false);
+      for (String sql :
+          List.of(
+              "UPDATE events SET ratio = (SELECT cbrt(md5('')::uuid))",
+              "UPDATE events SET ratio = root FROM cbrt(md5('')::uuid) root")) {
+        try {
+          assertThatThrownBy(() -> Jdbc.execute(gateway, sql))
+              .hasFieldOrPropertyWithValue("SQLState", "0A000")
+              .hasMessageContaining("cbrt");
+        } finally {
+          gateway.rollback();
+        }
+      }
       executeAll(
-          session, "CREATE FUNCTION cbrt(uuid) RETURNS float8 VOLATILE RETURN random()", "BEGIN");
-      boolean updated =
-          session.compareUnlessRefused("UPDATE events SET ratio = (SELECT cbrt(md5('')::uuid))");
-      expectFailure(
-          "known-8: each shard evaluates a volatile overload in an uncorrelated subquery",
-          AssertionError.class,
-          () -> {
-            if (updated) {
-              session.assertSameResult("SELECT count(DISTINCT ratio) FROM events");
-            }
-          });
+          session,
+          "BEGIN",
+          "UPDATE events SET ratio = (SELECT pg_catalog.cbrt(8) + sqrt(4))",
+          "UPDATE events SET ratio = (SELECT cbrt(0 * events.id))",
+          "ROLLBACK",
+          "ALTER FUNCTION cbrt(uuid) STABLE",
+          "BEGIN",
+          "UPDATE events SET ratio = (SELECT cbrt(8))",
+          "ROLLBACK");
+    } finally {
+      compareStatements("DROP FUNCTION IF EXISTS cbrt(uuid)");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT (at, id) VALUES (source.at, -78)",
+        "INSERT (created, at, id) VALUES (DEFAULT, source.at, -78)",
+        "INSERT VALUES (source.at, -78)",
+        "INSERT OVERRIDING SYSTEM VALUE VALUES (source.at, -78, DEFAULT)"
+      })
+  void givesTheDefaultsOfAMergeTheTransactionTime(String action) throws Exception {
+    String merge =
+        "MERGE INTO readings_2020 target USING (SELECT timestamptz '2020-06-01Z') source (at) ON"
+            + " target.id = -78 WHEN MATCHED THEN UPDATE SET created = DEFAULT WHEN NOT MATCHED"
+            + " THEN "
+            + action;
+    String query = "SELECT at, created = now() FROM readings WHERE id = -78";
+    compareStatements("BEGIN", merge, query, merge, query, "ROLLBACK");
   }
 
   @Test
@@ -256,15 +300,29 @@ class QueryDifferentialTest {
 
   @Test
   void listsTheStatisticsOfAllPartitions() throws Exception {
+    compareStatements(
+        "CREATE TABLE samples (id int PRIMARY KEY, at timestamptz, tags text[]) PARTITION BY RANGE"
+            + " (id)",
+        "CREATE TABLE samples_0 PARTITION OF samples FOR VALUES FROM (0) TO (10)",
+        "CREATE TABLE samples_1 PARTITION OF samples FOR VALUES FROM (10) TO (20)",
+        "INSERT INTO samples SELECT n, to_timestamp(n % 3), ARRAY['a \"b', (n % 2)::text] FROM"
+            + " generate_series(0, 19) n",
+        "ANALYZE samples",
+        "SELECT schemaname, tablename, attname, n_distinct FROM pg_stats WHERE tablename ~"
+            + " '^samples_'",
+        "SELECT s::text FROM pg_stats s WHERE tablename IN ('samples_0', 'samples_1')",
+        "SELECT array_length(histogram_bounds, 1), most_common_vals::text FROM pg_stats WHERE"
+            + " tablename ~ '^samples_'",
+        "SELECT relname, attname FROM pg_stats JOIN pg_class ON relname = tablename WHERE relname ="
+            + " 'samples_1'");
     try (DifferentialSession session = FIXTURE.openSession(Map.of())) {
-      executeAll(session, "ANALYZE events");
       expectFailure(
-          "sql-13: pg_stats omits the partitions of other shards",
+          "sql-13: the pg_stats of a sharded table itself describe the rows of shard 0",
           AssertionError.class,
           () ->
               session.assertSameResult(
-                  "SELECT tablename FROM pg_stats WHERE tablename ILIKE 'events%' AND attname ="
-                      + " 'day' AND NOT inherited"));
+                  "SELECT histogram_bounds::text FROM pg_stats WHERE tablename = 'samples' AND"
+                      + " attname = 'id'"));
     }
   }
 
