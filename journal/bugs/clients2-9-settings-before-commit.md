@@ -9,6 +9,7 @@ later time zone, and `set_config('transaction_read_only', …)` applied to one s
 
 `SET CONSTRAINTS name` was replayed on every shard, and got 42704 where the constraint does not exist. Each shard now
 gets only the names that it has (`NamedConstraints`). A DO block that ignores the error would have taken the transaction's snapshot.
+A name with the schema `public` still got 42704 for a sharded table (found by a model tester of clients); it now gets that table's namespace.
 
 **Cost.** One query for each name and shard.
 

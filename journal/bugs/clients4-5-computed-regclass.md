@@ -7,7 +7,8 @@
   of the sharded tables, their indexes and their partitions, if the result is compared or tested for NULL.
 - **Failed attempt (gateway4-3):** Printed results became subqueries of type `text`. A model tester of the gateway showed that this
   broke `LATERAL`, `GROUP BY`, `DISTINCT` and `UNION`, so it was undone.
-- **Limit:** That array has no sequences and no indexes of partitions. A printed result is still shard 0's
-  (`printsARelationThatAColumnNames`, expected to fail).
+- **Second fix:** A printed call keeps its form and type, and only its argument is translated. A partition of another shard has no
+  printable OID, so it becomes a name that fails with 0A000. The argument of a size function gets the virtual OID (`printsARelationThatAColumnNames`).
+- **Limit:** That array has no sequences and no indexes of partitions, and a set-returning argument is not translated.
 - **Test:** The last queries of `catalog.sql`, in `CatalogDifferentialTest`.
 - **Cost:** One more round trip to shard 0 for each such call.

@@ -11,9 +11,10 @@ type does not prune if a user-defined operator exists for both types. Testing on
 
 A description cannot distinguish an overload with the built-in aggregate's result type, so `pg_proc` is searched for one too.
 
-**Remainder.** A volatile overload still counts as built in, so each shard evaluates it in an uncorrelated subquery of a write. Routing classifies calls
-before any shard is asked. Refusing by name was rejected: VOLATILE is the default, so harmless overloads such as `round(float8, int)` have it.
-`QueryDifferentialTest.evaluatesAVolatileOverloadOnce` is expected to fail.
+**Second fix.** A volatile overload counted as built in, so each shard evaluated it in an uncorrelated subquery of a write. Such a write now
+searches `pg_proc` for the unqualified names in those subqueries, and gets 0A000, as for any other user-defined function there.
+A harmless overload with the default volatility is refused too. The search does not see the uncommitted DDL of the write's own transaction.
+Test: `QueryDifferentialTest.evaluatesAVolatileOverloadOnce`. It costs such a write one catalog query.
 
 **Cost.** Up to two more Describe requests and one catalog query when a query is first planned.
 

@@ -10,9 +10,9 @@
 | sql-18 | `setval` with an alias on adopted servers | It ran on one server. | `0A000` for any other form in a query, unless a literal names an unsharded sequence. |
 | moves-8 | The restore of such a backup of 0.2.0 | It has the early position, and does not record the stride. | The restore advances to the stored ids within the largest possible stride. |
 | sql-18 | `setval` inside an `INSERT` on adopted servers | An `INSERT` was not scanned for it. | The same `0A000`. |
+| sql-18 | `setval` inside a routine or `DO` block on adopted servers | Only the statement's own tokens were scanned. | The same `0A000` for the bodies that `RoutineEffects` reads (`AdoptedCatalogTest`). An autocommit `DO` now pays for that query too. |
 
-**Remaining.** On adopted servers, a `setval` inside a routine still reaches one server: the gateway does not see the call, and Lockstep does not
-own the server's privileges. `AdoptedCatalogTest` has a test that is expected to fail.
+**Remaining.** As in sql-3, a routine that only a trigger, view or default reaches is not examined.
 
 **Tests.** `moves/{restore_after_remove_shards_repeats_id,setval_during_add_shards}.py`, `sql/adopted_types_and_sequences.py`,
 `adoption/shared_sequences.py`, `BackupTest`.

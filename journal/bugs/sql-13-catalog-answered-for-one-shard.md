@@ -12,9 +12,12 @@
 | `ANALYZE`, `'events'::regclass` and such a parameter ignored the search path | Only queries and DDL were qualified | `SearchPathResolver` qualifies them |
 | A large object was created on its row's shard, where no other statement finds it | The call ran there | Refused |
 
-**Remainder.** `pg_stats` describes shard 0. Internal schemas show in `pg_proc`, `current_schemas` and `TG_TABLE_SCHEMA`.
-Other views pass through JSON, which cannot fill the `anyarray` columns of `pg_stats`, and a refusal would break monitoring queries.
-`QueryDifferentialTest.listsTheStatisticsOfAllPartitions` is expected to fail.
+**Second fix.** `pg_stats` omitted the partitions of other shards. It is now read like the other views. JSON cannot fill an `anyarray`
+column, so those have type `text[]` (`StatisticsColumns`). The gateway buffers the rows, so it refuses the arrays of over 100 remote partitions.
+
+**Remainder.** The `pg_stats` rows of the sharded table itself describe shard 0: PostgreSQL computes them from one sample, and the shards' distinct
+counts and histograms do not determine them. `QueryDifferentialTest.listsTheStatisticsOfAllPartitions` expects that failure.
+Internal schemas show in `pg_proc`, `current_schemas` and `TG_TABLE_SCHEMA`.
 
 **Cost.** `reltuples` of a table needs its shards, and a name like a partition's index needs shard 0. One refusal.
 

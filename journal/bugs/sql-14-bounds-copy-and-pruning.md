@@ -14,8 +14,12 @@
 
 **Failed attempt.** The first pruning query had a type error, which only disabled pruning. `DiscreteKeyDifferentialTest` found it.
 
-**Remainder.** The shard's clock still applies to a cast of a text column or binary parameter, to a composite in COPY data, to COPY
-into one partition, to the defaults of MERGE, and to those of COPY with `HEADER MATCH`, the `DEFAULT` marker or another type.
+**Second fix.** The actions of MERGE, and a COPY into one partition in a transaction block, receive the defaults too
+(`givesTheDefaultsOfAMergeTheTransactionTime`). Adopted tables are excluded: a login can lack the privilege to list a column, and a
+partition can have its own default. The rows of such a COPY are now limited to 32 MiB, like those of a COPY into the table.
+
+**Remainder.** The shard's clock still applies to a cast of a text column or binary parameter, to a composite in COPY data, to `'now'` in the data of a COPY
+into one partition, and to the defaults of COPY with `HEADER MATCH`, the `DEFAULT` marker or another type.
 A session cannot set its transaction's start, so a value that only the shard sees cannot be replaced.
 `QueryDifferentialTest.givesACastOfAColumnTheTransactionTime` is expected to fail.
 
