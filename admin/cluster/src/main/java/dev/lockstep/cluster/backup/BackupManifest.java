@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasExactPositions false in a backup of 0.2.0, whose sequence positions can be up to one
  *     stride before a value of a removed shard
  * @param partitionFiles the rows of each partition, by partition id
+ * @param unshardedFiles the tables of that archive that have stored generated columns, by OID
  */
 public record BackupManifest(
     int formatVersion,
@@ -35,8 +36,9 @@ public record BackupManifest(
     @OptionalField @Nullable List<String> privilegeStatements,
     @OptionalField List<RoutineFlags.Flag> routineFlags,
     @OptionalField boolean hasExactPositions,
-    Map<Long, PartitionFile> partitionFiles) {
-  static final int FORMAT_VERSION = 3;
+    Map<Long, PartitionFile> partitionFiles,
+    @OptionalField Map<Long, UnshardedFile> unshardedFiles) {
+  static final int FORMAT_VERSION = 4;
   private static final String FILE_NAME = "manifest.json";
 
   /**
@@ -52,8 +54,21 @@ public record BackupManifest(
       @OptionalField @Nullable TableScript script,
       Map<String, Long> sequencePositions) {}
 
-  /** Rows in the text format of COPY, compressed with gzip. */
-  public record PartitionFile(BackupFile file, long rowCount) {}
+  /**
+   * Rows in the text format of COPY, compressed with gzip.
+   *
+   * @param generatedColumns the stored generated columns, which follow the ordinary ones; empty
+   *     before format version 4
+   */
+  public record PartitionFile(
+      BackupFile file, long rowCount, @OptionalField List<String> generatedColumns) {}
+
+  /**
+   * Replaces the rows of a table in the archive, because pg_dump omits generated columns.
+   *
+   * @param relation the quoted, qualified name
+   */
+  public record UnshardedFile(String relation, List<String> ordinaryColumns, PartitionFile rows) {}
 
   /** Returns the number of rows in sharded tables. */
   public long getRowCount() {
@@ -62,16 +77,27 @@ public record BackupManifest(
 
   public List<BackupFile> getFiles() {
     return Stream.concat(
-            Stream.of(unshardedObjects), partitionFiles.values().stream().map(PartitionFile::file))
+            Stream.of(unshardedObjects),
+            Stream.concat(
+                    partitionFiles.values().stream(),
+                    unshardedFiles.values().stream().map(UnshardedFile::rows))
+                .map(PartitionFile::file))
         .toList();
   }
 
-  /** Returns the column list of a table's partition files. */
-  static String formatColumnList(Table table) {
+  /** Returns the names of either the generated or the ordinary columns of {@code table}. */
+  static List<String> listColumns(Table table, boolean isGenerated) {
     return table.schema().columns().stream()
-        .filter(column -> !column.generated())
-        .map(column -> Sql.quoteIdentifier(column.name()))
-        .collect(Collectors.joining(", ", "(", ")"));
+        .filter(column -> column.generated() == isGenerated)
+        .map(column -> column.name())
+        .toList();
+  }
+
+  /** Returns the columns of a file of rows, quoted and separated by commas. */
+  static String formatColumns(List<String> ordinaryColumns, List<String> generatedColumns) {
+    return Stream.concat(ordinaryColumns.stream(), generatedColumns.stream())
+        .map(Sql::quoteIdentifier)
+        .collect(Collectors.joining(", "));
   }
 
   void writeFile(Path directory) throws IOException {

@@ -68,6 +68,7 @@ public record BackupRestorer(Path directory, BackupManifest manifest) {
                   .restoreObjects(
                       cluster.getOperatorEndpoints().getFirst(),
                       cluster.getPrimaryEndpoint(0),
+                      manifest.unshardedFiles(),
                       checks));
       differences.addAll(restoreTables(cluster, checks, progress));
       differences.addAll(checks.restoreChecks());

@@ -138,6 +138,8 @@ public final class BackupWriter implements AutoCloseable {
             .dumpObjects(homeShard.getEndpoint(), homeShard.getSnapshotId());
     List<String> privilegeStatements = homeShard.readPrivilegeStatements();
     List<RoutineFlags.Flag> routineFlags = homeShard.readRoutineFlags();
+    Map<Long, BackupManifest.UnshardedFile> unshardedFiles =
+        homeShard.copyUnshardedTables(directory);
     Map<Long, PartitionFile> partitionFiles = new ConcurrentSkipListMap<>();
     Parallel.forEach(snapshot.getShards(), shard -> writePartitions(shard, partitionFiles));
     BackupManifest manifest =
@@ -149,7 +151,8 @@ public final class BackupWriter implements AutoCloseable {
             privilegeStatements,
             routineFlags,
             true,
-            partitionFiles);
+            partitionFiles,
+            unshardedFiles);
     manifest.writeFile(directory);
     return manifest;
   }
@@ -182,11 +185,7 @@ public final class BackupWriter implements AutoCloseable {
     try (shard) {
       for (Table table : snapshot.getCatalog().tables()) {
         for (Partition partition : table.getPartitionsOnShard(shard.getShardId())) {
-          String name = "partition-" + partition.partitionId() + ".copy.gz";
-          long rowCount = shard.copyPartition(table, partition, directory.resolve(name));
-          files.put(
-              partition.partitionId(),
-              new PartitionFile(BackupFile.finishFile(directory, name), rowCount));
+          files.put(partition.partitionId(), shard.copyPartition(table, partition, directory));
         }
       }
     } catch (SQLException failure) {

@@ -3,6 +3,8 @@ package dev.lockstep.cluster.backup;
 import static java.util.Objects.requireNonNull;
 
 import dev.lockstep.cluster.SqlEndpoint;
+import dev.lockstep.cluster.backup.BackupManifest.PartitionFile;
+import dev.lockstep.cluster.backup.BackupManifest.UnshardedFile;
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Catalog;
 import dev.lockstep.core.model.Partition;
@@ -60,6 +62,14 @@ final class ShardSnapshot implements AutoCloseable {
       FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
       WHERE attrelid = ANY (?::text[]::regclass[]) AND NOT attisdropped
         AND 'regclass'::regtype IN (t.oid, typelem, typbasetype)
+      """;
+
+  private static final String QUERY_TABLES_WITH_GENERATED_COLUMNS =
+      """
+      SELECT oid, oid::regclass::text FROM pg_class c
+      WHERE oid = ANY (?::text[]::regclass[]) AND relkind = 'r'
+        AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's' AND NOT attisdropped)
+        AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (c.tableoid, c.oid, 'e'))
       """;
 
   private final int shardId;
@@ -231,20 +241,83 @@ final class ShardSnapshot implements AutoCloseable {
     }
   }
 
+  /** Writes the rows of a partition to a file in {@code directory}. */
+  PartitionFile copyPartition(Table table, Partition partition, Path directory)
+      throws SQLException, IOException {
+    long oid = requireNonNull(oidsByPartitionId.get(partition.partitionId()));
+    List<String> generatedColumns = new ArrayList<>(BackupManifest.listColumns(table, true));
+    if (!generatedColumns.isEmpty()) {
+      generatedColumns.retainAll(readColumns(oid, "s"));
+    }
+    String name = "partition-" + partition.partitionId() + ".copy.gz";
+    long rowCount =
+        copyRows(
+            oid,
+            BackupManifest.listColumns(table, false),
+            generatedColumns,
+            directory.resolve(name));
+    return new PartitionFile(BackupFile.finishFile(directory, name), rowCount, generatedColumns);
+  }
+
+  /** Writes a file for each unpartitioned table with a stored generated column. */
+  Map<Long, UnshardedFile> copyUnshardedTables(Path directory) throws IOException {
+    Map<Long, UnshardedFile> files = new HashMap<>();
+    try {
+      for (Map.Entry<Long, String> table :
+          Jdbc.queryList(
+              connection,
+              QUERY_TABLES_WITH_GENERATED_COLUMNS,
+              row -> Map.entry(row.getLong(1), row.getString(2)),
+              (Object) unshardedTables.toArray(String[]::new))) {
+        long oid = table.getKey();
+        List<String> ordinaryColumns = readColumns(oid, "");
+        List<String> generatedColumns = readColumns(oid, "s");
+        String name = "unsharded-" + oid + ".copy.gz";
+        long rowCount = copyRows(oid, ordinaryColumns, generatedColumns, directory.resolve(name));
+        PartitionFile rows =
+            new PartitionFile(BackupFile.finishFile(directory, name), rowCount, generatedColumns);
+        files.put(oid, new UnshardedFile(table.getValue(), ordinaryColumns, rows));
+      }
+    } catch (SQLException failure) {
+      throw new IOException(
+          "the backup is incomplete: reading generated columns failed: " + failure.getMessage(),
+          failure);
+    }
+    return files;
+  }
+
+  /** Returns the columns of the relation {@code oid} whose attgenerated is {@code kind}. */
+  private List<String> readColumns(long oid, String kind) throws SQLException {
+    return Jdbc.queryList(
+        connection,
+        """
+        SELECT attname FROM pg_attribute
+        WHERE attrelid = ?::oid AND attgenerated::text = ? AND attnum > 0 AND NOT attisdropped ORDER BY attnum
+        """,
+        row -> row.getString(1),
+        oid,
+        kind);
+  }
+
   /**
-   * Writes the rows of a partition to {@code file} and returns their count.
+   * Writes the rows of the relation {@code oid} to {@code file} and returns their count.
    *
    * <p>COPY resolves a name in the current catalog, where a swap may have given it to a table that
    * the snapshot cannot see. A name never returns to a retired table, so a COPY has read the right
    * table if the name still belongs to it afterwards.
    */
-  long copyPartition(Table table, Partition partition, Path file) throws SQLException, IOException {
-    long oid = requireNonNull(oidsByPartitionId.get(partition.partitionId()));
+  private long copyRows(
+      long oid, List<String> ordinaryColumns, List<String> generatedColumns, Path file)
+      throws SQLException, IOException {
+    String columns = BackupManifest.formatColumns(ordinaryColumns, generatedColumns);
     while (true) {
       String name =
           Jdbc.queryOne(connection, "SELECT ?::oid::regclass::text", row -> row.getString(1), oid);
       try (OutputStream output = openCompressedFile(file)) {
-        String sql = "COPY " + name + " " + BackupManifest.formatColumnList(table) + " TO STDOUT";
+        String sql =
+            generatedColumns.isEmpty()
+                ? "COPY %s (%s) TO STDOUT".formatted(name, columns)
+                : "COPY (SELECT %s FROM ONLY %s) TO STDOUT".formatted(columns, name);
         long rowCount = connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql, output);
         if (isNameOf(oid, name)) {
           return rowCount;

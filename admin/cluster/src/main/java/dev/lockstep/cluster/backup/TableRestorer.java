@@ -25,8 +25,6 @@ import dev.lockstep.postgres.table.TableDdl;
 import dev.lockstep.sql.TokenRange;
 import dev.lockstep.sql.key.BoundCodec;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -38,8 +36,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
-import org.postgresql.PGConnection;
 
 /** Recreates one sharded table from its final definition, loads its rows and checks the result. */
 record TableRestorer(
@@ -50,7 +46,6 @@ record TableRestorer(
     SuspendedChecks sharedChecks) {
   private static final int LOAD_CONNECTION_COUNT = 16;
   private static final Duration SWAP_TIMEOUT = Duration.ofMinutes(2);
-  private static final int BUFFER_BYTES = 64 << 10;
   private static final int MAX_STRIDE = 2 * ClusterLayout.MAX_SHARD_COUNT;
 
   void createParent() throws SQLException, IOException, InterruptedException {
@@ -224,25 +219,14 @@ record TableRestorer(
     if (rows.rowCount() == 0) {
       return;
     }
-    String sql =
-        "COPY %s %s FROM STDIN"
-            .formatted(
-                Sql.qualifyName(restored.getNamespace(), partition.name()),
-                BackupManifest.formatColumnList(entry.table()));
-    try (Connection shard = ShardSnapshot.openConnection(cluster.getPrimaryEndpoint(shardId));
-        InputStream input =
-            new GZIPInputStream(
-                Files.newInputStream(backup.directory().resolve(rows.file().name())),
-                BUFFER_BYTES)) {
+    try (Connection shard = ShardSnapshot.openConnection(cluster.getPrimaryEndpoint(shardId))) {
       awaitSchema(shard, restored, shardId);
-      // The routines of constraints and generated columns resolve names as for a client.
-      Jdbc.execute(shard, "SET search_path = pg_catalog, public");
-      long rowCount = shard.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, input);
-      if (rowCount != rows.rowCount()) {
-        throw new IOException(
-            "partition %s received %d rows; expected %d"
-                .formatted(partition.name(), rowCount, rows.rowCount()));
-      }
+      new RowLoader(backup.directory())
+          .loadRows(
+              shard,
+              Sql.qualifyName(restored.getNamespace(), partition.name()),
+              BackupManifest.listColumns(entry.table(), false),
+              rows);
     }
   }
 

@@ -1,6 +1,8 @@
 package dev.lockstep.cluster.backup;
 
 import dev.lockstep.cluster.SqlEndpoint;
+import dev.lockstep.cluster.backup.BackupManifest.UnshardedFile;
+import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.definition.OperatorSchemas;
 import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.table.RoutineRole;
@@ -10,6 +12,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 
 /** Runs pg_dump and pg_restore for the tables, routines and other objects of shard 0. */
@@ -82,7 +85,11 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
    *
    * @return the errors of the materialized views, whose queries can fail on later rows
    */
-  List<String> restoreObjects(SqlEndpoint gateway, SqlEndpoint homeShard, SuspendedChecks checks)
+  List<String> restoreObjects(
+      SqlEndpoint gateway,
+      SqlEndpoint homeShard,
+      Map<Long, UnshardedFile> filesByOid,
+      SuspendedChecks checks)
       throws SQLException, IOException, InterruptedException {
     Path file = directory.resolve(FILE_NAME).toAbsolutePath();
     DumpArchive home = new DumpArchive(installation, file, homeShard);
@@ -99,7 +106,7 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
                 .restoreEntries(group, readDefinitionPath(homeShard));
         case DEFINITION -> home.restoreEntries(group, readDefinitionPath(homeShard), HOME_OPTIONS);
         case EVALUATING -> home.restoreEntries(group, CLIENT_SEARCH_PATH, HOME_OPTIONS);
-        case ROWS -> loadRows(home, group, checks);
+        case ROWS -> loadTables(home, group, filesByOid, checks);
         case TRIGGER -> {
           UnshardedPrivileges.grantTriggerFunctions(gateway, home.readPostDataScript());
           home.restoreEntries(group, readDefinitionPath(homeShard), HOME_OPTIONS);
@@ -130,6 +137,44 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
       return EntryKind.TRIGGER;
     }
     return REFRESH_ENTRY.matcher(entry).matches() ? EntryKind.REFRESH : EntryKind.DEFINITION;
+  }
+
+  /** The third field of an entry is the OID of its table. */
+  private void loadTables(
+      DumpArchive home,
+      List<String> entries,
+      Map<Long, UnshardedFile> filesByOid,
+      SuspendedChecks checks)
+      throws SQLException, IOException, InterruptedException {
+    List<String> archivedEntries = new ArrayList<>();
+    for (String entry : entries) {
+      UnshardedFile file = filesByOid.get(Long.parseLong(entry.split(" ", 4)[2]));
+      if (file == null) {
+        archivedEntries.add(entry);
+        continue;
+      }
+      try {
+        loadFile(home.endpoint(), file);
+      } catch (SQLException failure) {
+        // After a lost connection, the rows can have been committed.
+        if (SqlFailures.isTransient(failure) || !checks.dropChecks()) {
+          throw new IOException(
+              "loading %s failed: %s".formatted(file.relation(), failure.getMessage()), failure);
+        }
+        loadFile(home.endpoint(), file);
+      }
+    }
+    if (!archivedEntries.isEmpty()) {
+      loadRows(home, archivedEntries, checks);
+    }
+  }
+
+  private void loadFile(SqlEndpoint homeShard, UnshardedFile file)
+      throws SQLException, IOException {
+    try (Connection shard = ShardSnapshot.openConnection(homeShard)) {
+      new RowLoader(directory)
+          .loadRows(shard, file.relation(), file.ordinaryColumns(), file.rows());
+    }
   }
 
   private static void loadRows(DumpArchive home, List<String> entries, SuspendedChecks checks)

@@ -120,6 +120,9 @@ public final class ClientRoles {
       if (isTrue(connection, MoveTriggerGuard.IS_MISSING)) {
         Jdbc.execute(connection, MoveTriggerGuard.INSTALL_SCRIPT);
       }
+      if (isTrue(connection, GeneratedValues.IS_MISSING)) {
+        Jdbc.execute(connection, GeneratedValues.INSTALL_SCRIPT);
+      }
       PageChecksums.installFunction(connection);
       // A backup must read every row of a table with FORCE ROW LEVEL SECURITY.
       if (!isTrue(connection, "rolbypassrls FROM pg_roles WHERE rolname = 'lockstep_agent'")) {
