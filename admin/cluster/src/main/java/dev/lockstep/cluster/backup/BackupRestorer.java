@@ -6,9 +6,11 @@ import dev.lockstep.common.Parallel;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.PartitionedRange;
 import dev.lockstep.core.model.Table;
+import dev.lockstep.postgres.definition.OverloadedBuiltins;
 import dev.lockstep.postgres.server.PostgresInstallation;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,7 +103,11 @@ public record BackupRestorer(Path directory, BackupManifest manifest) {
    */
   private List<String> restoreTables(
       ClusterConnection cluster, SuspendedChecks checks, Consumer<String> progress)
-      throws IOException, InterruptedException {
+      throws SQLException, IOException, InterruptedException {
+    OverloadedBuiltins builtins;
+    try (Connection shard = ShardSnapshot.openConnection(cluster.getPrimaryEndpoint(0))) {
+      builtins = OverloadedBuiltins.readOverloads(shard, List.of());
+    }
     String name = "";
     try {
       List<TableRestorer> restorers = new ArrayList<>();
@@ -111,7 +117,7 @@ public record BackupRestorer(Path directory, BackupManifest manifest) {
             entry.script() != null
                 ? entry.script()
                 : Version1Converter.deriveScript(cluster, entry.table());
-        restorers.add(new TableRestorer(cluster, this, entry, script, checks));
+        restorers.add(new TableRestorer(cluster, this, entry, script, checks, builtins));
       }
       for (TableRestorer restorer : restorers) {
         name = restorer.entry().table().name();

@@ -3,6 +3,7 @@ package dev.lockstep.cluster.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lockstep.cluster.SqlEndpoint;
+import dev.lockstep.postgres.definition.OverloadedBuiltins;
 import dev.lockstep.postgres.server.PostgresInstallation;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,7 +15,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Runs entries of a pg_dump archive at {@code endpoint}, through a {@link RestoreScriptFilter}. */
-record DumpArchive(PostgresInstallation installation, Path file, SqlEndpoint endpoint) {
+record DumpArchive(
+    PostgresInstallation installation,
+    Path file,
+    SqlEndpoint endpoint,
+    OverloadedBuiltins builtins) {
   /** The exit code of psql after an error in a statement, as opposed to a lost connection. */
   private static final int STATEMENT_ERROR_CODE = 3;
 
@@ -27,7 +32,9 @@ record DumpArchive(PostgresInstallation installation, Path file, SqlEndpoint end
     }
   }
 
-  List<String> listEntries() throws IOException, InterruptedException {
+  static List<String> listEntries(
+      PostgresInstallation installation, Path file, SqlEndpoint endpoint)
+      throws IOException, InterruptedException {
     return endpoint
         .runProgram(installation, "pg_restore", "--list", file.toString())
         .lines()
@@ -76,7 +83,7 @@ record DumpArchive(PostgresInstallation installation, Path file, SqlEndpoint end
     try {
       IOException pipeFailure = null;
       try (OutputStream output = client.getOutputStream()) {
-        writeScript(arguments, new RestoreScriptFilter(output, searchPath), errorLog);
+        writeScript(arguments, new RestoreScriptFilter(output, searchPath, builtins), errorLog);
       } catch (IOException failure) {
         pipeFailure = failure;
       }

@@ -3,6 +3,7 @@ package dev.lockstep.cluster.backup;
 import static dev.lockstep.postgres.definition.OperatorSchemas.SET_SEARCH_PATH;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.lockstep.postgres.definition.OverloadedBuiltins;
 import dev.lockstep.sql.Lexer;
 import dev.lockstep.sql.SqlException;
 import dev.lockstep.sql.Token;
@@ -12,9 +13,9 @@ import java.io.OutputStream;
 import java.util.List;
 
 /**
- * Copies a script of pg_restore with another search path, and with the {@link NewerKeywords}
- * quoted. Rows pass unchanged, in bounded memory. Text is held with one character per byte. Used
- * once.
+ * Copies a script of pg_restore with another search path, the {@link OverloadedBuiltins} qualified
+ * and the {@link NewerKeywords} quoted. Rows pass unchanged, in bounded memory. Text is held with
+ * one character per byte. Used once.
  */
 final class RestoreScriptFilter {
   private static final int BUFFER_BYTES = 64 << 10;
@@ -24,6 +25,7 @@ final class RestoreScriptFilter {
 
   private final OutputStream output;
   private final String searchPath;
+  private final OverloadedBuiltins builtins;
 
   /** The statements that have not been written, or the first bytes of the current row. */
   private final StringBuilder pending = new StringBuilder();
@@ -31,9 +33,10 @@ final class RestoreScriptFilter {
   private boolean isPreambleWritten;
   private boolean isInRows;
 
-  RestoreScriptFilter(OutputStream output, String searchPath) {
+  RestoreScriptFilter(OutputStream output, String searchPath, OverloadedBuiltins builtins) {
     this.output = output;
     this.searchPath = searchPath;
+    this.builtins = builtins;
   }
 
   void copyScript(InputStream input) throws IOException {
@@ -103,7 +106,8 @@ final class RestoreScriptFilter {
       pending.replace(offset, offset + emptyPath.length(), SET_SEARCH_PATH.formatted(searchPath));
     }
     isPreambleWritten = true;
-    output.write(NewerKeywords.quoteNames(pending.toString()).getBytes(ISO_8859_1));
+    output.write(
+        NewerKeywords.quoteNames(builtins.qualifyCalls(pending.toString())).getBytes(ISO_8859_1));
     pending.setLength(0);
   }
 }

@@ -6,6 +6,7 @@ import dev.lockstep.core.Sql;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.definition.OperatorSchemas;
+import dev.lockstep.postgres.definition.OverloadedBuiltins;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -45,9 +46,12 @@ final class SuspendedChecks {
       return "ALTER %s %s CONSTRAINT %s".formatted(owner, action, Sql.quoteIdentifier(name));
     }
 
-    List<String> buildAddStatements() {
+    List<String> buildAddStatements(OverloadedBuiltins builtins) {
       return List.of(
-          formatAlter("ADD") + " " + definition + (validated ? " NOT VALID" : ""),
+          formatAlter("ADD")
+              + " "
+              + builtins.qualifyCalls(definition)
+              + (validated ? " NOT VALID" : ""),
           "COMMENT ON CONSTRAINT %s ON %s IS %s"
               .formatted(
                   Sql.quoteIdentifier(name),
@@ -98,10 +102,11 @@ final class SuspendedChecks {
     for (Map.Entry<Check, List<Integer>> entry : shardIdsByCheck.entrySet()) {
       for (int shardId : entry.getValue()) {
         try (Connection shard = openConnection(shardId)) {
+          OverloadedBuiltins builtins = OverloadedBuiltins.readOverloads(shard, List.of());
           Jdbc.execute(
               shard,
               OperatorSchemas.SET_SEARCH_PATH.formatted(OperatorSchemas.readSearchPath(shard)));
-          VerbatimSql.executeAll(shard, entry.getKey().buildAddStatements());
+          VerbatimSql.executeAll(shard, entry.getKey().buildAddStatements(builtins));
         }
       }
     }

@@ -20,6 +20,7 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.change.plan.DdlStatement;
 import dev.lockstep.postgres.definition.DeparsedSql;
+import dev.lockstep.postgres.definition.OverloadedBuiltins;
 import dev.lockstep.postgres.definition.RelationDescription;
 import dev.lockstep.postgres.table.TableDdl;
 import dev.lockstep.sql.TokenRange;
@@ -43,7 +44,8 @@ record TableRestorer(
     BackupRestorer backup,
     TableEntry entry,
     TableScript script,
-    SuspendedChecks sharedChecks) {
+    SuspendedChecks sharedChecks,
+    OverloadedBuiltins builtins) {
   private static final int LOAD_CONNECTION_COUNT = 16;
   private static final Duration SWAP_TIMEOUT = Duration.ofMinutes(2);
   private static final int MAX_STRIDE = 2 * ClusterLayout.MAX_SHARD_COUNT;
@@ -155,7 +157,8 @@ record TableRestorer(
     }
     try (Connection gateway = cluster.getOperatorEndpoints().getFirst().openConnection()) {
       Jdbc.execute(gateway, "SET TimeZone = 'UTC'; SET " + RestoreSetting.NAME + " = on");
-      Jdbc.execute(gateway, "BEGIN;" + String.join(";", statements) + ";COMMIT");
+      Jdbc.execute(
+          gateway, "BEGIN;" + builtins.qualifyCalls(String.join(";", statements)) + ";COMMIT");
     }
   }
 

@@ -4,6 +4,7 @@ import dev.lockstep.cluster.SqlEndpoint;
 import dev.lockstep.cluster.backup.BackupManifest.UnshardedFile;
 import dev.lockstep.postgres.change.SqlFailures;
 import dev.lockstep.postgres.definition.OperatorSchemas;
+import dev.lockstep.postgres.definition.OverloadedBuiltins;
 import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.table.RoutineRole;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Runs pg_dump and pg_restore for the tables, routines and other objects of shard 0. */
@@ -41,6 +43,8 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
   private static final Pattern EVALUATING_ENTRY =
       Pattern.compile("\\d+; \\d+ \\d+ (TABLE|DEFAULT|INDEX|CONSTRAINT) .*");
 
+  private static final Pattern ROUTINE_ENTRY =
+      Pattern.compile("\\d+; \\d+ \\d+ (?:FUNCTION|PROCEDURE|AGGREGATE) public (\\w+)\\(.*");
   private static final Pattern EXTENSION_ENTRY = Pattern.compile("\\d+; \\d+ \\d+ EXTENSION .*");
   private static final Pattern ROWS_ENTRY = Pattern.compile("\\d+; \\d+ \\d+ TABLE DATA .*");
   private static final Pattern TRIGGER_ENTRY = Pattern.compile("\\d+; \\d+ \\d+ TRIGGER .*");
@@ -92,17 +96,20 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
       SuspendedChecks checks)
       throws SQLException, IOException, InterruptedException {
     Path file = directory.resolve(FILE_NAME).toAbsolutePath();
-    DumpArchive home = new DumpArchive(installation, file, homeShard);
     List<String> entries =
-        home.listEntries().stream().filter(INTERNAL_ENTRY.asMatchPredicate().negate()).toList();
+        DumpArchive.listEntries(installation, file, homeShard).stream()
+            .filter(INTERNAL_ENTRY.asMatchPredicate().negate())
+            .toList();
     List<String> refreshErrors = new ArrayList<>();
     for (int index = 0; index < entries.size(); ) {
       EntryKind kind = classifyEntry(entries.get(index));
       List<String> group =
           entries.stream().skip(index).takeWhile(entry -> classifyEntry(entry) == kind).toList();
+      OverloadedBuiltins builtins = readOverloads(homeShard, entries);
+      DumpArchive home = new DumpArchive(installation, file, homeShard, builtins);
       switch (kind) {
         case EXTENSION, SHARED ->
-            new DumpArchive(installation, file, gateway)
+            new DumpArchive(installation, file, gateway, builtins)
                 .restoreEntries(group, readDefinitionPath(homeShard));
         case DEFINITION -> home.restoreEntries(group, readDefinitionPath(homeShard), HOME_OPTIONS);
         case EVALUATING -> home.restoreEntries(group, CLIENT_SEARCH_PATH, HOME_OPTIONS);
@@ -116,6 +123,19 @@ record UnshardedObjects(PostgresInstallation installation, Path directory) {
       index += group.size();
     }
     return refreshErrors;
+  }
+
+  private static OverloadedBuiltins readOverloads(SqlEndpoint homeShard, List<String> entries)
+      throws SQLException {
+    List<String> routineNames =
+        entries.stream()
+            .map(ROUTINE_ENTRY::matcher)
+            .filter(Matcher::matches)
+            .map(entry -> entry.group(1))
+            .toList();
+    try (Connection shard = ShardSnapshot.openConnection(homeShard)) {
+      return OverloadedBuiltins.readOverloads(shard, routineNames);
+    }
   }
 
   private static String readDefinitionPath(SqlEndpoint homeShard) throws SQLException {

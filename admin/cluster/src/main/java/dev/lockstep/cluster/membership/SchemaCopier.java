@@ -10,6 +10,7 @@ import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.postgres.change.VerbatimSql;
 import dev.lockstep.postgres.definition.DeparsedSql;
 import dev.lockstep.postgres.definition.OperatorSchemas;
+import dev.lockstep.postgres.definition.OverloadedBuiltins;
 import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.state.CatalogRecords;
 import dev.lockstep.postgres.table.ClientRoles;
@@ -148,8 +149,10 @@ record SchemaCopier(ClusterConnection cluster, SequenceAllocator sequences, Cata
     VerbatimSql.executeAll(
         transaction,
         List.of(
-            script.replaceFirst(
-                Pattern.quote(OperatorSchemas.SET_SEARCH_PATH.formatted("")), setSearchPath)));
+            OverloadedBuiltins.readOverloads(transaction, List.of())
+                .qualifyCalls(script)
+                .replaceFirst(
+                    Pattern.quote(OperatorSchemas.SET_SEARCH_PATH.formatted("")), setSearchPath)));
     stride.shiftCopiedSequences(transaction);
     for (Table table : catalog.tables()) {
       SequencePositions.applyPositions(

@@ -16,6 +16,10 @@ import java.util.Set;
  */
 public final class DeparsedSql {
   private static final Set<String> JUNCTIONS = Set.of("and", "or");
+
+  /** The keywords after which a name with a parenthesis is a relation or an alias. */
+  private static final Set<String> RELATION_PREFIXES = Set.of("as", "ordinality", "table");
+
   private static final Token END = new Token(Token.Kind.END, "", 0, 0);
 
   private final List<Token> tokens;
@@ -77,6 +81,54 @@ public final class DeparsedSql {
       }
     }
     return String.join("", text.parts);
+  }
+
+  /** Qualifies the unqualified functions and operators in {@code names} with pg_catalog. */
+  static String qualifyBuiltins(String sql, Set<String> names) {
+    DeparsedSql text = new DeparsedSql(sql);
+    for (int index = 0; index < text.tokens.size(); index++) {
+      Token token = text.tokens.get(index);
+      if (names.contains(token.value()) && !text.getToken(index - 1).isSymbol(".")) {
+        String space = sql.substring(text.getToken(index - 1).end(), token.start());
+        String name = sql.substring(token.start(), token.end());
+        if (token.kind() == Token.Kind.SYMBOL) {
+          text.parts[index] = space + "OPERATOR(pg_catalog." + name + ")";
+        } else if (text.isFunctionCall(index)) {
+          text.parts[index] = space + "pg_catalog." + name;
+        }
+      }
+    }
+    return String.join("", text.parts);
+  }
+
+  /** An alias and a common table expression can also be followed by a parenthesis. */
+  private boolean isFunctionCall(int index) {
+    if (!getToken(index).isIdentifier() || isKeyword(index) || !getToken(index + 1).isSymbol("(")) {
+      return false;
+    }
+    int nextIndex = groupEnds[index + 1] + 1;
+    if (getToken(nextIndex).isWord("as")
+        && isKeyword(nextIndex)
+        && (getToken(nextIndex + 1).isSymbol("(") || isKeyword(nextIndex + 1))) {
+      return false;
+    }
+    Token previous = getToken(index - 1);
+    if (previous.isSymbol(")")) {
+      int openIndex = index - 2;
+      while (openIndex > 0 && groupEnds[openIndex] != index - 1) {
+        openIndex--;
+      }
+      return (getToken(openIndex - 1).isWord("operator") && isKeyword(openIndex - 1))
+          || (getToken(openIndex - 1).isWord("on") && getToken(openIndex - 2).isWord("distinct"));
+    }
+    return !previous.isIdentifier()
+        || (isKeyword(index - 1) && !previous.isAnyWord(RELATION_PREFIXES));
+  }
+
+  /** PostgreSQL prints keywords in upper case, and quotes a name that has such a letter. */
+  private boolean isKeyword(int index) {
+    return getToken(index).kind() == Token.Kind.WORD
+        && !parts[index].endsWith(getToken(index).value());
   }
 
   /** The pretty output format has no parentheses around the operand of a cast. */
