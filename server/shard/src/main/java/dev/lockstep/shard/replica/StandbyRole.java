@@ -62,6 +62,10 @@ final class StandbyRole extends ReplicaRole {
           server.getDataDirectory()
               + " is not a copy of the primary's database; move it away to rebuild this replica");
     }
+    if (plan.action() == StandbyPlan.Action.REWIND) {
+      // An outage of the port is no failed rewind, because a clone would fail too.
+      plan.source().checkReachable();
+    }
     detached = false;
     if (plan.action() == StandbyPlan.Action.REWIND && server.isRunning()) {
       server.stopImmediately();

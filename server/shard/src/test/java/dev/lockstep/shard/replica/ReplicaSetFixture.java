@@ -27,6 +27,7 @@ import dev.lockstep.core.model.Membership;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.server.PostgresServer;
+import dev.lockstep.postgres.server.ReplicationSource;
 import dev.lockstep.rpc.Credentials;
 import dev.lockstep.shard.primary.PrimaryContext;
 import dev.lockstep.shard.primary.PrimaryLifecycle;
@@ -41,6 +42,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
 /**
@@ -57,6 +59,7 @@ final class ReplicaSetFixture implements AutoCloseable {
   private final Map<String, ShardReplica> replicas = new ConcurrentHashMap<>();
   private final Map<String, PostgresServer> servers = new HashMap<>();
   private final Map<String, ShardReplica> isolatedReplicas = new ConcurrentHashMap<>();
+  private final AtomicInteger refusedRebuildCount = new AtomicInteger();
   private volatile PrimaryContext primary;
   private long logIndex;
 
@@ -135,6 +138,11 @@ final class ReplicaSetFixture implements AutoCloseable {
 
   void reconnectAgent(String nodeName) {
     replicas.put(nodeName, isolatedReplicas.remove(nodeName));
+  }
+
+  /** Gives the next {@code planCount} rewinds and clones a source port that refuses connections. */
+  void refuseRebuilds(int planCount) {
+    refusedRebuildCount.set(planCount);
   }
 
   PostgresServer getServer(String nodeName) {
@@ -237,7 +245,19 @@ final class ReplicaSetFixture implements AutoCloseable {
     @Override
     public StandbyPlan prepareStandby(String nodeName, StandbyRequest request) {
       try {
-        return getReplica(nodeName).prepareStandby(request);
+        StandbyPlan plan = getReplica(nodeName).prepareStandby(request);
+        if (plan.action() == StandbyPlan.Action.FOLLOW
+            || refusedRebuildCount.getAndDecrement() <= 0) {
+          return plan;
+        }
+        int closedPort = config.getNode(caller).getRpcPort();
+        return new StandbyPlan(
+            plan.action(),
+            new ReplicationSource(plan.source().host(), closedPort, plan.source().slotName()),
+            plan.systemIdentifier(),
+            plan.flushedLsn(),
+            plan.hasOtherStandby(),
+            plan.fork());
       } catch (IOException | SQLException failure) {
         throw new IllegalStateException(failure);
       }

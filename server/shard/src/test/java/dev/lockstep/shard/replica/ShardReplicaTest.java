@@ -309,6 +309,7 @@ class ShardReplicaTest {
     assertThat(shard.runElection()).isPresent();
     executeOnPrimary("INSERT INTO events VALUES (1)");
     assertRewindFailsToConnect(shard.getServer(FIRST));
+    shard.refuseRebuilds(5);
 
     shard.startNodes(FIRST);
     assertAllReplicasContain(1);
