@@ -14,8 +14,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Gives a shard that serves from an old copy the types, routines and roles of a shard that has lost
@@ -34,16 +37,23 @@ public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
 
   /** Returns what the operator must still correct, or nothing. */
   public Optional<String> repairObjects() throws InterruptedException {
-    Integer sourceId = findIntactShard().orElse(null);
-    if (sourceId == null) {
+    List<Integer> intactIds = listIntactShards();
+    if (intactIds.isEmpty()) {
       return Optional.empty();
     }
+    int sourceId = intactIds.getFirst();
     if (!Polling.waitUntil(
         START_TIMEOUT, Duration.ofMillis(100), () -> cluster.isShardServing(shardId))) {
       return Optional.of("shard " + shardId + " has not started serving");
     }
     try (Connection source = cluster.connectToPrimary(sourceId);
         Connection target = cluster.connectToPrimary(shardId)) {
+      Optional<String> conflict = findConflict(source, target, intactIds.getLast());
+      if (conflict.isPresent()) {
+        return Optional.of(
+            "nothing was copied, because shards %d and %d differ in: %s"
+                .formatted(sourceId, intactIds.getLast(), getFirstLine(conflict.get())));
+      }
       addEnumValues(source, target);
       revokeMemberships(source, target);
       SharedObjects.copyObjects(source, target);
@@ -53,20 +63,52 @@ public record SharedObjectRepair(ClusterConnection cluster, int shardId) {
       return shardId == 0 || obsolete.isEmpty()
           ? Optional.empty()
           : Optional.of(
-              "shard %d lacks: %s"
-                  .formatted(sourceId, obsolete.getFirst().lines().findFirst().orElseThrow()));
+              "shard %d lacks: %s".formatted(sourceId, getFirstLine(obsolete.getFirst())));
     } catch (SQLException | IllegalStateException failure) {
       return Optional.of("copying from shard " + sourceId + " failed: " + failure.getMessage());
     }
   }
 
-  private Optional<Integer> findIntactShard() {
+  /**
+   * Returns a statement that the copy would apply or revoke although shard {@code witnessId} agrees
+   * with {@code target}. The source can be stale too: the timeline forgets a loss after a recovery
+   * of the metadata, or after many events.
+   */
+  private Optional<String> findConflict(Connection source, Connection target, int witnessId)
+      throws SQLException {
+    Set<String> sourceStatements = readStatements(source);
+    Set<String> targetStatements = readStatements(target);
+    try (Connection witness = cluster.connectToPrimary(witnessId)) {
+      Set<String> witnessStatements = readStatements(witness);
+      return Stream.concat(
+              sourceStatements.stream()
+                  .filter(
+                      sql -> !targetStatements.contains(sql) && !witnessStatements.contains(sql)),
+              targetStatements.stream()
+                  .filter(sql -> sql.startsWith("GRANT ") && witnessStatements.contains(sql))
+                  .filter(sql -> !sourceStatements.contains(sql)))
+          .findFirst();
+    }
+  }
+
+  private static Set<String> readStatements(Connection shard) throws SQLException {
+    Set<String> statements = new LinkedHashSet<>(readDefinitions(shard));
+    statements.addAll(SharedObjects.readRoleStatements(shard));
+    return statements;
+  }
+
+  private static String getFirstLine(String statement) {
+    return statement.lines().findFirst().orElseThrow();
+  }
+
+  /** Returns the serving shards without a recorded loss, with shard 0 last. */
+  private List<Integer> listIntactShards() {
     List<TimelineEvent> events = cluster.metadata().query(new Query.GetTimeline()).events();
     return cluster.config().listMemberIds().stream()
         .filter(id -> id != shardId && events.stream().noneMatch(event -> event.isDataLossOf(id)))
         .sorted(Comparator.comparing(id -> id == 0))
         .filter(cluster::isShardServing)
-        .findFirst();
+        .toList();
   }
 
   private static void addEnumValues(Connection source, Connection target) throws SQLException {

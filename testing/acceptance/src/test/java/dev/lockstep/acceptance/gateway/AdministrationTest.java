@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.lockstep.cluster.ClusterConnection;
+import dev.lockstep.cluster.SharedObjectRepair;
 import dev.lockstep.core.metadata.Query;
 import dev.lockstep.postgres.Jdbc;
 import dev.lockstep.testkit.TestCluster;
@@ -15,6 +17,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -33,6 +36,26 @@ class AdministrationTest {
     try (Connection connection = GATEWAY.createTable("items")) {
       Jdbc.execute(connection, "INSERT INTO items VALUES (1), (1001), (2001)");
       Jdbc.execute(connection, "CREATE TABLE \"Depot\" (id int); CREATE SEQUENCE item_number");
+    }
+  }
+
+  /** Shard 1 has the state of an unrepaired loss that the metadata no longer records. */
+  @Test
+  void repairCopiesNothingFromAShardThatDiffersFromItsPeers() throws Exception {
+    ClusterConnection cluster = GATEWAY.getCluster().getConnection();
+    String definition = "CREATE OR REPLACE FUNCTION public.get_fee() RETURNS int RETURN ";
+    try (Connection gateway = GATEWAY.openConnection(0);
+        Connection stale = cluster.connectToPrimary(1);
+        Connection target = cluster.connectToPrimary(2)) {
+      Jdbc.execute(gateway, definition + 2);
+      Jdbc.execute(stale, "SET ROLE lockstep_routine; " + definition + 1);
+
+      Optional<String> problem = new SharedObjectRepair(cluster, 2).repairObjects();
+
+      assertThat(queryText(target, "SELECT public.get_fee()")).isEqualTo("2");
+      assertThat(problem.orElseThrow()).contains("shards 1 and 0 differ", "get_fee");
+      assertThat(new SharedObjectRepair(cluster, 1).repairObjects()).isEmpty();
+      assertThat(queryText(stale, "SELECT public.get_fee()")).isEqualTo("2");
     }
   }
 
