@@ -12,5 +12,7 @@
 - **Reads, transaction blocks and swaps** have no valid time limit. A backend for which one may be waiting causes a failover if it
   is stopped or in an uninterruptible sleep, without running, for 15 s (`SuspendedBackends`). One that loops or sleeps causes none, and
   no rule could: it looks like a long query or `pg_sleep`, for which any client could then force a failover. `statement_timeout` bounds those.
+- **Open:** a backend that also ignores that timeout stays until an operator terminates it. A routine that catches `query_canceled` behaves so, and
+  would repeat that on the next primary. `StallDetectorTest.endsASleepingBackendThatIgnoresItsStatementTimeout` is expected to fail.
 - **Tests:** `testing/reproducers/known/paused_startup_process.py`, `paused_postmaster.py`, `hung_backend_subset.py`; `StallDetectorTest`.
 - **Cost:** a single disk flush of over 15 s during a promotion repeats the election.

@@ -1,18 +1,25 @@
 package dev.lockstep.shard.data;
 
+import static dev.lockstep.postgres.change.OpenBug.expectFailure;
 import static dev.lockstep.wire.link.Access.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.lockstep.client.DdlTransactionId;
+import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.PostgresException;
 import dev.lockstep.wire.link.Access;
+import dev.lockstep.wire.link.BoundStatement;
 import dev.lockstep.wire.link.GlobalTransactionId;
 import dev.lockstep.wire.link.LinkException;
 import dev.lockstep.wire.link.ShardSession;
+import dev.lockstep.wire.link.StatementTemplate;
 import dev.lockstep.wire.link.TransactionAction;
+import dev.lockstep.wire.link.Versions;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -133,6 +140,41 @@ class PreparedTransactionTest {
     SHARD.awaitValue("SELECT count(*) FROM pg_prepared_xacts", 0);
     assertThat(SHARD.executeWrite(WRITE, "UPDATE items SET value = 0 WHERE id = 11"))
         .isEqualTo("UPDATE 1");
+  }
+
+  /** The fixture has no metadata replica. */
+  @Test
+  void readsAnUnrelatedTableBesideAPreparedMigrationWithoutAQuorum() throws Exception {
+    assertUpdatedRowCount(0);
+    SHARD.executeDirectly("CREATE TABLE live.versions (id int); CREATE TABLE live.unrelated ()");
+    var read =
+        new BoundStatement(
+            new StatementTemplate(
+                "TABLE live.unrelated",
+                BoundStatement.getTypes(List.of()),
+                new Versions(
+                    SHARD.bindStatement(Access.READ, "").template().versions().catalogVersion(),
+                    List.of()),
+                Access.READ,
+                true),
+            BoundStatement.encodeBindings(List.of(), Formats.TEXT));
+    String migrationId = new DdlTransactionId(false, "migration").toString();
+    try (ShardSession reader = SHARD.openSession();
+        ShardSession migration =
+            SHARD.openSession("BEGIN", "INSERT INTO live.versions VALUES (1)")) {
+      reader.executeStatement(read).awaitCompletion();
+      migration.endTransaction(TransactionAction.PREPARE, migrationId).awaitCompletion();
+      try {
+        expectFailure(
+            "failover5-3: without a quorum, prepared partition DDL stops all unpartitioned tables",
+            LinkException.class,
+            () -> reader.executeStatement(read).awaitCompletion());
+      } finally {
+        migration
+            .endTransaction(TransactionAction.ROLLBACK_PREPARED, migrationId)
+            .awaitCompletion();
+      }
+    }
   }
 
   /** The agent does not learn of this decision until its resolver asks for it. */

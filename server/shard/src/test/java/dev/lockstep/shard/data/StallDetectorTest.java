@@ -1,5 +1,6 @@
 package dev.lockstep.shard.data;
 
+import static dev.lockstep.postgres.change.OpenBug.expectFailure;
 import static dev.lockstep.shard.data.DataPathFixture.runConcurrently;
 import static dev.lockstep.shard.data.DataPathFixture.startTask;
 import static dev.lockstep.wire.link.Access.READ;
@@ -13,6 +14,7 @@ import dev.lockstep.wire.link.ShardSession;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.concurrent.Future;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -80,6 +82,34 @@ class StallDetectorTest {
           Jdbc.queryOne(swap, "SELECT pg_backend_pid()", row -> row.getInt(1)));
     } finally {
       gate.reopenGate();
+    }
+  }
+
+  @Test
+  void endsASleepingBackendThatIgnoresItsStatementTimeout() throws Exception {
+    String backends =
+        " FROM pg_stat_activity WHERE query LIKE 'DO %pg_sleep%' AND state = 'active'";
+    try (ShardSession session = SHARD.openSession("BEGIN", "SET LOCAL statement_timeout = '1s'")) {
+      session.executeSql(
+          "DO 'BEGIN LOOP BEGIN PERFORM pg_sleep(600); EXCEPTION WHEN query_canceled THEN NULL;"
+              + " END; END LOOP; END'");
+      session.flush();
+      SHARD.awaitValue(
+          "SELECT count(*)" + backends + " AND query_start < now() - '2 s'::interval", 1);
+      try {
+        expectFailure(
+            "known-12: no failover follows a backend that loops or sleeps",
+            ConditionTimeoutException.class,
+            () ->
+                await()
+                    .atMost(Duration.ofSeconds(StallDetector.MAX_STALLED_CHECK_COUNT + 2))
+                    .until(
+                        () ->
+                            SHARD.failoverRequested
+                                || SHARD.queryDirectly("SELECT count(*)" + backends) == 0));
+      } finally {
+        SHARD.executeAsAdmin("SELECT pg_terminate_backend(pid, 60000)" + backends);
+      }
     }
   }
 
