@@ -46,6 +46,10 @@ public record Field(
     return new Field(name, tableOid, columnNumber, typeOid, typeLength, typeModifier, newBinary);
   }
 
+  public Field withOrigin(int newTableOid, int newColumnNumber) {
+    return new Field(name, newTableOid, newColumnNumber, typeOid, typeLength, typeModifier, binary);
+  }
+
   public Field withTypeOid(int newTypeOid) {
     return new Field(name, tableOid, columnNumber, newTypeOid, typeLength, typeModifier, binary);
   }

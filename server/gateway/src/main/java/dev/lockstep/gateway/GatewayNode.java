@@ -8,6 +8,7 @@ import dev.lockstep.gateway.frontend.ClientServer;
 import dev.lockstep.gateway.query.CrossShardExecutor;
 import dev.lockstep.gateway.routing.ShardDirectory;
 import dev.lockstep.gateway.routing.StatementCache;
+import dev.lockstep.gateway.session.ColumnOrigins;
 import dev.lockstep.gateway.session.ContendedRows;
 import dev.lockstep.gateway.session.EmptyCopyCache;
 import dev.lockstep.gateway.session.GatewayServices;
@@ -44,6 +45,7 @@ public final class GatewayNode implements AutoCloseable {
             new MultiShardBatcher(shards),
             new SettingValidator(),
             new TypeOids(),
+            new ColumnOrigins(shards),
             new RequestMetrics(context.metrics()),
             new MemoryBudget(Runtime.getRuntime().maxMemory() / 3));
     ClientServer clients = new ClientServer(services, context.credentials());

@@ -1,5 +1,6 @@
 package dev.lockstep.wire.link;
 
+import dev.lockstep.wire.Field;
 import dev.lockstep.wire.Message;
 import java.util.Map;
 
@@ -33,5 +34,10 @@ public interface SessionOwner {
   /** Returns the OID on the target shard of a user-defined type of the source shard. */
   default int translateTypeOid(int oid, int sourceShardId, int targetShardId) {
     return oid;
+  }
+
+  /** Returns a shard's result column with the table OID and column number that clients see. */
+  default Field translateOrigin(Field field, int shardId) {
+    return field;
   }
 }

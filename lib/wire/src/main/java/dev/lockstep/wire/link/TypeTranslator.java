@@ -6,7 +6,7 @@ import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PayloadReader;
 import java.util.List;
 
-/** Converts between the type OIDs that clients see, which are those of shard 0, and a shard's. */
+/** Converts between the OIDs that clients see, which are those of shard 0, and a shard's. */
 public record TypeTranslator(SessionOwner owner, int shardId) {
   private static final int FIRST_USER_OID = 16_384;
 
@@ -67,11 +67,20 @@ public record TypeTranslator(SessionOwner owner, int shardId) {
           });
     } else if (message.type() == BackendType.ROW_DESCRIPTION) {
       List<Field> fields = Field.decodeRowDescription(message);
-      if (fields.stream().anyMatch(field -> isUserDefined(field.typeOid()))) {
-        return Field.encodeRowDescription(
-            fields.stream().map(field -> field.withTypeOid(toClientOid(field.typeOid()))).toList());
+      if (fields.stream()
+          .anyMatch(field -> isUserDefined(field.typeOid()) || hasShardOrigin(field))) {
+        return Field.encodeRowDescription(fields.stream().map(this::translateField).toList());
       }
     }
     return message;
+  }
+
+  private boolean hasShardOrigin(Field field) {
+    return shardId != 0 && isUserDefined(field.tableOid());
+  }
+
+  private Field translateField(Field field) {
+    return (hasShardOrigin(field) ? owner.translateOrigin(field, shardId) : field)
+        .withTypeOid(toClientOid(field.typeOid()));
   }
 }

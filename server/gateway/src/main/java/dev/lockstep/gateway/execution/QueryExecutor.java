@@ -166,6 +166,7 @@ final class QueryExecutor {
     if (bound != null) {
       return attemptQuery(router, bound, false);
     }
+    loadColumnOrigins(query, route);
     Transaction transaction = session.getTransaction();
     if (!(route instanceof Route.SingleShard)) {
       transaction.getParticipants().completeDeferredWrites();
@@ -229,6 +230,22 @@ final class QueryExecutor {
       transaction.getParticipants().commitShards();
     }
     return result;
+  }
+
+  /** Writes do not wait for this, so their results can lack a table. */
+  private void loadColumnOrigins(PlannedQuery query, Route route) {
+    if (!query.plan().isWrite() && !query.plan().readsOnlyCatalog()) {
+      for (Table table : query.plan().getTables()) {
+        session
+            .getServices()
+            .columnOrigins()
+            .loadOrigins(
+                table,
+                getFirstShardId(route),
+                query.versions().catalogVersion(),
+                session.getLogin());
+      }
+    }
   }
 
   /** Throws 0A000 if a shard has reported {@code error} for a sequence that only shard 0 has. */

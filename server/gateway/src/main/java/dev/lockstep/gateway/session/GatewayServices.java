@@ -20,5 +20,6 @@ public record GatewayServices(
     MultiShardBatcher multiShardBatcher,
     SettingValidator settingValidator,
     TypeOids typeOids,
+    ColumnOrigins columnOrigins,
     RequestMetrics metrics,
     MemoryBudget memory) {}

@@ -9,6 +9,7 @@ import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.key.EvaluationContext;
 import dev.lockstep.sql.route.Router;
 import dev.lockstep.wire.BackendType;
+import dev.lockstep.wire.Field;
 import dev.lockstep.wire.Formats;
 import dev.lockstep.wire.Message;
 import dev.lockstep.wire.PostgresException;
@@ -194,6 +195,11 @@ public final class Session implements SessionOwner, EvaluationContext, AutoClose
   @Override
   public int translateTypeOid(int oid, int sourceShardId, int targetShardId) {
     return services.typeOids().translateOid(this, oid, sourceShardId, targetShardId);
+  }
+
+  @Override
+  public Field translateOrigin(Field field, int shardId) {
+    return services.columnOrigins().translateField(field, shardId);
   }
 
   @Override

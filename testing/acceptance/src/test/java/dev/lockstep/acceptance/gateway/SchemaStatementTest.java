@@ -18,6 +18,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -1049,6 +1050,36 @@ class SchemaStatementTest {
           ROLLBACK
           """);
       assertThat(client.getTranscript()).contains("C ALTER DEFAULT PRIVILEGES\\0");
+    }
+  }
+
+  @Test
+  void describesTheTableOfAResultColumnOnEveryShard() throws Exception {
+    try (Connection connection = GATEWAY.createTable("origins");
+        Statement statement =
+            connection.createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE)) {
+      Jdbc.execute(connection, "INSERT INTO origins VALUES (1), (1001), (2001)");
+      for (String action : List.of("DROP note", "ALTER amount TYPE bigint")) {
+        // This relation exists on shard 0 only, so the shards' next OIDs differ.
+        Jdbc.execute(connection, "CREATE TABLE origins_offset (); DROP TABLE origins_offset");
+        Jdbc.execute(connection, "ALTER TABLE origins " + action);
+        for (int id : List.of(1, 1001, 2001)) {
+          String query = "SELECT id, amount FROM origins WHERE id = " + id;
+          // A result names no table while a slow shard delays the translation.
+          await()
+              .atMost(Duration.ofSeconds(30))
+              .pollDelay(Duration.ZERO)
+              .until(() -> !statement.executeQuery(query).getMetaData().getTableName(2).isEmpty());
+          try (ResultSet rows = statement.executeQuery(query)) {
+            assertThat(rows.getMetaData().getTableName(2)).isEqualTo("origins");
+            assertThat(rows.next()).isTrue();
+            rows.updateInt(2, rows.getInt(2) + 1);
+            rows.updateRow();
+          }
+        }
+      }
+      assertThat(queryText(connection, "SELECT count(*) FROM origins WHERE amount = 2"))
+          .isEqualTo("3");
     }
   }
 

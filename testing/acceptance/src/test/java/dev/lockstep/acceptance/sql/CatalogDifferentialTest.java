@@ -1,7 +1,6 @@
 package dev.lockstep.acceptance.sql;
 
 import static dev.lockstep.acceptance.sql.DifferentialSession.formatRows;
-import static dev.lockstep.postgres.change.OpenBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,10 +9,7 @@ import dev.lockstep.postgres.server.PostgresInstallation;
 import dev.lockstep.postgres.server.PostgresLogin;
 import dev.lockstep.testkit.CommandOutput;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
@@ -86,23 +82,6 @@ class CatalogDifferentialTest {
       } finally {
         Jdbc.execute(connection, "DROP TABLE numbered");
       }
-    }
-  }
-
-  @Test
-  void describesTheTableOfAResultColumnOnEveryShard() throws Exception {
-    try (Connection connection = FIXTURE.getGateway().openConnection()) {
-      List<String> tableNames = new ArrayList<>();
-      for (int id = 0; id < 30; id += 10) {
-        try (Statement statement = connection.createStatement();
-            ResultSet rows = statement.executeQuery("SELECT note FROM tickets WHERE id = " + id)) {
-          tableNames.add(rows.getMetaData().getTableName(1));
-        }
-      }
-      expectFailure(
-          "clients4-6: a result has the table OIDs of its shard",
-          AssertionError.class,
-          () -> assertThat(tableNames).containsOnly("tickets"));
     }
   }
 
