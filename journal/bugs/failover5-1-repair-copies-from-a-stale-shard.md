@@ -1,6 +1,6 @@
 # failover5-1: `accept-data-loss` could overwrite current routines with those of a stale shard
 
-- **Found by** a review of the repair; a test confirms it.
+- **Found by** a review of the repair; an interrupted repair, `metadata recover` and a second loss confirm it.
 - **Symptom:** the command exited with 0, and the repaired shard had an older function body than its surviving copy.
 - **Cause:** only the timeline says which shards have lost data, and `metadata recover` or 1,000 later events erase that. A shard whose own
   repair had been interrupted then counted as intact and served as the source. The repair drops no object, but it replaces routines, and

@@ -2,10 +2,13 @@ package dev.lockstep.acceptance.gateway;
 
 import static dev.lockstep.acceptance.gateway.GatewayFixture.assertSqlState;
 import static dev.lockstep.acceptance.gateway.GatewayFixture.queryText;
+import static dev.lockstep.postgres.change.OpenBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.common.Parallel;
+import dev.lockstep.core.metadata.Query;
 import dev.lockstep.postgres.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -15,6 +18,8 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
@@ -58,6 +63,42 @@ class TransactionIsolationTest {
           CREATE FUNCTION record_fee(bigint) RETURNS bigint LANGUAGE sql
             AS 'INSERT INTO fee VALUES (-1, 0) RETURNING $1'
           """);
+    }
+  }
+
+  @Test
+  void readsAnotherTableWhileADropDelaysTheWritesOfItsTransaction() throws Exception {
+    try (Connection job = GATEWAY.createTable("expiring");
+        Connection client = GATEWAY.createTable("expired_total");
+        Connection holder = GATEWAY.openConnection(0)) {
+      Jdbc.execute(holder, "BEGIN; SELECT count(*) FROM expiring");
+      Jdbc.execute(
+          job, "BEGIN; INSERT INTO expired_total VALUES (1), (1001); DROP TABLE expiring_2");
+      FutureTask<Throwable> commit =
+          new FutureTask<>(() -> catchThrowable(() -> Jdbc.execute(job, "COMMIT")));
+      Thread.startVirtualThread(commit);
+      try {
+        var metadata = GATEWAY.getCluster().getConnection().metadata();
+        await()
+            .atMost(Duration.ofSeconds(60))
+            .until(
+                () ->
+                    metadata
+                        .query(new Query.GetCatalog())
+                        .findTableByPartition("expiring_2")
+                        .isEmpty());
+        FutureTask<String> read =
+            new FutureTask<>(() -> queryText(client, "SELECT count(*) FROM account"));
+        Thread.startVirtualThread(read);
+        expectFailure(
+            "core5-6: the prepared writes of a delayed DROP block the cross-shard reads of all"
+                + " tables",
+            TimeoutException.class,
+            () -> read.get(3, TimeUnit.SECONDS));
+      } finally {
+        Jdbc.execute(holder, "COMMIT");
+        commit.get();
+      }
     }
   }
 
