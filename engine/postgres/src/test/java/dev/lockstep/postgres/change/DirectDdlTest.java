@@ -372,10 +372,27 @@ class DirectDdlTest {
 
     table.executeOnBoth("ALTER INDEX p0_get_region_idx SET (fillfactor = 70)");
 
-    OpenBug.expectFailure(
-        "replication4-2: an option of a partition's function index aborts the copy",
-        "0A000",
-        () -> change.prepare(NO_HOOK));
+    change.drainSnapshots(NO_HOOK);
+    change.prepare(NO_HOOK);
+    table.swapAndCompare(change);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER INDEX p0_pkey SET (fillfactor = 70)",
+        "ALTER INDEX p0_v_idx RESET (fillfactor); ALTER INDEX p1_v_idx SET (fillfactor = 60)",
+        "ALTER INDEX p0_v_idx SET (deduplicate_items = off, fillfactor = 50)"
+      })
+  void followsTheOptionsOfAnAttachedIndex(String directDdl) throws Exception {
+    table.executeOnBoth("CREATE INDEX ON t (v) WITH (fillfactor = 80)");
+    ChangeExecution change = table.buildChange(DDL);
+
+    table.executeOnBoth(directDdl);
+
+    change.drainSnapshots(NO_HOOK);
+    change.prepare(NO_HOOK);
+    table.swapAndCompare(change);
   }
 
   @Test

@@ -67,7 +67,10 @@ record ShadowReconciler(
 
   /** The shadow that Begin would create for the live table with {@code fingerprints}. */
   private record Target(
-      Map<String, String> fingerprints, ChangeDefinition definition, ShadowSchema schema) {}
+      Map<String, String> fingerprints,
+      ChangeDefinition definition,
+      ShadowSchema schema,
+      AttachedIndexOptions indexOptions) {}
 
   /**
    * Follows the created and dropped partitions of a mirrored table, and then other DDL. Returns
@@ -122,7 +125,12 @@ record ShadowReconciler(
       return Optional.empty();
     }
     ChangeDefinition definition = substituteEmptyShadow(connection, live, fingerprints);
-    Target target = new Target(fingerprints, definition, readSchema(connection));
+    Target target =
+        new Target(
+            fingerprints,
+            definition,
+            readSchema(connection),
+            AttachedIndexOptions.readOptions(connection, layout));
     connection.rollback();
     RowMapping mapping = new Checkpoints(layout).readDefinition(connection).mapping();
     return mapping.equals(definition.mapping()) ? Optional.of(target) : Optional.empty();
@@ -145,6 +153,13 @@ record ShadowReconciler(
   }
 
   private boolean applyTarget(Target target) throws SQLException, InterruptedException {
+    List<String> optionUpdates =
+        connections
+            .callWithConnection(connection -> AttachedIndexOptions.readOptions(connection, layout))
+            .buildUpdate(target.indexOptions());
+    if (!optionUpdates.isEmpty()) {
+      runWithoutWriters(connection -> VerbatimSql.executeAll(connection, optionUpdates));
+    }
     ShadowSchema expected = target.schema();
     ShadowSchema actual = connections.callWithConnection(this::readSchema);
     IndexDifference indexes = new IndexDifference(actual.indexes(), expected.indexes());
