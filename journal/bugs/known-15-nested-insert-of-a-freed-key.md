@@ -11,6 +11,7 @@
 - **Cost:** One index lookup per mirrored delete, and per insert of a transaction that has updated or deleted rows.
 - **Remaining:** The write still fails, without an effect, if the key is converted other than from an integer to a number or text; if
   it takes a freed value of another unique index under another key (case known-15b); or if the outer statement inserts the key too.
-- **core4-5 (open), found by a model tester of the core:** In REPEATABLE READ the insert also gets 23505 after a write of that row was rolled back,
-  because the eviction takes any `xmax` for a delete. `pg_xact_status` needs a 64-bit id and cannot read a multixact; no fix was attempted.
-  `CaptureHazardTest.repeatableReadInsertsAFreedKeyAfterARolledBackUpdate` is expected to fail.
+- **core4-5, found by a model tester of the core:** In REPEATABLE READ the insert also got 23505 after a write of that row was rolled back,
+  because the eviction took any `xmax` for a delete. `pg_xact_status` needs a 64-bit id and cannot read a multixact, so a copy with an `xmax` is
+  now deleted in a subtransaction, which ignores 40001. That costs a second lookup for such inserts in REPEATABLE READ and SERIALIZABLE.
+  `CaptureHazardTest.repeatableReadInsertsAFreedKeyAfterARolledBackUpdate`.

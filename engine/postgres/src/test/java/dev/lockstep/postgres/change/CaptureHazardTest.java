@@ -139,15 +139,22 @@ class CaptureHazardTest {
 
   @Test
   void repeatableReadInsertsAFreedKeyAfterARolledBackUpdate() throws Exception {
-    table.buildChange(DDL).prepare(NO_HOOK);
-    table.openTransaction("UPDATE t SET n = 1 WHERE id = 3").rollback();
-    String write =
-        buildNestedWrite("DELETE FROM t WHERE id = 3", "INSERT INTO t VALUES (0, $1, $1)");
+    ChangeExecution change = table.buildChange(DDL);
+    change.prepare(NO_HOOK);
+    int id = 0;
+    for (String isolation : List.of("REPEATABLE READ", "SERIALIZABLE")) {
+      id += 3;
+      table.openTransaction("UPDATE t SET n = 1 WHERE id = " + id).rollback();
+      String write =
+          buildNestedWrite("DELETE FROM t WHERE id = " + id, "INSERT INTO t VALUES (0, $1, $1)");
 
-    OpenBug.expectFailure(
-        "core4-5: the xmax of a rolled-back write prevents the eviction, so 23505",
-        "23505",
-        () -> table.openTransaction("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; " + write));
+      table
+          .openTransaction(
+              "SET TRANSACTION ISOLATION LEVEL %s; %s"
+                  .formatted(isolation, table.duplicateStatement(write)))
+          .commit();
+    }
+    table.swapAndCompare(change);
   }
 
   @Test

@@ -16,16 +16,27 @@ import java.sql.SQLException;
 record PendingDeletes(TableLayout layout, ColumnLineage lineage) {
   /**
    * The counters spare a transaction that only inserts the lookup, and its predicate lock. An old
-   * snapshot also sees the copy that another transaction has deleted, which has an xmax.
+   * snapshot also sees the copy that another transaction has deleted, which has an xmax. So has a
+   * copy whose write was rolled back, and only a delete in a subtransaction tells the two apart.
    */
   private static final String EVICTION =
       """
       IF pg_stat_get_xact_tuples_deleted(TG_RELID) + pg_stat_get_xact_tuples_updated(TG_RELID) > 0 THEN
         WITH lockstep_evicted AS (
-          DELETE FROM %s shadow USING (%s) locator WHERE %s
+          DELETE FROM %1$s shadow USING (%2$s) locator WHERE %3$s
             AND (shadow.xmax = '0' OR current_setting('transaction_isolation') NOT IN ('repeatable read', 'serializable'))
           RETURNING locator.*)
-        INSERT INTO %s TABLE lockstep_evicted;
+        INSERT INTO %4$s TABLE lockstep_evicted;
+        IF NOT FOUND AND current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
+          IF EXISTS (SELECT FROM %1$s shadow, (%2$s) locator WHERE %3$s) THEN
+            BEGIN
+              WITH lockstep_evicted AS (DELETE FROM %1$s shadow USING (%2$s) locator WHERE %3$s RETURNING locator.*)
+              INSERT INTO %4$s TABLE lockstep_evicted;
+            EXCEPTION WHEN serialization_failure THEN
+              NULL;
+            END;
+          END IF;
+        END IF;
       END IF;
       """;
 
