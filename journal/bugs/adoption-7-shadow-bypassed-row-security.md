@@ -15,4 +15,8 @@
 - **Still open:** The copy stays readable until that poll, and for longer while the agent is down or another session has locked it. Only
   an event trigger, which needs a superuser, could act in the client's transaction. The rejected option closes the gap, but `pg_dump` sets
   `row_security = off`, which fails under any policy. `SwapSafetyTest.copyIsHiddenAsSoonAsRowSecurityIsEnabled` is expected to fail.
+- **Attempt:** On plain PostgreSQL 15, a table with permanent row security and the policy "the live table has none" hid its rows at the right instant.
+  But `pg_dump` by a member of `pg_read_all_data` failed while the policy allowed every row. So the flag itself must change in the client's
+  transaction, or the dump must skip the table. A role like the agent's could neither create an event trigger nor add the table to `plpgsql`, as a
+  member that dumps skip. Failing those backups during every copy was judged worse than the gap.
 - **Cost:** One catalog query for each log, and two per second during a copy. Writers can wait 40 ms for each attempt to lock a log.

@@ -22,11 +22,10 @@
 
 ## Analysed and open
 
-No code was tried for these. The two tests were run, and are expected to fail.
+No code was tried for these. The test was run, and is expected to fail.
 
 | Case | What a fix needs | Test |
 |---|---|---|
-| On adopted servers, a snapshot that is passed through three `SET TRANSACTION SNAPSHOT` hops during a migration misses rows after the swap (snapshot-imports) | The migration's transaction gives every snapshot the same `backend_xmin`, and no view shows an import. Any finite number of generations can be exceeded. The only sound rule waits for an instant without snapshots, which overlapping queries prevent, so ordinary migrations would abort after an hour. [Design](../adopted-snapshots.md) | `AdoptedCutoverTest.snapshotThatIsImportedThreeTimesDuringAMigrationMissesNoRow` |
 | An in-place change rejects writes before its vote, and an abort leaves an `attnum` gap (LE3) | PostgreSQL validates only a constraint that it enforces, and never reuses a column's number. Without [early rules](../../docs/in-place.md#early-rules), the swap must scan the table under its lock, or the change must copy it, as `--strategy copy` does. | `InPlaceChangeTest.undecidedConstraintRejectsNoWrite`; none for the gap |
 | `verify` omits indexes (LE6) | `amcheck`, which only a superuser can install, and which has no check for most index methods. It would be a new feature. | None |
 

@@ -109,6 +109,28 @@ class InPlaceChangeTest {
   }
 
   @Test
+  void changeIgnoresAnOverloadOfUnnest() throws Exception {
+    // The overload is in public, so it must not outlast this test.
+    Connection admin = table.openSession(POSTGRES.getAdminLogin());
+    Jdbc.execute(admin, "CREATE FUNCTION public.unnest(float8[]) RETURNS float8 RETURN 0");
+    try {
+      OpenBug.expectFailure(
+          "change-overload: the agent's queries resolve functions by the client's search_path",
+          "42725",
+          () -> {
+            ChangeExecution change = table.beginChange("ALTER TABLE t ALTER n SET DEFAULT 7");
+            change.startBuild();
+            var failure = TableFixture.waitForOutcome(change).failure();
+            if (failure != null) {
+              throw new SQLException(failure.message(), failure.sqlState());
+            }
+          });
+    } finally {
+      Jdbc.execute(admin, "DROP FUNCTION public.unnest(float8[])");
+    }
+  }
+
+  @Test
   void abortAfterTheVoteLeavesNothing() throws Exception {
     ChangeExecution change = table.beginChange(DDL);
     table.prepareChange(change);
