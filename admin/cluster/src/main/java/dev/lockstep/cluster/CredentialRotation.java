@@ -49,6 +49,7 @@ public record CredentialRotation(ClusterConnection connection) {
     for (var entry : hosts.entrySet()) {
       authority.reissueCertificate(entry.getKey(), entry.getValue(), credentials.getRevocations());
     }
+    authority.signRevocations(credentials.getRevocations());
     // The certificate of the existing connection can be one of the revoked ones.
     try (ClusterConnection reopened = ClusterConnection.open(connection.directory())) {
       return new CredentialRotation(reopened)
@@ -61,8 +62,7 @@ public record CredentialRotation(ClusterConnection connection) {
 
   Map<String, String> sendRevocations(List<NodeConfig> nodes)
       throws IOException, InterruptedException {
-    var request =
-        new RevocationList.Request(connection.credentials().getRevocations().getSerialNumbers());
+    var request = connection.credentials().getRevocations().buildRequest();
     Map<String, String> failures = new ConcurrentSkipListMap<>();
     Parallel.forEach(nodes, node -> notifyNode(node, RevocationList.REVOKE, request, failures));
     return failures;

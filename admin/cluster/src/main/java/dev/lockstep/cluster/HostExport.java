@@ -39,7 +39,7 @@ public record HostExport(ClusterConnection connection) {
       Files.copy(source.resolve(fileName), target.resolve(fileName));
     }
     new RevocationList(target)
-        .addSerialNumbers(connection.credentials().getRevocations().getSerialNumbers());
+        .applyRequest(connection.credentials().getRevocations().buildRequest());
     Set<NodeRole> roles = nodes.stream().map(NodeConfig::role).collect(Collectors.toSet());
     Path passwordFile =
         Files.write(

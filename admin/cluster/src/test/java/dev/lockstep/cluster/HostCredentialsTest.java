@@ -9,13 +9,16 @@ import dev.lockstep.core.ClientLogin;
 import dev.lockstep.rpc.Credentials;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.Passwords;
+import dev.lockstep.rpc.RevocationList;
 import dev.lockstep.rpc.RpcClient;
 import dev.lockstep.rpc.RpcMethod;
+import dev.lockstep.rpc.SignedRevocations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,6 +53,39 @@ class HostCredentialsTest {
           .doesNotContain(passwords.operator());
       assertThat(readPasswords("m1")).doesNotContainPattern("[0-9a-f]{32}");
     }
+  }
+
+  @Test
+  void keepsOnlyTheNewestValidSignedRevocations() throws Exception {
+    RevocationList first = createRevocations("first");
+    String olderPem = first.getSignedRevocations().readPem();
+    first.addSerialNumbers(Set.of("b2"));
+    new CertificateAuthority(directory.resolve("first/credentials")).signRevocations(first);
+    try (ClusterConnection connection = ClusterConnection.open(directory.resolve("first"))) {
+      new HostExport(connection).exportHost(ClusterLayout.LOOPBACK, directory.resolve("host"));
+    }
+    var exported = new SignedRevocations(directory.resolve("host/credentials"));
+    String foreignPem = createRevocations("second").getSignedRevocations().readPem();
+
+    exported.storePem(olderPem);
+    assertThatThrownBy(() -> exported.storePem(foreignPem)).hasMessageContaining("not valid");
+
+    assertThat(exported.readPem())
+        .isEqualTo(first.getSignedRevocations().readPem())
+        .isNotEqualTo(olderPem);
+    for (String invalidPem : List.of(foreignPem, olderPem.substring(0, olderPem.length() - 60))) {
+      Files.writeString(directory.resolve("host/credentials/revoked-v1.pem"), invalidPem);
+      assertThat(exported.readPem()).isEmpty();
+    }
+  }
+
+  private RevocationList createRevocations(String clusterName) throws Exception {
+    Path cluster = Files.createDirectory(directory.resolve(clusterName));
+    ClusterInitializer.initializeCluster(cluster, ClusterLayout.ofLocalNodes(1, 1, 1, 1, 1));
+    Path credentials = cluster.resolve(Credentials.DIRECTORY_NAME);
+    RevocationList revocations = new RevocationList(credentials);
+    new CertificateAuthority(credentials).reissueCertificate("gateway-0", "g1", revocations);
+    return revocations;
   }
 
   @Test

@@ -46,9 +46,7 @@ public record NodeContext(
 
   /** Lets the operator revoke certificates and, on a gateway, rotate passwords. */
   public void registerCredentialHandlers() {
-    rpcServer.register(
-        RevocationList.REVOKE,
-        request -> credentials.getRevocations().addSerialNumbers(request.serialNumbers()));
+    rpcServer.register(RevocationList.REVOKE, credentials.getRevocations()::applyRequest);
     if (node.role() == NodeRole.GATEWAY) {
       rpcServer.register(
           PasswordUpdate.METHOD,

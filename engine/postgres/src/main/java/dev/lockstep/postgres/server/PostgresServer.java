@@ -165,6 +165,14 @@ public final class PostgresServer implements AutoCloseable {
     storeReplicationPassword();
   }
 
+  /**
+   * Refuses revoked client certificates from the next start or reload. {@code pem} holds a
+   * certificate of the authority that may sign CRLs and its CRL, or is empty. Thread-safe.
+   */
+  public void installRevocations(String pem) throws IOException {
+    configuration.installRevocations(pem);
+  }
+
   /** Returns the title of the recovery process, which names its current WAL segment, or "". */
   public String readStartupTitle() {
     return postmaster.readStartupTitle();

@@ -22,6 +22,8 @@ final class ServerConfiguration {
   private static final String MAX_LOCKS_SETTING = "max_locks_per_transaction";
   private static final String ACCESS_RULES_FILE = "pg_hba.conf";
   private static final String AUTHORITY_FILE = "authority.pem";
+  private static final String REVOCATIONS_FILE = "revocations.pem";
+  private static final String REVOCATION_SETTINGS_FILE = "revocations.conf";
   private static final String CERTIFICATE_FILE = "certificate.pem";
   private static final String KEY_FILE = "key.pem";
   private static final String PASSWORD_FILE = "pgpass";
@@ -52,6 +54,20 @@ final class ServerConfiguration {
     String nodeName = certificate.toFile().getName().replaceFirst("\\.crt$", "");
     directory.writeFile(USER_MAP_FILE, "own_node \"" + nodeName + "\" lockstep_admin\n");
     tlsEnabled = true;
+  }
+
+  /** See {@link PostgresServer#installRevocations}. Thread-safe. */
+  synchronized void installRevocations(String pem) throws IOException {
+    if (pem.isEmpty()) {
+      directory.writeFile(REVOCATION_SETTINGS_FILE, "");
+      return;
+    }
+    directory.writeFile(REVOCATIONS_FILE, pem);
+    String path = directory.resolveProgramPath(REVOCATIONS_FILE);
+    directory.writeFile(
+        REVOCATION_SETTINGS_FILE,
+        formatAssignments(new TreeMap<>(Map.of("ssl_ca_file", path, "ssl_crl_file", path)), "\n")
+            + "\n");
   }
 
   /** Takes effect for the next replication connection. Thread-safe. */
@@ -104,7 +120,9 @@ final class ServerConfiguration {
     directory.writeFile(ACCESS_RULES_FILE, ACCESS_RULES);
     directory.writeFile(
         SETTINGS_FILE,
-        formatAssignments(settings, "\n") + "\ninclude_if_exists '" + WAL_LIMIT_FILE + "'\n");
+        "%s\ninclude_if_exists '%s'\ninclude_if_exists '%s'\n"
+            .formatted(
+                formatAssignments(settings, "\n"), WAL_LIMIT_FILE, REVOCATION_SETTINGS_FILE));
   }
 
   /** A server that counts as having no data has a name that cannot acknowledge commits. */

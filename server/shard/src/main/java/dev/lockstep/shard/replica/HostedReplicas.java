@@ -16,6 +16,7 @@ import dev.lockstep.rpc.Credentials;
 import dev.lockstep.rpc.NodeContext;
 import dev.lockstep.rpc.Passwords;
 import dev.lockstep.rpc.RequestDeclinedException;
+import dev.lockstep.rpc.RevocationList;
 import dev.lockstep.shard.primary.PrimaryLifecycle;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -47,8 +48,7 @@ public final class HostedReplicas implements AutoCloseable {
         new PeriodicTask(
             "replica removal", Duration.ofSeconds(1), () -> stopRemovedReplicas(context));
     this.revocation =
-        new PeriodicTask(
-            "revocation", Duration.ofSeconds(10), () -> terminateRevokedSessions(context));
+        new PeriodicTask("revocation", Duration.ofSeconds(10), () -> applyRevocations(context));
     this.drain = new NodeDrain(context.dataDirectory());
     this.isolation = new IsolationMonitor(metadata);
     this.tuner = tuner;
@@ -144,14 +144,15 @@ public final class HostedReplicas implements AutoCloseable {
     }
   }
 
-  /**
-   * PostgreSQL reads only revocation lists that the authority has signed, so it accepts their
-   * logins.
-   */
-  private void terminateRevokedSessions(NodeContext context) {
-    Set<String> serialNumbers = context.credentials().getRevocations().getSerialNumbers();
+  private void applyRevocations(NodeContext context) {
+    RevocationList revocations = context.credentials().getRevocations();
+    Set<String> serialNumbers = revocations.getSerialNumbers();
     if (!serialNumbers.isEmpty()) {
-      replicas.values().forEach(replica -> replica.terminateSessions(serialNumbers));
+      String signedPem = revocations.getSignedRevocations().readPem();
+      for (ShardReplica replica : replicas.values()) {
+        replica.loadRevocations(signedPem);
+        replica.terminateSessions(serialNumbers);
+      }
     }
   }
 
@@ -205,6 +206,7 @@ public final class HostedReplicas implements AutoCloseable {
         credentials.getCaCertificateFile(),
         credentials.getCertificateFile(),
         credentials.getPrivateKeyFile());
+    server.installRevocations(credentials.getRevocations().getSignedRevocations().readPem());
     return server;
   }
 

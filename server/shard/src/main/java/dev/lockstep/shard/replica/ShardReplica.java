@@ -39,6 +39,7 @@ public final class ShardReplica implements AutoCloseable {
   private final Thread refresher = Thread.ofVirtual().unstarted(this::refreshPlacements);
   private final ReentrantLock roleLock = new ReentrantLock();
   private long termObservedNanos;
+  private volatile String loadedRevocations = "";
   private @Nullable ShardPlacement newestPlacement;
   private volatile boolean recentlyProbed;
   private volatile @Nullable ReplicaRole role;
@@ -94,6 +95,22 @@ public final class ShardReplica implements AutoCloseable {
       try (AdminSession session = new AdminSession(environment.server(), ADMIN_TIMEOUT)) {
         session.assignPasswords();
       }
+    }
+  }
+
+  /**
+   * Makes the server refuse the logins that {@code pem} revokes. A later call repeats a failure.
+   */
+  void loadRevocations(String pem) {
+    if (pem.equals(loadedRevocations)) {
+      return;
+    }
+    try (AdminSession session = new AdminSession(environment.server(), ADMIN_TIMEOUT)) {
+      environment.server().installRevocations(pem);
+      session.execute("SELECT pg_reload_conf()");
+      loadedRevocations = pem;
+    } catch (IOException | SQLException failure) {
+      LOG.debug("shard={} cannot load the revocations", environment.shardId(), failure);
     }
   }
 

@@ -1,10 +1,8 @@
 package dev.lockstep.acceptance.gateway;
 
-import static dev.lockstep.postgres.change.OpenBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import dev.lockstep.client.MetadataMethods;
@@ -36,7 +34,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -228,15 +225,17 @@ class CredentialsTest {
     Credentials spare = issueSpareCertificate("shard-1", directory);
     revokeCertificate(spare);
 
-    List<SQLException> refusals = new ArrayList<>();
-    // The agent ends such sessions after a revocation, which can interrupt a login.
-    for (int attempt = 0; attempt < 10; attempt++) {
-      refusals.add(catchThrowableOfType(SQLException.class, () -> connectToPrimary(spare).close()));
-    }
-    expectFailure(
-        "revocation-1: PostgreSQL accepts a login with a revoked certificate",
-        AssertionError.class,
-        () -> assertThat(refusals).doesNotContainNull());
+    // The agent ends such sessions after a revocation, which can interrupt a single login.
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> {
+              for (int attempt = 0; attempt < 10; attempt++) {
+                assertThatThrownBy(() -> connectToPrimary(spare).close())
+                    .isInstanceOf(SQLException.class);
+              }
+            });
+    connectToPrimary(new Credentials(getClusterFile(), "shard-1")).close();
   }
 
   @Test
@@ -284,7 +283,10 @@ class CredentialsTest {
 
   private static void revokeCertificate(Credentials spare) throws Exception {
     var certificate = Credentials.readCertificate(spare.getCertificateFile());
-    var request = new RevocationList.Request(Set.of(RevocationList.getSerialNumber(certificate)));
+    // Only the request informs the nodes, because spare has its own directory.
+    spare.getRevocations().addSerialNumbers(Set.of(RevocationList.getSerialNumber(certificate)));
+    new CertificateAuthority(spare.getDirectory()).signRevocations(spare.getRevocations());
+    var request = spare.getRevocations().buildRequest();
     ClusterConnection cluster = GATEWAY.getCluster().getConnection();
     for (NodeRole role : List.of(NodeRole.METADATA, NodeRole.SHARD)) {
       for (NodeConfig node : cluster.config().getNodes(role)) {
