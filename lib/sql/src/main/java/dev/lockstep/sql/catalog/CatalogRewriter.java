@@ -37,9 +37,9 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
     TokenRange tokens = query.syntax().tokens();
     return (query.hasUnmanagedRelations()
             && query.syntax().relations().stream().anyMatch(CatalogRewriter::isCatalogRelation))
+        || LastValues.isRequired(query.syntax(), catalog)
         || (query.sources().isEmpty()
-            && (LastValues.isRequired(query.syntax(), catalog)
-                || !RelationLookups.findLookups(tokens).isEmpty()
+            && (!RelationLookups.findLookups(tokens).isEmpty()
                 || tokens.containsIndex(
                     index ->
                         RelationArguments.isRelationArgument(tokens, index)
@@ -85,7 +85,8 @@ public record CatalogRewriter(Catalog catalog, NameResolver names) {
     TokenRange clientTokens =
         RelationLookups.evaluateNames(
             LastValues.isRequired(clientQuery, catalog)
-                ? LastValues.readValues(catalog, context).rewriteQuery(clientQuery, catalog)
+                ? LastValues.readValues(catalog, context)
+                    .rewriteQuery(clientQuery, catalog, context)
                 : clientQuery.tokens(),
             clientParameters,
             context);

@@ -2,6 +2,8 @@ package dev.lockstep.sql.catalog;
 
 import dev.lockstep.core.Sql;
 import dev.lockstep.core.model.Catalog;
+import dev.lockstep.core.model.Table;
+import dev.lockstep.sql.Parameter;
 import dev.lockstep.sql.QualifiedName;
 import dev.lockstep.sql.SequenceDdl;
 import dev.lockstep.sql.SqlEditor;
@@ -14,6 +16,7 @@ import dev.lockstep.sql.tree.NodeKind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -37,6 +40,12 @@ record LastValues(Map<String, Long> valuesByName) {
         AND last_value IS NOT NULL
       """;
 
+  private static final String FIND_SEQUENCE =
+      """
+      SELECT relname FROM pg_catalog.pg_class JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+      WHERE nspname = $1 AND relname = $2 AND relkind = 'S'
+      """;
+
   /** Returns whether {@code query} can read the position of a sharded table's sequence. */
   static boolean isRequired(ParsedQuery query, Catalog catalog) {
     TokenRange tokens = query.tokens();
@@ -45,7 +54,7 @@ record LastValues(Map<String, Long> valuesByName) {
             || query.relations().stream()
                 .anyMatch(
                     reference ->
-                        isShardedSequence(reference, catalog)
+                        mayBeShardedSequence(reference, catalog)
                             || (isSequenceView(reference.name()) && mayReadLastValue(query))));
   }
 
@@ -64,7 +73,7 @@ record LastValues(Map<String, Long> valuesByName) {
     return CatalogTables.isInPgCatalog(name) && name.name().equals("pg_sequences");
   }
 
-  private static boolean isShardedSequence(RelationReference reference, Catalog catalog) {
+  private static boolean mayBeShardedSequence(RelationReference reference, Catalog catalog) {
     return !reference.writeTarget()
         && reference.name().name().endsWith("_seq")
         && catalog.tables().stream()
@@ -89,7 +98,7 @@ record LastValues(Map<String, Long> valuesByName) {
   }
 
   /** Returns {@code query} with these values instead of those of the shard that runs it. */
-  TokenRange rewriteQuery(ParsedQuery query, Catalog catalog) {
+  TokenRange rewriteQuery(ParsedQuery query, Catalog catalog, CatalogContext context) {
     TokenRange tokens = query.tokens();
     SqlEditor editor = new SqlEditor(tokens);
     for (int index = 0; index < tokens.size(); index++) {
@@ -104,22 +113,44 @@ record LastValues(Map<String, Long> valuesByName) {
     for (RelationReference reference : query.relations()) {
       if (isSequenceView(reference.name())) {
         reference.replaceSource(editor, renderView());
-      } else if (isShardedSequence(reference, catalog)) {
-        catalog.tables().stream()
-            .filter(table -> SequenceDdl.isSequenceOf(reference.name(), table))
-            .findFirst()
-            .map(table -> Sql.qualifyName(table.getNamespace(), reference.name().name()))
+      } else if (mayBeShardedSequence(reference, catalog)) {
+        findSequenceName(reference.name(), catalog, context)
             .ifPresent(name -> reference.replaceSource(editor, renderSequence(name)));
       }
     }
     return editor.renderTokens();
   }
 
+  /**
+   * Returns {@code name} as the shards spell it, or empty if no sharded table's namespace has such
+   * a sequence. The shard resolves an unqualified name by the session's search path.
+   */
+  private static Optional<String> findSequenceName(
+      QualifiedName name, Catalog catalog, CatalogContext context) {
+    return catalog.tables().stream()
+        .filter(table -> SequenceDdl.isSequenceOf(name, table))
+        .map(Table::getNamespace)
+        .filter(
+            namespace ->
+                !context
+                    .evaluateQuery(
+                        FIND_SEQUENCE,
+                        List.of(Parameter.ofText(namespace), Parameter.ofText(name.name())),
+                        true)
+                    .isEmpty())
+        .findFirst()
+        .map(
+            namespace ->
+                name.schema() == null
+                    ? Sql.quoteIdentifier(name.name())
+                    : Sql.qualifyName(namespace, name.name()));
+  }
+
   private String renderSequence(String name) {
     return """
     (SELECT COALESCE(%1$s, last_value) AS last_value, log_cnt, is_called OR %1$s IS NOT NULL AS is_called FROM %2$s)
     """
-        .formatted(renderLookup("tableoid"), name);
+        .formatted(renderLookup("pg_catalog.regclassin(" + Sql.quoteLiteral(name) + ")"), name);
   }
 
   private String renderView() {

@@ -403,6 +403,23 @@ class AdoptedCatalogTest {
     }
   }
 
+  @Test
+  void readsTheSequenceThatTheSearchPathSelects() throws Exception {
+    PlainServer server = SERVERS.getFirst();
+    server.executeAsAdmin(
+        """
+        CREATE SCHEMA sequence_tenant AUTHORIZATION lockstep_app;
+        CREATE SEQUENCE sequence_tenant.events_id_seq MINVALUE -7 START -7;
+        ALTER SEQUENCE sequence_tenant.events_id_seq OWNER TO lockstep_app
+        """);
+    try (Connection gateway = connectAsOperator()) {
+      Jdbc.execute(gateway, "SET search_path = sequence_tenant, public");
+      assertThat(countRows(gateway, "SELECT FROM events_id_seq WHERE last_value = -7")).isOne();
+    } finally {
+      server.executeAsAdmin("DROP SCHEMA sequence_tenant CASCADE");
+    }
+  }
+
   /** A recovery of the metadata reads the catalog from the servers. */
   @Test
   void storesAReleaseOnEveryServerBeforeItReturns() throws Exception {

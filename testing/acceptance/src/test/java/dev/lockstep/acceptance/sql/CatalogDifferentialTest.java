@@ -72,6 +72,8 @@ class CatalogDifferentialTest {
               List.of(
                   "SELECT last_value FROM public.numbered_id_seq WHERE is_called",
                   "TABLE numbered_id_seq",
+                  "SELECT (SELECT last_value FROM numbered_id_seq), max(id) FROM numbered",
+                  "SELECT (SELECT last_value FROM numbered_id_seq) FROM numbered_0 LIMIT 1",
                   "SELECT s.last_value FROM pg_sequences s WHERE sequencename = 'numbered_id_seq'",
                   "SELECT pg_sequence_last_value(oid) FROM pg_class WHERE relname ="
                       + " 'numbered_id_seq'")) {
@@ -81,6 +83,23 @@ class CatalogDifferentialTest {
         assertThat(queryNumber(connection, "SELECT min(id) FROM numbered")).isBetween(9000L, 9002L);
       } finally {
         Jdbc.execute(connection, "DROP TABLE numbered");
+      }
+    }
+  }
+
+  @Test
+  void readsAStandaloneSequenceWithTheNameOfAShardedColumn() throws Exception {
+    try (Connection connection = FIXTURE.getGateway().openConnection()) {
+      Jdbc.execute(connection, "CREATE SEQUENCE unnumbered_id_seq START 7");
+      Jdbc.execute(
+          connection, "CREATE TABLE unnumbered (id int PRIMARY KEY) PARTITION BY RANGE (id)");
+      try {
+        for (String name : List.of("unnumbered_id_seq", "public.unnumbered_id_seq")) {
+          assertThat(queryNumber(connection, "SELECT last_value FROM " + name)).isEqualTo(7);
+        }
+      } finally {
+        Jdbc.execute(connection, "DROP TABLE unnumbered");
+        Jdbc.execute(connection, "DROP SEQUENCE unnumbered_id_seq");
       }
     }
   }
