@@ -1,5 +1,6 @@
 package dev.lockstep.core.metadata;
 
+import dev.lockstep.core.OptionalField;
 import dev.lockstep.core.TypeName;
 import dev.lockstep.core.model.ShardPlacement;
 import dev.lockstep.core.model.WalPosition;
@@ -39,11 +40,22 @@ public sealed interface PlacementCommand extends Command {
   /**
    * The operator accepts that the open election of {@code term} loses the writes after {@code
    * position}, the end of the copy on {@code nodeName}.
+   *
+   * @param awaitsRepair whether a {@link FinishLossRepair} follows; false from release 0.2.0
    */
   @TypeName("AcceptDataLoss")
   record AcceptDataLoss(
-      int shardId, long term, String nodeName, WalPosition position, long timestampMillis)
+      int shardId,
+      long term,
+      String nodeName,
+      WalPosition position,
+      long timestampMillis,
+      @OptionalField boolean awaitsRepair)
       implements PlacementCommand {}
+
+  /** Admits clients to a shard whose loss was accepted. */
+  @TypeName("FinishLossRepair")
+  record FinishLossRepair(int shardId, long timestampMillis) implements PlacementCommand {}
 
   /** Moves a shard from {@code expectedTerm} to {@code newTerm}. */
   record ElectionStart(int shardId, long expectedTerm, long newTerm, String reason) {}

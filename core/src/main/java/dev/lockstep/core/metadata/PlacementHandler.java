@@ -30,6 +30,13 @@ final class PlacementHandler {
           applyInEpoch(complete.epoch(), () -> complete.results().forEach(this::completeElection));
       case RequireStandby require -> requireStandby(require);
       case PlacementCommand.AcceptDataLoss loss -> acceptDataLoss(loss);
+      case PlacementCommand.FinishLossRepair repair -> {
+        state.recordClusterEvent(
+            repair.timestampMillis(),
+            TimelineEvent.Kind.FAILOVER,
+            TimelineEvent.formatRepair(repair.shardId()));
+        yield state.acceptCommand();
+      }
       case RecordPositions record -> {
         record.positions().forEach(this::recordPosition);
         yield state.acceptCommand();
@@ -76,8 +83,13 @@ final class PlacementHandler {
     state.recordClusterEvent(
         loss.timestampMillis(),
         TimelineEvent.Kind.FAILOVER,
-        "shard %d, term %d: %s after %s"
-            .formatted(loss.shardId(), loss.term(), TimelineEvent.DATA_LOSS_TEXT, loss.position()));
+        "shard %d, term %d: %s after %s%s"
+            .formatted(
+                loss.shardId(),
+                loss.term(),
+                TimelineEvent.DATA_LOSS_TEXT,
+                loss.position(),
+                loss.awaitsRepair() ? TimelineEvent.PENDING_REPAIR_TEXT : ""));
     return state.acceptCommand();
   }
 

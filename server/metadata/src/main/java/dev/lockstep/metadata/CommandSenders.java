@@ -24,7 +24,8 @@ final class CommandSenders {
           ChangeCommand.SetThrottle _,
           ChangeCommand.Cutover _,
           MembershipCommand _,
-          PlacementCommand.AcceptDataLoss _ ->
+          PlacementCommand.AcceptDataLoss _,
+          PlacementCommand.FinishLossRepair _ ->
           Set.of();
       case CatalogCommand.CreateTable _,
           CatalogCommand.CreatePartitionedRange _,

@@ -14,6 +14,7 @@ import dev.lockstep.core.metadata.Query;
 import dev.lockstep.core.model.WalPosition;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -47,7 +48,7 @@ final class AcceptDataLossCommand implements Callable<Integer> {
     try (ClusterConnection connection = cluster.openConnection()) {
       if (confirmed && isAccepted(connection)) {
         System.err.printf(
-            "lockstep: shard %d serves; repeating the repairs of its last loss%n", shardId);
+            "lockstep: shard %d has a primary; repeating the repairs of its last loss%n", shardId);
         return repairShard(connection);
       }
       ElectionResult copy =
@@ -77,7 +78,8 @@ final class AcceptDataLossCommand implements Callable<Integer> {
                           copy.term(),
                           copy.primary(),
                           copy.position(),
-                          System.currentTimeMillis()))
+                          System.currentTimeMillis(),
+                          true))
               instanceof CommandResult.Rejected rejected) {
         throw new IllegalStateException(rejected.message());
       }
@@ -94,24 +96,40 @@ final class AcceptDataLossCommand implements Callable<Integer> {
         && connection.isShardServing(shardId);
   }
 
+  /** Repairs this shard and those that still await a repair, and admits clients to them. */
   private int repairShard(ClusterConnection connection) throws InterruptedException {
-    int exitCode = repairSharedObjects(connection);
+    var timeline = connection.metadata().query(new Query.GetTimeline());
+    List<Integer> pendingIds =
+        connection.config().listMemberIds().stream().filter(timeline::isRepairPending).toList();
+    int exitCode = repairSharedObjects(connection, shardId);
     try {
       if (!new SequenceRepair(connection).repairSequences()) {
         System.err.println(
-            "lockstep: sequences can repeat ids until this command runs while all other shards"
-                + " serve");
+            "lockstep: clients wait until you accept the losses of the other shards, or repeat this"
+                + " command once those serve");
+        return exitCode;
       }
-      return exitCode;
     } catch (SQLException | IOException | IllegalStateException failure) {
       System.err.println(
           "lockstep: sequences can repeat ids until a repetition of this command succeeds: "
               + failure.getMessage());
-      return 1;
+      exitCode = 1;
     }
+    for (int pendingId : pendingIds) {
+      if (pendingId != shardId) {
+        exitCode |= repairSharedObjects(connection, pendingId);
+      }
+      var _ =
+          connection
+              .metadata()
+              .execute(
+                  new PlacementCommand.FinishLossRepair(pendingId, System.currentTimeMillis()));
+    }
+    return exitCode;
   }
 
-  private int repairSharedObjects(ClusterConnection connection) throws InterruptedException {
+  private static int repairSharedObjects(ClusterConnection connection, int shardId)
+      throws InterruptedException {
     Optional<String> problem = new SharedObjectRepair(connection, shardId).repairObjects();
     problem.ifPresent(
         text ->

@@ -102,8 +102,11 @@ public final class Admission {
     laggingVersions.recordRefusal(versions);
     return new LinkException(
         kind,
-        "shard %d cannot confirm catalog version %d with the metadata"
-            .formatted(primary.shardId(), versions.catalogVersion()));
+        authority.isRepairPending()
+            ? "shard %d serves once cluster accept-data-loss has finished; repeat it if it was interrupted"
+                .formatted(primary.shardId())
+            : "shard %d cannot confirm catalog version %d with the metadata"
+                .formatted(primary.shardId(), versions.catalogVersion()));
   }
 
   /** Throws ABORTED unless {@link ServingAuthority#confirmPartitions} holds. */

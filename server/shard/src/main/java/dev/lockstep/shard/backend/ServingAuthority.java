@@ -25,6 +25,11 @@ public interface ServingAuthority {
    */
   Verdict checkVersions(Versions versions);
 
+  /** Returns whether the verdict is BEHIND because accept-data-loss has not finished. */
+  default boolean isRepairPending() {
+    return false;
+  }
+
   /** Waits, outside the gate, until the verdict is not BEHIND or {@code timeout} has elapsed. */
   void awaitVersions(Versions versions, Duration timeout) throws InterruptedException;
 

@@ -41,6 +41,7 @@ final class ShardPrimary implements AutoCloseable {
   private final LocalState state;
   private final @Nullable PartitionFollower partitionFollower;
   private final ViewReader views;
+  private final LossRepairGate repairGate;
   private final VersionAuthority authority;
   private final DataService dataService;
   private final StepHandler steps;
@@ -62,6 +63,8 @@ final class ShardPrimary implements AutoCloseable {
       throws SQLException, IOException {
     PrimaryContext primary = environment.primary();
     String name = "shard=" + primary.shardId();
+    repairGate = new LossRepairGate(metadata, primary);
+    repairGate.refreshState();
     ChangeEngine engine = new ChangeEngine(environment);
     this.store = store;
     state = new LocalState(primary.shardId(), store, engine, peers);
@@ -70,7 +73,12 @@ final class ShardPrimary implements AutoCloseable {
     partitionFollower = primary.isExternal() ? new PartitionFollower(primary, metadata) : null;
     authority =
         new VersionAuthority(
-            state, views, primary.replication(), leaseRenewal::trigger, partitionFollower);
+            state,
+            views,
+            primary.replication(),
+            leaseRenewal::trigger,
+            partitionFollower,
+            repairGate);
     dataService = dataServer.startService(primary, authority, environment.latencyMonitor());
     scheduler = new OperationScheduler(primary.shardId());
     catalogStore = store.openSibling();
@@ -207,6 +215,7 @@ final class ShardPrimary implements AutoCloseable {
     views.refreshView();
     dispatcher.triggerRound();
     state.getChanges().forEach(this::warmUpTarget);
+    repairGate.refreshState();
   }
 
   private void warmUpTarget(LocalChange change) {

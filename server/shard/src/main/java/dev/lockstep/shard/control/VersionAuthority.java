@@ -29,7 +29,8 @@ record VersionAuthority(
     ViewReader views,
     Replication replication,
     Runnable catchUpTrigger,
-    @Nullable PartitionFollower partitionFollower)
+    @Nullable PartitionFollower partitionFollower,
+    LossRepairGate repairGate)
     implements ServingAuthority {
   private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(2);
 
@@ -38,7 +39,8 @@ record VersionAuthority(
     Verdict catalogVerdict = state.getCatalogVersions().checkVersions(versions);
     if (catalogVerdict != Verdict.CURRENT) {
       return catalogVerdict;
-    } else if (versions.tables().isEmpty() && views.lacksPartitionNames()) {
+    } else if (repairGate.isClosed()
+        || (versions.tables().isEmpty() && views.lacksPartitionNames())) {
       return Verdict.BEHIND;
     }
     for (Versions.TableVersion table : versions.tables()) {
@@ -48,6 +50,11 @@ record VersionAuthority(
       }
     }
     return Verdict.CURRENT;
+  }
+
+  @Override
+  public boolean isRepairPending() {
+    return repairGate.isClosed();
   }
 
   private Verdict checkTable(Versions.TableVersion requested) {
