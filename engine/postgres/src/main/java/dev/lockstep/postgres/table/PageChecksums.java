@@ -6,17 +6,18 @@ import java.sql.Connection;
 import java.sql.SQLException;
 
 /**
- * Checks the heap pages of a relation in its files, which a scan does not read while they are in
- * shared buffers. It requires the library of pageinspect, and works on standbys too.
+ * Checks the pages of a table and its indexes in their files, which a scan does not read while they
+ * are in shared buffers. It requires the library of pageinspect, and works on standbys too.
  */
 public final class PageChecksums {
   /** Starts the message of a checksum failure, here as in PostgreSQL. */
   public static final String FAILURE_PREFIX = "invalid page";
 
   /**
-   * A page that was modified after the last checkpoint may be torn, and recovery replaces it. Any
-   * other mismatch must repeat, because a read can overlap a write. A page with a zeroed header has
-   * no checksum, and is corrupt if its buffer was modified before that checkpoint.
+   * A page that was modified after the last checkpoint may be torn, and recovery replaces it. Its
+   * buffer tells that, because the header in the file can be corrupt. Any other mismatch must
+   * repeat, because a read can overlap a write. A page with a zeroed header has no checksum. An
+   * invalid index is skipped: its build bypasses the buffers, which must not cache its pages.
    */
   private static final String INSTALL_SCRIPT =
       """
@@ -45,7 +46,8 @@ public final class PageChecksums {
           page_position numeric;
         BEGIN
           FOR heap_name, heap_path IN
-            SELECT heap::regclass, pg_relation_filepath(heap) FROM pg_class, unnest(ARRAY[oid, reltoastrelid]) heap
+            SELECT heap::regclass, pg_relation_filepath(heap) FROM pg_class, unnest(ARRAY[oid, reltoastrelid]
+              || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid IN (oid, reltoastrelid) AND indisvalid)) heap
             WHERE oid = relation AND heap <> 0 AND current_setting('data_checksums') = 'on'
           LOOP
             block := 0;
@@ -59,15 +61,13 @@ public final class PageChecksums {
                 checksum := lockstep_isolation.compute_checksum(page, block) & 65535;
                 IF checksum IS DISTINCT FROM get_byte(page, 8) + 256 * get_byte(page, 9) THEN
                   BEGIN
-                    header := CASE WHEN checksum IS NULL THEN lockstep_isolation.read_buffer(heap_name, block) ELSE page END;
-                  EXCEPTION WHEN invalid_parameter_value THEN
-                    header := NULL; -- VACUUM has truncated the file.
+                    header := lockstep_isolation.read_buffer(heap_name, block);
+                  EXCEPTION WHEN invalid_parameter_value OR undefined_table THEN
+                    header := NULL; -- VACUUM has truncated the file, or the index was dropped.
                   END;
                   page_position := (
                     SELECT sum(get_byte(header, (byte + 4) % 8) * 256::numeric ^ byte) FROM generate_series(0, 7) byte);
-                  IF page_position NOT BETWEEN redo_position AND redo_position + 2::numeric ^ 40
-                    AND (checksum IS NOT NULL OR page_position > 0)
-                  THEN
+                  IF page_position < redo_position AND (checksum IS NOT NULL OR page_position > 0) THEN
                     PERFORM pg_sleep(0.2);
                     IF page = pg_read_binary_file(file_path, file_offset + page_index * page_bytes, page_bytes, true) THEN
                       RAISE data_corrupted USING MESSAGE = format('{prefix} in block %s of %s, in file %s', block, relation, file_path);
