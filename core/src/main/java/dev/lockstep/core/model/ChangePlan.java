@@ -47,6 +47,9 @@ public record ChangePlan(
   /** The key of the constant that replaces now() in expressions which each row evaluates. */
   public static final String TIME_KEY = "now";
 
+  /** The client setting whose timestamp replaces the time of the planning transaction. */
+  public static final String TIME_SETTING = "lockstep.planning_time";
+
   /** The plan of a tombstone. */
   public static final ChangePlan EMPTY =
       new ChangePlan(List.of(), Map.of(), Strategy.COPY, "", Map.of(), TableSchema.EMPTY);
@@ -120,6 +123,13 @@ public record ChangePlan(
     Map<String, String> newConstants = new HashMap<>(constants);
     newConstants.put(SUBPARTITION_COLUMN, key.column());
     return withConstants(newConstants);
+  }
+
+  /**
+   * Returns the client settings with which a further plan gets the time of {@code sharedLiterals}.
+   */
+  public static Map<String, String> getTimeSettings(Map<String, String> sharedLiterals) {
+    return Map.of(TIME_SETTING, sharedLiterals.getOrDefault(TIME_KEY, "now").replace("'", ""));
   }
 
   /**

@@ -48,7 +48,11 @@ record ChangePreflight(CatalogCache cache, ShardClient shards, RpcClient rpc) {
     Map<String, String> sharedLiterals = new HashMap<>();
     for (ShardScript script : scripts) {
       ChangeRequest request =
-          new ChangeRequest(changeId, script.statements(), Map.of(), ChangeOptions.DEFAULT);
+          new ChangeRequest(
+              changeId,
+              script.statements(),
+              ChangePlan.getTimeSettings(sharedLiterals),
+              ChangeOptions.DEFAULT);
       previews.add(previewOnShards(table, request, topology, script.shardIds()));
       shardPlans.add(
           new ChangePlan.ShardPlan(

@@ -96,7 +96,8 @@ public final class ChangePlanner {
                   DdlStatement.parseStatements(List.of(script), layout),
                   PlanConstants.createForPlanning(),
                   ReservedNames.NONE));
-      PlanConstants constants = PlanConstants.createForPlanning();
+      PlanConstants constants =
+          PlanConstants.createForPlanning(clientSettings.get(ChangePlan.TIME_SETTING));
       ReservedNames reservedNames =
           ReservedNames.resolveNames(
               connection,

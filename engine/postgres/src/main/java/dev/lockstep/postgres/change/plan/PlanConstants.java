@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Values that plain PostgreSQL would compute once for a whole statement, such as a default of
@@ -45,20 +46,28 @@ public final class PlanConstants {
 
   private final Map<String, String> literals;
   private final boolean planning;
+  private final @Nullable String timestamp;
 
-  private PlanConstants(Map<String, String> literals, boolean planning) {
+  private PlanConstants(
+      Map<String, String> literals, boolean planning, @Nullable String timestamp) {
     this.literals = literals;
     this.planning = planning;
+    this.timestamp = timestamp;
   }
 
   /** Returns an instance that evaluates and records each constant. */
   public static PlanConstants createForPlanning() {
-    return new PlanConstants(new HashMap<>(), true);
+    return createForPlanning(null);
+  }
+
+  /** {@code timestamp} replaces the transaction's time, unless it is null. */
+  static PlanConstants createForPlanning(@Nullable String timestamp) {
+    return new PlanConstants(new HashMap<>(), true, timestamp);
   }
 
   /** Returns the constants that {@code plan} recorded. */
   public static PlanConstants readFromPlan(ChangePlan plan) {
-    return new PlanConstants(plan.constants(), false);
+    return new PlanConstants(plan.constants(), false, null);
   }
 
   /** Returns each constant as an SQL literal, by key. */
@@ -78,13 +87,15 @@ public final class PlanConstants {
     if (planning
         && !ClientSearchPath.callWithPath(
             connection, layout, _ -> isVolatile(connection, layout, expression))) {
+      String frozen =
+          timestamp == null ? expression : freezeTime(connection, TokenRange.tokenize(expression));
       String literal =
           ClientSearchPath.callWithPath(
               connection,
               layout,
               _ ->
                   evaluateLiteral(
-                      connection, column.buildAssignmentCast(freezeRole(layout, expression))));
+                      connection, column.buildAssignmentCast(freezeRole(layout, frozen))));
       ConstantRoundTrip.checkNullElements(connection, literal);
       literals.put(key, literal);
     }
@@ -177,7 +188,11 @@ public final class PlanConstants {
 
   private String resolveTime(Connection connection) throws SQLException {
     if (planning) {
-      literals.put(ChangePlan.TIME_KEY, evaluateLiteral(connection, "now()"));
+      literals.put(
+          ChangePlan.TIME_KEY,
+          evaluateLiteral(
+              connection,
+              timestamp == null ? "now()" : quoteLiteral(timestamp) + "::pg_catalog.timestamptz"));
     }
     return requireNonNull(literals.get(ChangePlan.TIME_KEY));
   }
