@@ -10,4 +10,5 @@
 - **Test:** `ComputedValueTest.irreproducibleConversionIsRefused` and `volatileDefaultHasOneTransactionTime`; both cases.
 - **Rejected:** Giving a function the plan's time. A session cannot set its transaction's start.
 - **Cost:** A generator of ids that reads `now()` instead of `clock_timestamp()` is refused as the default of a new column.
-- **Remaining:** Two columns that different groups of a convergence add can have different times.
+- **Second fix:** A column that only a later group added had another time than the shared one in the same row. Later groups now plan with the
+  first group's time. A user's STABLE function that reads `now()` still sees the time of the first plan that adds its column.

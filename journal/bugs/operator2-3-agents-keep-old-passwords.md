@@ -10,4 +10,4 @@
 
 **Test.** `operator2/adopt_again_keeps_old_passwords.py`.
 
-**Cost.** Transactions that are open on that server at that moment get 40001.
+**Cost.** Transactions that are open on that server at that moment get 40001, or 40003 if their commit was in flight.

@@ -3,9 +3,12 @@
 - **Found by** a model tester of the operator's tools, by reading; the reproducer confirms it.
 - **Symptom:** shard 0 generated again the serial values that it had generated for rows of another shard.
 - **Cause:** the old copy has old sequence positions, and no other shard records them.
-- **Fix (partial):** the command advances the shard's sequences beyond the positions and stored ids of all shards. Ids in the last eighth of a
+- **Fix:** the command advances the shard's sequences beyond the positions and stored ids of all shards. Ids in the last eighth of a
   sequence's remaining range count as explicit, because one sentinel would exhaust it. The command can be repeated.
-- **Remaining:** the shard serves before that has finished, also if the command is interrupted. Closing that needs a state in the metadata
-  in which the shard admits the repair but no client; it was not built.
-- **Test:** `operator2/accepted_copy_repeats_ids_of_other_shards.py`; `--unrepeated` shows the rest.
-- **Cost:** the command scans each table that owns a sequence.
+- **Second fix:** the shard served before that had finished, also after an interruption. The acceptance now marks its timeline event, and the
+  command ends with `FinishLossRepair`. A starting primary reads the timeline, and holds its clients while the mark is the last of the two.
+- **Limits:** the shard serves unrepaired if the command has reported a failure, if the timeline is lost, or while a starting primary cannot read
+  it. Holding clients then would leave the last resort without an exit, or make every failover depend on one more quorum read.
+- **Test:** `operator2/accepted_copy_repeats_ids_of_other_shards.py`, also with `--uninterrupted`.
+- **Cost:** the command scans each table that owns a sequence, and clients wait for that and for the acceptance of other shards. One metadata
+  query when a primary starts. A new metadata command, and an optional field of `AcceptDataLoss`.
